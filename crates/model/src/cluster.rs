@@ -1,0 +1,65 @@
+//! The state of nodes and replicas. These types serialize to the JSON of the public interface.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, NodeId, ShardId};
+
+/// A node's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// The node responds.
+    Up,
+    /// The node does not respond.
+    Down,
+    /// The node's replicas are moving to other nodes.
+    Draining,
+}
+
+/// A member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's id.
+    pub id: NodeId,
+    /// The node's zone, if it was given one.
+    pub zone: Option<String>,
+    /// The node's state.
+    pub state: NodeState,
+}
+
+/// A replica's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// The replica serves searches.
+    Ready,
+    /// The replica is catching up.
+    Recovering,
+    /// The replica's node does not respond.
+    Down,
+}
+
+/// One replica of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The node that holds the replica.
+    pub node: NodeId,
+    /// The replica's state.
+    pub state: ReplicaState,
+    /// The last log index that the replica has applied; 0 if it is down.
+    pub applied_index: LogIndex,
+    /// On request, a hash over the replica's documents and indexes at `applied_index`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<String>,
+}
+
+/// One shard of a collection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// The shard's number.
+    pub shard: ShardId,
+    /// The node that leads the shard's group, if any.
+    pub leader: Option<NodeId>,
+    /// The replicas.
+    pub replicas: Vec<ReplicaStatus>,
+}

@@ -1,0 +1,61 @@
+//! Collection settings.
+
+use serde::{Deserialize, Serialize};
+
+/// How vectors are compared. A higher score is always better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    /// Cosine similarity.
+    #[default]
+    Cosine,
+    /// Dot product.
+    Dot,
+    /// Negated squared Euclidean distance.
+    L2,
+}
+
+/// A request to create a collection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CollectionRequest {
+    /// The length of every vector.
+    pub dimensions: u32,
+    /// How vectors are compared.
+    pub metric: Metric,
+    /// The shard count; by default 4 per node.
+    pub shards: Option<u32>,
+    /// The replicas per shard; by default 3, or the node count if that is smaller.
+    pub replicas: Option<u32>,
+    /// Whether every document and search names a tenant.
+    pub multi_tenant: bool,
+    /// The analyzer's name.
+    pub analyzer: String,
+}
+
+/// The settings of a collection, fixed at its creation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CollectionSettings {
+    /// The length of every vector.
+    pub dimensions: u32,
+    /// How vectors are compared.
+    pub metric: Metric,
+    /// The shard count.
+    pub shards: u32,
+    /// The replicas per shard.
+    pub replicas: u32,
+    /// Whether every document and search names a tenant.
+    pub multi_tenant: bool,
+    /// The analyzer's name.
+    pub analyzer: String,
+    /// The analyzer's version when the collection was created.
+    pub analyzer_version: u32,
+}
+
+/// A collection's settings and size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CollectionInfo {
+    /// The settings.
+    pub settings: CollectionSettings,
+    /// The live documents of all tenants.
+    pub document_count: u64,
+}

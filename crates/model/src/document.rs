@@ -1,0 +1,106 @@
+//! Documents and their identity.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{LogIndex, ShardId};
+
+/// A document's identity.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DocumentKey {
+    /// The tenant. It is empty exactly if the collection is not multi-tenant.
+    pub tenant: String,
+    /// The id within the tenant.
+    pub id: String,
+}
+
+impl DocumentKey {
+    /// Creates a key.
+    pub fn new(tenant: impl Into<String>, id: impl Into<String>) -> Self {
+        Self { tenant: tenant.into(), id: id.into() }
+    }
+
+    /// Returns a hash of the tenant and the id. Stored data depends on it, so it never changes.
+    pub fn compute_hash(&self) -> u64 {
+        xxh3_64_with_seed(self.id.as_bytes(), xxh3_64(self.tenant.as_bytes()))
+    }
+
+    /// Returns the shard that stores the document in a collection of `shard_count` shards.
+    pub fn compute_shard(&self, shard_count: u32) -> ShardId {
+        (self.compute_hash() % u64::from(shard_count)) as ShardId
+    }
+}
+
+/// A document's searchable text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Text {
+    /// One unnamed string.
+    Plain(String),
+    /// `(name, text)` pairs with distinct names, sorted by name.
+    Fields(Vec<(String, String)>),
+}
+
+/// A document's metadata: a JSON object, kept as compact JSON text with sorted keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Metadata(String);
+
+impl Metadata {
+    /// Encodes `object`.
+    pub fn from_object(object: &Map<String, Value>) -> Self {
+        if object.is_empty() {
+            return Self::default();
+        }
+        Self(serde_json::to_string(object).expect("a JSON object with string keys serializes"))
+    }
+
+    /// Wraps text that [`Metadata::as_json`] returned earlier.
+    pub fn from_stored_json(json: String) -> Self {
+        if json == "{}" { Self::default() } else { Self(json) }
+    }
+
+    /// Returns the JSON text.
+    pub fn as_json(&self) -> &str {
+        if self.0.is_empty() { "{}" } else { &self.0 }
+    }
+
+    /// Decodes the object.
+    pub fn to_object(&self) -> Map<String, Value> {
+        serde_json::from_str(self.as_json()).expect("metadata holds a JSON object")
+    }
+
+    /// Returns this metadata with each top-level key of `patch` replaced, or removed if its value is null.
+    pub fn merge_patch(&self, patch: &Metadata) -> Self {
+        let mut object = self.to_object();
+        for (key, value) in patch.to_object() {
+            if value.is_null() {
+                object.remove(&key);
+            } else {
+                object.insert(key, value);
+            }
+        }
+        Self::from_object(&object)
+    }
+}
+
+/// What a document holds besides its identity.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Content {
+    /// The text, if any.
+    pub text: Option<Text>,
+    /// The embedding as it was written, if any.
+    pub vector: Option<Vec<f32>>,
+    /// The metadata.
+    pub metadata: Metadata,
+}
+
+/// One version of a stored document.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Document {
+    /// The identity.
+    pub key: DocumentKey,
+    /// The log index of the write that produced this version.
+    pub version: LogIndex,
+    /// The text, vector and metadata.
+    pub content: Content,
+}

@@ -1,0 +1,70 @@
+//! The errors of the public interface.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ShardId;
+
+/// The result of a request.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The machine-readable cause of an [`Error`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The request is malformed or does not fit the collection.
+    InvalidRequest,
+    /// A token is damaged, or belongs to another collection or recovery epoch.
+    InvalidToken,
+    /// Credentials are missing or unknown.
+    Unauthenticated,
+    /// The credentials do not allow the request.
+    Forbidden,
+    /// The document, node or route does not exist.
+    NotFound,
+    /// The collection does not exist.
+    CollectionNotFound,
+    /// `if_version` differs from the document's version.
+    VersionConflict,
+    /// The collection exists with other settings.
+    AlreadyExists,
+    /// The idempotency key was used with another body.
+    IdempotencyConflict,
+    /// The request exceeds a documented limit.
+    TooLarge,
+    /// The request was refused because of load. It was not applied, and never will be.
+    Overloaded,
+    /// The write was refused because its group has no majority. It was not applied, and never will be.
+    NoQuorum,
+    /// A search or read could not reach some shards.
+    ShardsUnreachable,
+    /// No replica reached a token by the deadline.
+    TokenNotReached,
+    /// The write was proposed and may or may not commit.
+    OutcomeUnknown,
+    /// The write was refused because a disk is full. It was not applied.
+    DiskFull,
+}
+
+/// A failed request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// The cause.
+    pub code: ErrorCode,
+    /// A description that names the field and the value.
+    pub message: String,
+    /// The affected shards, in ascending order, for `ShardsUnreachable` and `TokenNotReached`.
+    pub unreachable_shards: Vec<ShardId>,
+}
+
+impl Error {
+    /// Creates an error that names no shards.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), unreachable_shards: Vec::new() }
+    }
+
+    /// Creates an [`ErrorCode::InvalidRequest`] error.
+    pub fn invalid_request(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InvalidRequest, message)
+    }
+}

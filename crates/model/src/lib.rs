@@ -1,0 +1,31 @@
+//! Documents, filters, tokens, requests and errors.
+//!
+//! The `serde` implementations of these types define their binary form in the log and between nodes, unless a type
+//! says that it is JSON.
+
+mod cluster;
+mod collection;
+mod document;
+mod error;
+mod filter;
+mod search;
+mod token;
+mod write;
+
+pub use cluster::*;
+pub use collection::*;
+pub use document::*;
+pub use error::*;
+pub use filter::*;
+pub use search::*;
+pub use token::*;
+pub use write::*;
+
+/// A node's id, as the operator gave it.
+pub type NodeId = u64;
+/// A shard's number within its collection, from 0.
+pub type ShardId = u32;
+/// A collection's unique id. A collection that is dropped and created again has a new one.
+pub type CollectionId = u64;
+/// A position in a shard's log. A document's version is the log index of its last write.
+pub type LogIndex = u64;

@@ -1,0 +1,87 @@
+//! The file system.
+//!
+//! Every call blocks, so it belongs in a job of [`crate::Runtime::run_blocking`] or in start-up code. After a crash,
+//! only the bytes that [`File::sync`] covered and the names that [`Disk::sync_directory`] covered are certain to exist.
+//! A full disk is reported as [`io::ErrorKind::StorageFull`].
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+
+/// The size of a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// Bytes that can still be written.
+    pub available_bytes: u64,
+    /// Capacity in bytes.
+    pub total_bytes: u64,
+}
+
+/// What distinguishes a file from a copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct FileIdentity {
+    /// The inode number.
+    pub inode: u64,
+    /// The creation time in nanoseconds since the Unix epoch, or 0 if the file system records none.
+    pub birth_time_ns: u64,
+}
+
+/// An open file. Dropping it closes it.
+pub trait File: Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Writes all of `data` at `offset`.
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Truncates the file, or extends it with zeros.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Makes the content and the length durable (`fdatasync`).
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A file system.
+pub trait Disk: Send + Sync {
+    /// Creates a file for reading and writing, replacing the content of an existing one.
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
+
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
+
+    /// Maps a file that is never written again. The mapping is page-aligned and outlives the file's removal.
+    fn map_file(&self, path: &Path) -> io::Result<Bytes>;
+
+    /// Removes a file.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Renames a file or directory atomically, replacing a file at `target`.
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()>;
+
+    /// Returns the identity of a file.
+    fn get_file_identity(&self, path: &Path) -> io::Result<FileIdentity>;
+
+    /// Creates a directory and its missing parents.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the sorted names of a directory's entries.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+
+    /// Removes a directory and everything in it.
+    fn remove_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Makes the creations, renames and removals of a directory's entries durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Creates and locks the file at `path` until the result is dropped. Fails with [`io::ErrorKind::WouldBlock`] if
+    /// another process holds the lock.
+    fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
+
+    /// Returns the size of the file system that contains `path`.
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+}

@@ -1,0 +1,48 @@
+//! Interfaces for disk, memory mapping, network, clock, randomness and tasks.
+//!
+//! Everything outside the process enters through a [`Runtime`], so that the simulator runs the production code. Code
+//! that a node runs stays deterministic by following these rules:
+//!
+//! - no `std::time::Instant`, `std::thread`, `std::fs`, `tokio::spawn`, `tokio::time` or thread-local randomness;
+//! - `tokio::select!` only with `biased;`, and no `tokio::sync::watch`, whose wake order is random;
+//! - no iteration over a randomly seeded hash map: use [`HashMap`] and [`HashSet`] of this crate, or a `BTreeMap`;
+//! - no blocking wait for another task, because the simulator has one thread.
+
+mod clock;
+mod disk;
+mod network;
+mod tasks;
+
+use std::sync::Arc;
+
+pub use clock::{Clock, Instant, TimeoutError};
+pub use disk::{Disk, DiskSpace, File, FileIdentity};
+pub use futures::future::BoxFuture;
+pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
+pub use tasks::{Pool, Tasks};
+
+/// A hash map whose iteration order is the same in every run.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// A hash set whose iteration order is the same in every run.
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// A source of random numbers.
+pub trait Random: Send + Sync {
+    /// Returns 64 uniformly random bits.
+    fn generate_u64(&self) -> u64;
+}
+
+/// One process's access to the outside world. Cloning is cheap.
+#[derive(Clone)]
+pub struct Runtime {
+    /// Monotonic and wall-clock time.
+    pub clock: Arc<dyn Clock>,
+    /// The file system.
+    pub disk: Arc<dyn Disk>,
+    /// Framed connections.
+    pub network: Arc<dyn Network>,
+    /// Random numbers.
+    pub random: Arc<dyn Random>,
+    /// Asynchronous tasks and blocking jobs.
+    pub tasks: Arc<dyn Tasks>,
+}

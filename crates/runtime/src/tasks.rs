@@ -1,0 +1,64 @@
+//! Asynchronous tasks and blocking jobs.
+
+use std::future::{Future, pending};
+
+use tokio::sync::oneshot;
+
+use crate::{BoxFuture, Runtime};
+
+/// A set of threads for blocking jobs. Jobs of different pools never queue behind each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Log writes and their `fdatasync`. One thread.
+    Log,
+    /// Other short disk work, such as checkpoints and file transfers.
+    Disk,
+    /// Long computations that a request waits for.
+    Compute,
+    /// Long computations that nothing urgent waits for, at a low scheduling priority.
+    Background,
+}
+
+/// An executor.
+pub trait Tasks: Send + Sync {
+    /// Runs `task` on the shared worker threads.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs `task` on a thread of its own, with its own timers and socket events, so that it neither waits for the
+    /// shared workers nor delays them.
+    fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>);
+
+    /// Runs `job` on a thread of `pool`.
+    fn spawn_blocking(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
+
+    /// Returns the number of cores that the process may use.
+    fn get_parallelism(&self) -> usize;
+
+    /// Stops the process at once with a failure status, as after a failed `fdatasync`. The simulator stops the process
+    /// when the current poll or job ends, so the caller must do nothing further.
+    fn abort_process(&self, reason: &str);
+}
+
+impl Runtime {
+    /// Runs `task` on the shared worker threads.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(Box::pin(task));
+    }
+
+    /// Starts `job` on a thread of `pool` and returns a future of its result. Dropping the future does not cancel `job`.
+    pub fn run_blocking<T, F>(&self, pool: Pool, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.tasks.spawn_blocking(pool, Box::new(move || drop(sender.send(job()))));
+        async move {
+            match receiver.await {
+                Ok(output) => output,
+                // A job is discarded only while its process stops.
+                Err(_) => pending().await,
+            }
+        }
+    }
+}
