@@ -1,0 +1,45 @@
+//! The parts of the layout that the writer and the reader share.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The bytes that one checksum covers. It equals the page size, so that verification reads no other page.
+pub const BLOCK_BYTES: usize = 4096;
+/// Every section starts at a multiple of this.
+pub const SECTION_ALIGNMENT: usize = 64;
+
+pub(crate) const MAGIC: [u8; 4] = *b"RSBF";
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+/// The location of a section in its file.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SectionEntry {
+    pub name: String,
+    pub offset: u64,
+    pub length: u64,
+}
+
+/// The table of contents.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    /// The bytes before the block checksums.
+    pub data_length: u64,
+    pub content_hash: u128,
+    pub sections: Vec<SectionEntry>,
+}
+
+/// The last bytes of a file.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Trailer {
+    pub directory_length: u64,
+    pub directory_checksum: u64,
+    pub version: u32,
+    pub magic: [u8; 4],
+}
+
+/// Returns the checksum of `block`. It depends on `block_index`, so that a misplaced block is detected.
+pub(crate) fn compute_block_checksum(block_index: usize, block: &[u8]) -> u64 {
+    xxh3_64(block).wrapping_add(block_index as u64)
+}

@@ -1,0 +1,20 @@
+//! Cache prefetching.
+#![allow(unsafe_code)]
+
+/// Starts loading the cache line at `address`. Any address is allowed, because a prefetch never faults.
+#[inline(always)]
+pub fn prefetch<T: ?Sized>(address: *const T) {
+    let address = address.cast::<i8>();
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 CPU has SSE, and the instruction has no architectural effect.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: the instruction has no architectural effect.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    let _ = address;
+}

@@ -1,0 +1,124 @@
+//! Streaming output.
+
+use std::io::{self, Write};
+
+use bytemuck::Pod;
+use raftsearch_runtime::File;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::format::{
+    BLOCK_BYTES, Directory, FORMAT_VERSION, MAGIC, SECTION_ALIGNMENT, SectionEntry, Trailer, compute_block_checksum,
+};
+
+/// A multiple of the huge page size, so that the page cache can hold the file in large folios.
+const BUFFER_BYTES: usize = 2 << 20;
+
+/// Writes the sections of a file, one after another. [`Write`] appends to the section that was begun last.
+///
+/// Equal sections give a byte-identical file. After an error, the file must be discarded.
+pub struct BlockFileWriter {
+    file: Box<dyn File>,
+    buffer: Vec<u8>,
+    flushed_length: u64,
+    checksums: Vec<u64>,
+    sections: Vec<SectionEntry>,
+}
+
+impl BlockFileWriter {
+    /// Starts writing to the empty `file`.
+    pub fn new(file: Box<dyn File>) -> Self {
+        Self { file, buffer: Vec::new(), flushed_length: 0, checksums: Vec::new(), sections: Vec::new() }
+    }
+
+    /// Ends the current section and begins one called `name`.
+    pub fn begin_section(&mut self, name: &str) -> io::Result<()> {
+        self.end_section();
+        self.align(SECTION_ALIGNMENT)?;
+        self.sections.push(SectionEntry { name: name.to_owned(), offset: self.get_length(), length: 0 });
+        Ok(())
+    }
+
+    /// Begins a section called `name` and appends `values` to it.
+    pub fn write_section<T: Pod>(&mut self, name: &str, values: &[T]) -> io::Result<()> {
+        self.begin_section(name)?;
+        self.write_slice(values)
+    }
+
+    /// Appends `values` to the current section.
+    pub fn write_slice<T: Pod>(&mut self, values: &[T]) -> io::Result<()> {
+        self.write_all(bytemuck::cast_slice(values))
+    }
+
+    /// Appends zeros up to a multiple of `alignment`, which divides [`SECTION_ALIGNMENT`].
+    pub fn align(&mut self, alignment: usize) -> io::Result<()> {
+        let padding = self.buffer.len().next_multiple_of(alignment) - self.buffer.len();
+        self.write_all(&[0; SECTION_ALIGNMENT][..padding])
+    }
+
+    /// Returns the bytes written to the current section.
+    pub fn get_section_length(&self) -> u64 {
+        self.sections.last().map_or(0, |section| self.get_length() - section.offset)
+    }
+
+    /// Completes the file without syncing it. Returns the file and a hash of its content.
+    pub fn finish(mut self) -> io::Result<(Box<dyn File>, u128)> {
+        self.end_section();
+        let data_length = self.get_length();
+        self.append_checksums();
+        let mut hasher = Xxh3::new();
+        hasher.update(bytemuck::cast_slice(&self.checksums));
+        hasher.update(&postcard::to_stdvec(&self.sections).map_err(io::Error::other)?);
+        let content_hash = hasher.digest128();
+
+        let directory = Directory { data_length, content_hash, sections: self.sections };
+        let directory = postcard::to_stdvec(&directory).map_err(io::Error::other)?;
+        let trailer = Trailer {
+            directory_length: directory.len() as u64,
+            directory_checksum: xxh3_64(&directory),
+            version: FORMAT_VERSION,
+            magic: MAGIC,
+        };
+        self.buffer.extend_from_slice(bytemuck::cast_slice(&self.checksums));
+        self.buffer.extend_from_slice(&directory);
+        self.buffer.extend_from_slice(bytemuck::bytes_of(&trailer));
+        self.file.write_all_at(&self.buffer, self.flushed_length)?;
+        Ok((self.file, content_hash))
+    }
+
+    fn get_length(&self) -> u64 {
+        self.flushed_length + self.buffer.len() as u64
+    }
+
+    fn end_section(&mut self) {
+        let length = self.get_section_length();
+        if let Some(section) = self.sections.last_mut() {
+            section.length = length;
+        }
+    }
+
+    fn append_checksums(&mut self) {
+        for block in self.buffer.chunks(BLOCK_BYTES) {
+            self.checksums.push(compute_block_checksum(self.checksums.len(), block));
+        }
+    }
+}
+
+impl Write for BlockFileWriter {
+    #[inline]
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let length = data.len().min(BUFFER_BYTES - self.buffer.len());
+        self.buffer.extend_from_slice(&data[..length]);
+        if self.buffer.len() == BUFFER_BYTES {
+            self.append_checksums();
+            self.file.write_all_at(&self.buffer, self.flushed_length)?;
+            self.flushed_length += BUFFER_BYTES as u64;
+            self.buffer.clear();
+        }
+        Ok(length)
+    }
+
+    /// Does nothing: the file is readable only after [`BlockFileWriter::finish`].
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
