@@ -11,6 +11,7 @@
 mod clock;
 mod disk;
 mod network;
+pub mod system;
 mod tasks;
 
 use std::sync::Arc;

@@ -14,7 +14,8 @@ pub const MAX_FRAME_BYTES: usize = 256 << 20;
 
 /// The sending half of a connection.
 pub trait FrameSender: Send {
-    /// Sends `frames` in order, in as few system calls as possible.
+    /// Sends `frames` in order, in as few system calls as possible. After an error, or if the future is dropped before
+    /// it completes, the connection must not be used for sending again.
     fn send<'a>(&'a mut self, frames: &'a [Bytes]) -> BoxFuture<'a, io::Result<()>>;
 }
 
@@ -24,7 +25,7 @@ pub trait FrameReceiver: Send {
     fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>>;
 }
 
-/// A connection. It closes when it, or both of its halves, are dropped.
+/// A connection. Dropping it, or its sending half, ends the stream of frames that the peer receives.
 pub trait Connection: FrameSender + FrameReceiver {
     /// Splits the connection, and moves its I/O to the executor of the calling task.
     fn split(self: Box<Self>) -> io::Result<(Box<dyn FrameSender>, Box<dyn FrameReceiver>)>;
@@ -34,6 +35,9 @@ pub trait Connection: FrameSender + FrameReceiver {
 pub trait Listener: Send {
     /// Returns the next incoming connection.
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Connection>>>;
+
+    /// Returns the address that is listened on, with the chosen port if port 0 was requested.
+    fn get_local_address(&self) -> io::Result<String>;
 }
 
 /// A network whose addresses have the form `host:port`.

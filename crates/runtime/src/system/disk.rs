@@ -1,0 +1,127 @@
+//! The operating system's file system.
+
+use std::any::Any;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::time::SystemTime;
+use std::{fs, io};
+
+use bytes::Bytes;
+
+use crate::{Disk, DiskSpace, File, FileIdentity};
+
+pub(super) struct SystemDisk;
+
+struct SystemFile(fs::File);
+
+/// Reports an exceeded quota as a full disk, because the caller's remedy is the same.
+fn convert_quota_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::QuotaExceeded => io::Error::new(io::ErrorKind::StorageFull, error),
+        _ => error,
+    }
+}
+
+/// Returns a function that adds `path` to the message of an error and keeps its kind.
+fn add_path(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        let error = convert_quota_error(error);
+        io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+    }
+}
+
+fn open_for_update(path: &Path, options: &mut fs::OpenOptions) -> io::Result<fs::File> {
+    options.read(true).write(true).open(path).map_err(add_path(path))
+}
+
+impl File for SystemFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(data, offset).map_err(convert_quota_error)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length).map_err(convert_quota_error)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data().map_err(convert_quota_error)
+    }
+}
+
+impl Disk for SystemDisk {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(SystemFile(open_for_update(path, fs::File::options().create(true).truncate(true))?)))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(SystemFile(open_for_update(path, &mut fs::File::options())?)))
+    }
+
+    #[allow(unsafe_code)]
+    fn map_file(&self, path: &Path) -> io::Result<Bytes> {
+        let file = fs::File::open(path).map_err(add_path(path))?;
+        // SAFETY: the contract of `map_file` is that the file is never written again, and the lock on the data
+        // directory keeps other nodes away from it.
+        let mapping = unsafe { memmap2::Mmap::map(&file) }.map_err(add_path(path))?;
+        Ok(Bytes::from_owner(mapping))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path).map_err(add_path(path))
+    }
+
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        fs::rename(source, target).map_err(add_path(source))
+    }
+
+    fn get_file_identity(&self, path: &Path) -> io::Result<FileIdentity> {
+        let metadata = fs::metadata(path).map_err(add_path(path))?;
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Ok(FileIdentity { inode: metadata.ino(), birth_time_ns: birth_time.map_or(0, |time| time.as_nanos() as u64) })
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir_all(path).map_err(add_path(path))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(path)
+            .map_err(add_path(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir_all(path).map_err(add_path(path))
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        // The parent of a relative path with one component is the empty path.
+        let path = if path.as_os_str().is_empty() { Path::new(".") } else { path };
+        fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(add_path(path))
+    }
+
+    fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let file = open_for_update(path, fs::File::options().create(true))?;
+        file.try_lock().map_err(io::Error::from).map_err(add_path(path))?;
+        Ok(Box::new(file))
+    }
+
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::statvfs(path).map_err(io::Error::from).map_err(add_path(path))?;
+        Ok(DiskSpace {
+            available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+            total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+        })
+    }
+}

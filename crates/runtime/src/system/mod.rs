@@ -1,0 +1,34 @@
+//! The production implementation: the operating system's clocks, files, TCP sockets and threads.
+
+mod clock;
+mod disk;
+mod network;
+mod tasks;
+
+use std::sync::Arc;
+
+use crate::{Random, Runtime};
+
+/// Creates the runtime of this process. The calling tokio runtime becomes the shared worker threads.
+///
+/// # Panics
+///
+/// Panics outside a tokio runtime, or if the threads of the blocking pools cannot be started.
+pub fn create_runtime() -> Runtime {
+    Runtime {
+        clock: Arc::new(clock::SystemClock::new()),
+        disk: Arc::new(disk::SystemDisk),
+        network: Arc::new(network::TcpNetwork),
+        random: Arc::new(SystemRandom),
+        tasks: Arc::new(tasks::SystemTasks::new()),
+    }
+}
+
+/// A generator per thread, seeded by the operating system.
+struct SystemRandom;
+
+impl Random for SystemRandom {
+    fn generate_u64(&self) -> u64 {
+        rand::random()
+    }
+}

@@ -1,0 +1,98 @@
+//! Tokio executors and thread pools.
+
+use std::num::NonZero;
+use std::thread;
+
+use tokio::runtime::{Builder, Handle};
+
+use crate::{BoxFuture, Pool, Tasks};
+
+/// Jobs of [`Pool::Disk`] mostly wait for `fdatasync`, so its size does not depend on the core count.
+const DISK_THREAD_COUNT: usize = 8;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+pub(super) struct SystemTasks {
+    workers: Handle,
+    parallelism: usize,
+    log_jobs: flume::Sender<Job>,
+    disk_jobs: flume::Sender<Job>,
+    compute_jobs: flume::Sender<Job>,
+    background_jobs: flume::Sender<Job>,
+}
+
+impl SystemTasks {
+    pub(super) fn new() -> Self {
+        let parallelism = thread::available_parallelism().map_or(1, NonZero::get);
+        Self {
+            workers: Handle::current(),
+            parallelism,
+            log_jobs: start_pool("log", 1, || ()),
+            disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
+            compute_jobs: start_pool("compute", parallelism, || ()),
+            background_jobs: start_pool("background", parallelism, lower_thread_priority),
+        }
+    }
+}
+
+/// Starts threads that run the jobs sent to the result, until it is dropped. Callers bound the jobs that they submit.
+///
+/// All threads start at once, because a thread inherits the priority of the thread that starts it.
+fn start_pool(name: &str, thread_count: usize, initialize_thread: fn()) -> flume::Sender<Job> {
+    let (sender, receiver) = flume::unbounded::<Job>();
+    for _ in 0..thread_count {
+        let receiver = receiver.clone();
+        start_thread(name, move || {
+            initialize_thread();
+            receiver.into_iter().for_each(|job| job());
+        });
+    }
+    sender
+}
+
+fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
+    if let Err(error) = thread::Builder::new().name(name.to_owned()).spawn(body) {
+        panic!("cannot start thread `{name}`: {error}");
+    }
+}
+
+/// Only Linux has a nice value per thread.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(10) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+impl Tasks for SystemTasks {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.workers.spawn(task);
+    }
+
+    fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
+        start_thread(name, move || {
+            let executor = Builder::new_current_thread().enable_all().build();
+            executor.expect("cannot create the executor of a dedicated thread").block_on(task);
+        });
+    }
+
+    fn spawn_blocking(&self, pool: Pool, job: Job) {
+        let jobs = match pool {
+            Pool::Log => &self.log_jobs,
+            Pool::Disk => &self.disk_jobs,
+            Pool::Compute => &self.compute_jobs,
+            Pool::Background => &self.background_jobs,
+        };
+        assert!(jobs.send(job).is_ok(), "every thread of pool {pool:?} has panicked");
+    }
+
+    fn get_parallelism(&self) -> usize {
+        self.parallelism
+    }
+
+    fn abort_process(&self, reason: &str) {
+        tracing::error!(reason, "stopping the process");
+        eprintln!("fatal: {reason}");
+        std::process::exit(1);
+    }
+}
