@@ -1,0 +1,133 @@
+//! Reads one column.
+
+use std::ops::Range;
+
+use raftsearch_blockfile::{Corruption, Section};
+use smallvec::SmallVec;
+
+use crate::filter::ValueSet;
+use crate::format::{ColumnDescriptor, ColumnLayout};
+
+/// Ascending, disjoint, non-empty ranges of ordinals.
+pub(crate) type OrdinalRanges = SmallVec<[Range<u32>; 4]>;
+
+/// An array of ordinals.
+pub(crate) enum Ordinals<'a> {
+    U8(&'a [u8]),
+    U16(&'a [u16]),
+    U32(&'a [u32]),
+}
+
+/// The values of a range of rows.
+pub(crate) struct Entries<'a> {
+    /// The row of each ordinal, or `None` if there is exactly one ordinal per row.
+    pub(crate) rows: Option<&'a [u32]>,
+    pub(crate) ordinals: Ordinals<'a>,
+}
+
+pub(crate) struct Column<'a> {
+    section: &'a Section,
+    descriptor: ColumnDescriptor,
+    layout: ColumnLayout,
+}
+
+impl<'a> Column<'a> {
+    pub(crate) fn open(section: &'a Section, descriptor: ColumnDescriptor, row_count: u32) -> Result<Self, Corruption> {
+        let layout = descriptor.compute_layout(row_count);
+        if layout.end > section.len() || descriptor.value_count == u32::MAX {
+            return Err(section.create_error(format_args!("column {descriptor:?} does not fit")));
+        }
+        Ok(Self { section, descriptor, layout })
+    }
+
+    /// Returns the encoded value of `ordinal`, which is not 0.
+    pub(crate) fn read_value(&self, ordinal: u32) -> Result<&'a [u8], Corruption> {
+        let width = self.layout.offset_width;
+        let offsets = self.section.read(self.layout.offsets_start + (ordinal as usize - 1) * width, 2 * width)?;
+        let decode = |bytes: &[u8]| bytes.iter().rev().fold(0, |offset, &byte| offset << 8 | usize::from(byte));
+        let (start, end) = (decode(&offsets[..width]), decode(&offsets[width..]));
+        self.section.read(self.layout.dictionary_start.saturating_add(start), end.wrapping_sub(start))
+    }
+
+    /// Returns the ordinals whose values are in `values`.
+    pub(crate) fn find_ordinals(&self, values: &ValueSet) -> Result<OrdinalRanges, Corruption> {
+        let mut ranges = OrdinalRanges::new();
+        let mut push_range = |range: Range<u32>| match ranges.last_mut() {
+            _ if range.is_empty() => {}
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => ranges.push(range),
+        };
+        let value_count = self.descriptor.value_count;
+        match values {
+            ValueSet::Range { start, end } => push_range(self.find_lower_bound(start)?..self.find_lower_bound(end)?),
+            ValueSet::Points(points) if points.len() < value_count as usize => {
+                for point in points {
+                    let ordinal = self.find_lower_bound(point)?;
+                    if ordinal <= value_count && self.read_value(ordinal)? == point {
+                        push_range(ordinal..ordinal + 1);
+                    }
+                }
+            }
+            ValueSet::Points(_) => {
+                for ordinal in 1..=value_count {
+                    if values.contains(self.read_value(ordinal)?) {
+                        push_range(ordinal..ordinal + 1);
+                    }
+                }
+            }
+        }
+        Ok(ranges)
+    }
+
+    /// Returns the first ordinal whose value is not less than `value`, or the one after the last.
+    fn find_lower_bound(&self, value: &[u8]) -> Result<u32, Corruption> {
+        find_partition_point(1..self.descriptor.value_count + 1, |ordinal| Ok(self.read_value(ordinal)? < value))
+    }
+
+    /// Returns the values of `rows`, which lie within the section's rows.
+    pub(crate) fn read_entries(&self, rows: &Range<u32>) -> Result<Entries<'a>, Corruption> {
+        let entry_count = self.descriptor.sparse_entry_count;
+        if entry_count == 0 {
+            return Ok(Entries { rows: None, ordinals: self.read_ordinals(rows)? });
+        }
+        let locate_row = |entry: u32| self.layout.rows_start + entry as usize * size_of::<u32>();
+        let find_first_entry = |first: u32, row: u32| {
+            find_partition_point(first..entry_count, |entry| {
+                Ok(self.section.read_value::<u32>(locate_row(entry))? < row)
+            })
+        };
+        let start = find_first_entry(0, rows.start)?;
+        let entries = start..find_first_entry(start, rows.end)?;
+        let entry_rows = self.section.read_slice::<u32>(locate_row(start), entries.len())?;
+        if !entry_rows.iter().fold(true, |is_valid, row| is_valid & rows.contains(row)) {
+            return Err(self.section.create_error("the rows of a sparse column are not sorted"));
+        }
+        Ok(Entries { rows: Some(entry_rows), ordinals: self.read_ordinals(&entries)? })
+    }
+
+    fn read_ordinals(&self, indexes: &Range<u32>) -> Result<Ordinals<'a>, Corruption> {
+        let offset = self.layout.ordinals_start + indexes.start as usize * self.layout.ordinal_width;
+        Ok(match self.layout.ordinal_width {
+            1 => Ordinals::U8(self.section.read(offset, indexes.len())?),
+            2 => Ordinals::U16(self.section.read_slice(offset, indexes.len())?),
+            _ => Ordinals::U32(self.section.read_slice(offset, indexes.len())?),
+        })
+    }
+}
+
+/// Returns the first index of `range` for which the fallible `is_before` is false.
+#[inline]
+pub(crate) fn find_partition_point(
+    mut range: Range<u32>,
+    mut is_before: impl FnMut(u32) -> Result<bool, Corruption>,
+) -> Result<u32, Corruption> {
+    while range.start < range.end {
+        let middle = range.start.midpoint(range.end);
+        if is_before(middle)? {
+            range.start = middle + 1;
+        } else {
+            range.end = middle;
+        }
+    }
+    Ok(range.start)
+}

@@ -1,0 +1,27 @@
+//! Metadata columns and the evaluation of filters.
+//!
+//! A document's metadata is flattened into `(column, value)` pairs. A column is a dotted path; a list contributes each
+//! of its elements. Values are encoded so that bytewise order is their order, and a [`CompiledFilter`] is therefore a
+//! Boolean tree over sets of byte ranges. It is evaluated on a [`ParsedRow`] in a memtable, and on sorted dictionaries
+//! and arrays of ordinals ([`ColumnsReader`]) in a segment.
+//!
+//! Invariants:
+//!
+//! - Both forms give the same answer for every filter, because they share the encoding and the ranges.
+//! - The bytes of a section depend only on its rows, and its size is linear in the size of their metadata.
+//! - No section, however damaged, causes a panic.
+
+mod column;
+mod filter;
+mod flatten;
+mod format;
+mod reader;
+mod row;
+mod scan;
+mod value;
+mod writer;
+
+pub use filter::CompiledFilter;
+pub use reader::ColumnsReader;
+pub use row::ParsedRow;
+pub use writer::ColumnsWriter;

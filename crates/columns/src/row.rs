@@ -1,0 +1,93 @@
+//! The metadata of one row of a memtable.
+
+use std::iter::from_fn;
+
+use raftsearch_model::Metadata;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::CompiledFilter;
+use crate::filter::Node;
+use crate::flatten::flatten_metadata;
+use crate::value::ColumnKey;
+
+/// A length byte of this value is followed by the length as a `u32`.
+const LONG_LENGTH: u8 = u8::MAX;
+
+/// One row's metadata in the form that filters evaluate.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ParsedRow {
+    /// A Bloom filter of the row's `(column, value)` pairs. It rejects most rows without reading `entries`.
+    signature: u64,
+    /// For each value: its column key, its length and its bytes.
+    entries: Box<[u8]>,
+}
+
+impl ParsedRow {
+    /// Parses `metadata`.
+    pub fn new(metadata: &Metadata) -> Self {
+        let mut signature = 0;
+        let mut entries = SmallVec::<[u8; 256]>::new();
+        flatten_metadata(metadata, &mut Vec::with_capacity(64), |column, value| {
+            signature |= compute_signature(column, value);
+            entries.extend_from_slice(&column.0.to_le_bytes());
+            if value.len() < usize::from(LONG_LENGTH) {
+                entries.push(value.len() as u8);
+            } else {
+                entries.push(LONG_LENGTH);
+                entries.extend_from_slice(&(value.len() as u32).to_le_bytes());
+            }
+            entries.extend_from_slice(value);
+        });
+        Self { signature, entries: entries.as_slice().into() }
+    }
+
+    /// Returns whether the row satisfies `filter`.
+    #[inline]
+    pub fn matches(&self, filter: &CompiledFilter) -> bool {
+        filter.may_match(self.signature) && self.matches_node(&filter.root)
+    }
+
+    /// Returns the argument of [`CompiledFilter::may_match`], for callers that keep signatures in a dense array.
+    pub fn get_signature(&self) -> u64 {
+        self.signature
+    }
+
+    /// Returns the bytes that the row holds on the heap.
+    pub fn get_heap_bytes(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn matches_node(&self, node: &Node) -> bool {
+        match node {
+            Node::And(nodes) => nodes.iter().all(|node| self.matches_node(node)),
+            Node::Or(nodes) => nodes.iter().any(|node| self.matches_node(node)),
+            Node::Not(node) => !self.matches_node(node),
+            Node::Condition { column, values } => {
+                self.iterate_entries().any(|(key, value)| key == *column && values.contains(value))
+            }
+        }
+    }
+
+    pub(crate) fn iterate_entries(&self) -> impl Iterator<Item = (ColumnKey, &[u8])> {
+        let mut remaining = &self.entries[..];
+        from_fn(move || {
+            let (key, rest) = remaining.split_first_chunk()?;
+            let (length, rest) = match rest.split_first()? {
+                (&LONG_LENGTH, rest) => {
+                    rest.split_first_chunk().map(|(bytes, rest)| (u32::from_le_bytes(*bytes), rest))?
+                }
+                (&length, rest) => (length.into(), rest),
+            };
+            let (value, rest) = rest.split_at(length as usize);
+            remaining = rest;
+            Some((ColumnKey(u64::from_le_bytes(*key)), value))
+        })
+    }
+}
+
+/// Returns the bits that `value` of `column` sets in a row's signature.
+pub(crate) fn compute_signature(column: ColumnKey, value: &[u8]) -> u64 {
+    let hash = xxh3_64_with_seed(value, column.0);
+    1 << (hash % 64) | 1 << (hash / 64 % 64) | 1 << (hash / 4096 % 64)
+}
