@@ -1,0 +1,51 @@
+//! The ways in which a proposal or a read fails.
+
+use raftsearch_model::NodeId;
+
+/// Why a proposal has no result. Every variant but `Unknown` guarantees that the entry is never applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// This replica does not lead its group, or is closed.
+    #[error("the replica is not the leader")]
+    NotLeader {
+        /// The probable leader; `None` during an election.
+        hint: Option<NodeId>,
+    },
+    /// This replica has no contact with a majority of its group.
+    #[error("the replica has no contact with a majority")]
+    NoQuorum,
+    /// Too many entries wait to be committed, applied or indexed.
+    #[error("too many entries are pending")]
+    Overloaded,
+    /// The leader's disk is full, or the disks of so many followers that no majority can append.
+    #[error("the disk is full")]
+    DiskFull,
+    /// The entry is empty or larger than [`crate::MAX_ENTRY_BYTES`].
+    #[error("the entry is empty or too large")]
+    InvalidSize,
+    /// The entry was appended, but another leader's entry was committed in its position.
+    #[error("the entry was replaced by another leader's entry")]
+    Dropped,
+    /// The entry was appended and may or may not be committed.
+    #[error("the outcome of the proposal is unknown")]
+    Unknown,
+}
+
+/// Why a ReadIndex request failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// This replica does not lead its group, or is closed.
+    #[error("the replica is not the leader")]
+    NotLeader {
+        /// The probable leader; `None` during an election.
+        hint: Option<NodeId>,
+    },
+    /// This replica has no contact with a majority of its group.
+    #[error("the replica has no contact with a majority")]
+    NoQuorum,
+}
+
+/// The handle is closed, so its applied index no longer advances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the replica is closed")]
+pub struct ClosedError;

@@ -1,0 +1,89 @@
+//! The interface between a group's log and the state that is built from it.
+
+use std::any::Any;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_model::LogIndex;
+use raftsearch_runtime::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+
+/// A state machine's read side, which callers downcast to its concrete type.
+pub type Reader = Arc<dyn Any + Send + Sync>;
+
+/// Everything that is needed to open a state machine at one log index, on any node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Opaque state. It is stored in the WAL and kept in memory, so it should be small and must be below 32 MiB.
+    pub data: Bytes,
+    /// The names of immutable files in the replica's directory. A name never gets different content, on any node.
+    pub files: Vec<String>,
+}
+
+/// Whether a state machine's background work keeps up with its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Pressure {
+    /// Proposals are accepted.
+    #[default]
+    Normal,
+    /// A leader refuses proposals as overloaded. Committed entries are still applied.
+    RefuseProposals,
+    /// In addition, no entry is applied until the pressure falls. This bounds a follower's memory.
+    PauseApply,
+}
+
+/// The deterministic state of one replica.
+///
+/// All calls come from one task at a time, never from the driver. After a state machine is dropped, its background work
+/// must not remove or change any named file, because a successor may have opened the directory.
+pub trait StateMachine: Send {
+    /// Applies the committed entry at `index`, and returns the output for its proposer. Indexes increase and may skip
+    /// any distance. An error means that the local state is damaged: the replica is then rebuilt from a peer.
+    fn apply(&mut self, index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes>;
+
+    /// Makes all entries through `applied_index` visible to the reader. It ends each batch, including a batch that has
+    /// only entries of Raft's own.
+    fn publish(&mut self, applied_index: LogIndex);
+
+    /// Captures the state at the last published index. The call must be cheap. The future runs while further entries
+    /// are applied, and completes once the files and their directory entries are durable. At most one is in flight. A
+    /// failed checkpoint is retried later.
+    fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>>;
+
+    /// Allows the removal of every file that neither the current state nor `retained_files` needs. Until the next call,
+    /// `retained_files` and the files of later checkpoints must stay; before the first call, those of the opened
+    /// checkpoint. It is never called while a checkpoint is in flight, and it runs on `Pool::Disk`.
+    fn remove_unused_files(&mut self, _retained_files: &[String]) {}
+
+    /// Returns the back pressure. It is read after each batch, and polled while it is not [`Pressure::Normal`].
+    fn get_pressure(&self) -> Pressure {
+        Pressure::Normal
+    }
+
+    /// Returns the read side. It is called once, after opening.
+    fn get_reader(&self) -> Reader;
+}
+
+/// Opens the state machines of all groups. Both methods run on `Pool::Disk` and may block.
+pub trait StateMachineFactory: Send + Sync {
+    /// Opens a state machine at `checkpoint`, or an empty one. `publish` follows at once, with the checkpoint's index.
+    ///
+    /// `directory` exists and may contain leftover files. Opening an empty state machine should not sync anything,
+    /// because hundreds are created at once. An error means that the local files are damaged.
+    fn open(
+        &self,
+        group: GroupId,
+        descriptor: &Bytes,
+        directory: &Path,
+        checkpoint: Option<&Checkpoint>,
+    ) -> anyhow::Result<Box<dyn StateMachine>>;
+
+    /// Verifies every checksum of the checkpoint file at `path`, whose file name may differ from the checkpoint's. It is
+    /// called for each received file, and for the local files of a damaged replica.
+    fn verify_file(&self, _group: GroupId, _path: &Path) -> anyhow::Result<()> {
+        Ok(())
+    }
+}

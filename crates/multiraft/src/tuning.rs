@@ -1,0 +1,94 @@
+//! Timeouts and limits.
+
+use std::time::Duration;
+
+/// The timeouts and limits of one node. No safety property depends on them.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The period of the driver's tick, which sends one heartbeat frame to each peer.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a follower suspects its leader. A closed connection is suspected at once.
+    pub election_timeout: Duration,
+    /// The delay between the turns of the followers of a suspected leader.
+    pub campaign_interval: Duration,
+    /// The time without a majority's acknowledgements after which a leader steps down.
+    pub quorum_timeout: Duration,
+    /// The duration of one WAL append above which the disk counts as slow, and the node gives up its leaderships.
+    pub slow_disk_timeout: Duration,
+    /// The time that a slow disk must be fast again before its node receives leaderships.
+    pub slow_disk_penalty: Duration,
+    /// The longest time that a shutdown waits for leadership transfers.
+    pub shutdown_timeout: Duration,
+    /// The size of one WAL segment file.
+    pub wal_segment_bytes: u32,
+    /// A group is checkpointed once this many WAL bytes follow its oldest entry that no checkpoint covers. This bounds
+    /// the work of a restart.
+    pub checkpoint_wal_bytes: u64,
+    /// The WAL bytes that are kept so that a returning follower needs no snapshot.
+    pub retained_wal_bytes: u64,
+    /// The WAL bytes that are kept for a live follower that lags or receives a snapshot.
+    pub max_wal_bytes: u64,
+    /// The bytes of committed entries that stay in memory for lagging followers. Older ones are read from the WAL.
+    pub entry_cache_bytes: u64,
+    /// The unapplied bytes of one group above which its leader refuses proposals and its followers stop appending.
+    pub max_group_unapplied_bytes: u64,
+    /// The same limit for the sum over all groups of the node.
+    pub max_node_unapplied_bytes: u64,
+    /// The size at which a batch of entries for one follower is split.
+    pub max_append_bytes: u64,
+    /// The size of one piece of a snapshot file.
+    pub snapshot_chunk_bytes: u32,
+    /// The rate at which a node receives snapshot files, and separately the rate at which it sends them.
+    pub snapshot_bytes_per_second: u64,
+    /// The number of snapshots that a node receives at once.
+    pub max_concurrent_snapshots: usize,
+    /// The number of checkpoints that a node writes at once.
+    pub max_concurrent_checkpoints: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(50),
+            election_timeout: Duration::from_millis(350),
+            campaign_interval: Duration::from_millis(20),
+            quorum_timeout: Duration::from_millis(1000),
+            slow_disk_timeout: Duration::from_millis(1000),
+            slow_disk_penalty: Duration::from_secs(10),
+            shutdown_timeout: Duration::from_secs(2),
+            wal_segment_bytes: 32 << 20,
+            checkpoint_wal_bytes: 192 << 20,
+            retained_wal_bytes: 256 << 20,
+            max_wal_bytes: 8 << 30,
+            entry_cache_bytes: 64 << 20,
+            max_group_unapplied_bytes: 32 << 20,
+            max_node_unapplied_bytes: 256 << 20,
+            max_append_bytes: 1 << 20,
+            snapshot_chunk_bytes: 1 << 20,
+            snapshot_bytes_per_second: 128 << 20,
+            max_concurrent_snapshots: 4,
+            max_concurrent_checkpoints: 2,
+        }
+    }
+}
+
+impl Tuning {
+    /// Returns sizes so small that a few hundred entries cause checkpoints, WAL reads, truncation and snapshots.
+    pub fn create_for_small_logs() -> Self {
+        Self {
+            wal_segment_bytes: 8 << 10,
+            checkpoint_wal_bytes: 16 << 10,
+            retained_wal_bytes: 32 << 10,
+            max_wal_bytes: 1 << 20,
+            entry_cache_bytes: 2 << 10,
+            max_append_bytes: 2 << 10,
+            snapshot_chunk_bytes: 2 << 10,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the number of ticks that cover `duration`, at least 1.
+    pub(crate) fn count_ticks(&self, duration: Duration) -> u64 {
+        (duration.as_nanos().div_ceil(self.heartbeat_interval.as_nanos().max(1)) as u64).max(1)
+    }
+}
