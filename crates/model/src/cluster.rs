@@ -1,11 +1,12 @@
 //! The state of nodes and replicas. These types serialize to the JSON of the public interface.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{LogIndex, NodeId, ShardId};
 
 /// A node's state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     /// The node responds.
@@ -17,9 +18,10 @@ pub enum NodeState {
 }
 
 /// A member of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     /// The node's id.
+    #[schema(value_type = u64)]
     pub id: NodeId,
     /// The node's zone, if it was given one.
     pub zone: Option<String>,
@@ -28,7 +30,7 @@ pub struct NodeStatus {
 }
 
 /// A replica's state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
     /// The replica serves searches.
@@ -40,13 +42,15 @@ pub enum ReplicaState {
 }
 
 /// One replica of a shard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaStatus {
     /// The node that holds the replica.
+    #[schema(value_type = u64)]
     pub node: NodeId,
     /// The replica's state.
     pub state: ReplicaState,
     /// The last log index that the replica has applied; 0 if it is down.
+    #[schema(value_type = u64)]
     pub applied_index: LogIndex,
     /// On request, a hash over the replica's documents and indexes at `applied_index`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -54,11 +58,13 @@ pub struct ReplicaStatus {
 }
 
 /// One shard of a collection.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ShardStatus {
     /// The shard's number.
+    #[schema(value_type = u32)]
     pub shard: ShardId,
     /// The node that leads the shard's group, if any.
+    #[schema(value_type = Option<u64>)]
     pub leader: Option<NodeId>,
     /// The replicas.
     pub replicas: Vec<ReplicaStatus>,

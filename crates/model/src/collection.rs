@@ -1,9 +1,10 @@
 //! Collection settings.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// How vectors are compared. A higher score is always better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Metric {
     /// Cosine similarity.
@@ -15,25 +16,47 @@ pub enum Metric {
     L2,
 }
 
-/// A request to create a collection.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A request to create a collection. Its JSON form has the same fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CollectionRequest {
     /// The length of every vector.
     pub dimensions: u32,
     /// How vectors are compared.
+    #[serde(default)]
     pub metric: Metric,
     /// The shard count; by default 4 per node.
     pub shards: Option<u32>,
     /// The replicas per shard; by default 3, or the node count if that is smaller.
     pub replicas: Option<u32>,
     /// Whether every document and search names a tenant.
+    #[serde(default)]
     pub multi_tenant: bool,
-    /// The analyzer's name.
+    /// The analyzer's name; by default `standard`.
+    #[serde(default = "get_default_analyzer")]
     pub analyzer: String,
 }
 
+impl CollectionRequest {
+    /// Creates a request with the default value of every other setting.
+    pub fn new(dimensions: u32) -> Self {
+        Self {
+            dimensions,
+            metric: Metric::default(),
+            shards: None,
+            replicas: None,
+            multi_tenant: false,
+            analyzer: get_default_analyzer(),
+        }
+    }
+}
+
+fn get_default_analyzer() -> String {
+    "standard".to_owned()
+}
+
 /// The settings of a collection, fixed at its creation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CollectionSettings {
     /// The length of every vector.
     pub dimensions: u32,

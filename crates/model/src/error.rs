@@ -1,6 +1,9 @@
 //! The errors of the public interface.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::ShardId;
 
@@ -8,7 +11,7 @@ use crate::ShardId;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The machine-readable cause of an [`Error`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// The request is malformed or does not fit the collection.
@@ -43,6 +46,31 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// The write was refused because a disk is full. It was not applied.
     DiskFull,
+}
+
+impl ErrorCode {
+    /// Returns the HTTP status of a response that carries this code.
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest | Self::InvalidToken => 400,
+            Self::Unauthenticated => 401,
+            Self::Forbidden => 403,
+            Self::NotFound | Self::CollectionNotFound => 404,
+            Self::VersionConflict | Self::AlreadyExists | Self::IdempotencyConflict => 409,
+            Self::TooLarge => 413,
+            Self::Overloaded => 429,
+            Self::NoQuorum | Self::ShardsUnreachable => 503,
+            Self::TokenNotReached | Self::OutcomeUnknown => 504,
+            Self::DiskFull => 507,
+        }
+    }
+}
+
+impl fmt::Display for ErrorCode {
+    /// Writes the code as it appears in JSON, such as `no_quorum`.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// A failed request.

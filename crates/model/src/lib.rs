@@ -1,15 +1,18 @@
 //! Documents, filters, tokens, requests and errors.
 //!
 //! The `serde` implementations of these types define their binary form in the log and between nodes, unless a type
-//! says that it is JSON.
+//! says that it is JSON. The [`json`] module has the forms of the HTTP interface, and [`limits`] has its size limits.
 
 mod cluster;
 mod collection;
 mod document;
 mod error;
 mod filter;
+pub mod json;
+pub mod limits;
 mod search;
 mod token;
+mod validation;
 mod write;
 
 pub use cluster::*;
@@ -19,6 +22,7 @@ pub use error::*;
 pub use filter::*;
 pub use search::*;
 pub use token::*;
+pub use validation::check_collection_name;
 pub use write::*;
 
 /// A node's id, as the operator gave it.

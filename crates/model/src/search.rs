@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Document, Filter, LogIndex, ShardId, Token};
 
 /// What a search guarantees beyond its tokens and a prefix of each shard's log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Consistency {
     /// Every hit was the document's current version at some instant during the search.
@@ -83,6 +84,13 @@ impl Default for SearchRequest {
             include_vector: false,
             include_positions: false,
         }
+    }
+}
+
+impl SearchRequest {
+    /// Returns whether the search fuses a keyword ranking and a vector ranking.
+    pub fn is_hybrid(&self) -> bool {
+        self.text.is_some() && self.vector.is_some()
     }
 }
 

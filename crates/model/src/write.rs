@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Content, DocumentKey, LogIndex, Token};
 
@@ -44,7 +45,7 @@ impl Default for WriteOptions {
 }
 
 /// The effect of an applied [`Operation`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteEffect {
     /// A put created the document.

@@ -1,0 +1,52 @@
+//! The JSON forms of the responses that describe the cluster and its collections.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CollectionSettings, NodeStatus, ShardStatus};
+
+/// The members of the cluster.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = Cluster)]
+pub struct ClusterJson {
+    /// The nodes, in ascending order of id.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// The names of all collections.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = CollectionList)]
+pub struct CollectionListJson {
+    /// The names, in ascending order.
+    pub collections: Vec<String>,
+}
+
+/// A collection.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = Collection)]
+pub struct CollectionJson {
+    /// The collection's name.
+    pub name: String,
+    /// The settings.
+    #[serde(flatten)]
+    pub settings: CollectionSettings,
+    /// The live documents of all tenants. The response to a creation omits it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub document_count: Option<u64>,
+}
+
+/// The shards of a collection.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = ShardList)]
+pub struct ShardListJson {
+    /// The shards, in ascending order.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// The response to a request that has no other result.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = Success)]
+pub struct SuccessJson {
+    /// Always true.
+    pub ok: bool,
+}

@@ -1,0 +1,40 @@
+//! The JSON form of an error.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Error, ErrorCode};
+
+/// The body of every failed request.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = ErrorResponse)]
+pub struct ErrorResponseJson {
+    /// The error.
+    pub error: ErrorJson,
+}
+
+/// An error.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = Error)]
+pub struct ErrorJson {
+    code: ErrorCode,
+    /// A description that names the field and the value.
+    message: String,
+    /// All affected shards, for `shards_unreachable` and `token_not_reached`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unreachable_shards: Option<Vec<u32>>,
+}
+
+impl From<Error> for ErrorResponseJson {
+    fn from(Error { code, message, unreachable_shards }: Error) -> Self {
+        let names_shards = matches!(code, ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached);
+        Self { error: ErrorJson { code, message, unreachable_shards: names_shards.then_some(unreachable_shards) } }
+    }
+}
+
+impl From<ErrorResponseJson> for Error {
+    fn from(ErrorResponseJson { error }: ErrorResponseJson) -> Self {
+        let unreachable_shards = error.unreachable_shards.unwrap_or_default();
+        Self { code: error.code, message: error.message, unreachable_shards }
+    }
+}

@@ -1,0 +1,22 @@
+//! The JSON forms of the HTTP interface, shared by the server and the client.
+//!
+//! Each `*Json` type defines one form and its OpenAPI schema. The `encode_*` and `decode_*` functions convert between
+//! bytes and the types of this crate, and borrow instead of copying where they can. A request with an unknown field is
+//! refused; a response with one is accepted. In a request, `null` means the same as an absent field.
+
+mod cluster;
+mod document;
+mod error;
+mod filter;
+mod parse;
+mod search;
+mod value;
+mod write;
+
+pub use cluster::*;
+pub use document::*;
+pub use error::*;
+pub use filter::*;
+pub use parse::*;
+pub use search::*;
+pub use write::*;

@@ -1,0 +1,175 @@
+//! The JSON forms of bulk lines and of write results.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::document::{ContentJson, TextJson, TextSchema};
+use super::error::ErrorResponseJson;
+use super::parse::{append, decode, encode, format_tenant, parse_tenant, strip_byte_order_mark};
+use crate::limits::{MAX_BULK_LINES, check_limit};
+use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult};
+
+/// The kind of a bulk line.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum OperationKind {
+    #[default]
+    Put,
+    Patch,
+    Delete,
+}
+
+/// One line of a bulk request.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = BulkLine)]
+pub struct BulkLineJson<'a> {
+    /// By default `put`.
+    op: Option<OperationKind>,
+    id: Cow<'a, str>,
+    /// Required exactly in a multi-tenant collection.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<Cow<'a, str>>,
+    /// The version that the document must have; 0 means that it must not exist.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    if_version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<TextSchema>)]
+    text: Option<TextJson<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<f32>>)]
+    vector: Option<Cow<'a, [f32]>>,
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    metadata: Option<&'a RawValue>,
+}
+
+/// A committed write.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = WriteResult)]
+pub struct WriteResultJson {
+    /// A search that carries this token reflects the write.
+    token: String,
+    /// The document's shard.
+    shard: u32,
+    /// The log index of the write in its shard.
+    version: u64,
+    result: WriteEffect,
+}
+
+impl From<WriteResult> for WriteResultJson {
+    fn from(WriteResult { token, effect }: WriteResult) -> Self {
+        Self { token: token.to_string(), shard: token.shard, version: token.index, result: effect }
+    }
+}
+
+impl TryFrom<WriteResultJson> for WriteResult {
+    type Error = Error;
+
+    fn try_from(json: WriteResultJson) -> Result<Self> {
+        Ok(Self { token: json.token.parse()?, effect: json.result })
+    }
+}
+
+/// The outcome of one bulk line.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+#[schema(as = BulkItem)]
+enum BulkItemJson {
+    Committed(WriteResultJson),
+    Failed(ErrorResponseJson),
+}
+
+/// The outcome of a bulk request.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = BulkResponse)]
+pub struct BulkResponseJson {
+    /// Whether any item is an error.
+    errors: bool,
+    /// One item for each line that is not blank, in order.
+    items: Vec<BulkItemJson>,
+    /// The newest token of each shard that was written.
+    tokens: Vec<String>,
+}
+
+/// Appends `operation` to the body of a bulk request.
+pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
+    let (kind, ContentJson { text, vector, metadata }) = match &operation.change {
+        Change::Put(content) => (OperationKind::Put, ContentJson::new(content)),
+        Change::Patch(content) => (OperationKind::Patch, ContentJson::new(content)),
+        Change::Delete => (OperationKind::Delete, ContentJson { text: None, vector: None, metadata: None }),
+    };
+    let (id, tenant) = (operation.key.id.as_str().into(), format_tenant(&operation.key.tenant));
+    let if_version = operation.if_version;
+    append(&BulkLineJson { op: Some(kind), id, tenant, if_version, text, vector, metadata }, body);
+    body.push(b'\n');
+}
+
+/// Decodes one line of a bulk request.
+pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
+    let BulkLineJson { op, id, tenant, if_version, text, vector, metadata } = decode(line)?;
+    let content = ContentJson { text, vector, metadata }.into_content()?;
+    let change = match op.unwrap_or_default() {
+        OperationKind::Put => Change::Put(content),
+        OperationKind::Patch => Change::Patch(content),
+        OperationKind::Delete if content == Default::default() => Change::Delete,
+        OperationKind::Delete => {
+            return Err(Error::invalid_request("`op` is \"delete\", which takes no `text`, `vector` or `metadata`"));
+        }
+    };
+    Ok(Operation { key: DocumentKey::new(parse_tenant(tenant)?, id), change, if_version })
+}
+
+/// Decodes a bulk request into one item for each line that is not blank. A malformed line fails alone.
+pub fn decode_bulk_request(body: &[u8]) -> Result<Vec<Result<Operation>>> {
+    let body = strip_byte_order_mark(body);
+    let split_lines = || {
+        let mut start = 0;
+        let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+        let lines = ends.map(move |end| body[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
+        lines.zip(1_usize..).filter(|(line, _)| !line.is_empty())
+    };
+    let line_count = split_lines().count();
+    check_limit("the line count of the bulk request", line_count, MAX_BULK_LINES)?;
+    let mut items = Vec::with_capacity(line_count);
+    items.extend(split_lines().map(|(line, line_number)| {
+        decode_bulk_line(line).map_err(|error| Error::new(error.code, format!("line {line_number}: {error}")))
+    }));
+    Ok(items)
+}
+
+/// Encodes the response to a bulk request from the outcomes of its lines.
+pub fn encode_bulk_response(outcomes: Vec<Result<WriteResult>>) -> Vec<u8> {
+    let mut newest_tokens = BTreeMap::new();
+    for WriteResult { token, .. } in outcomes.iter().flatten() {
+        let newest = newest_tokens.entry(token.shard).or_insert(*token);
+        newest.index = newest.index.max(token.index);
+    }
+    let errors = outcomes.iter().any(Result::is_err);
+    let items = outcomes.into_iter().map(|outcome| match outcome {
+        Ok(result) => BulkItemJson::Committed(result.into()),
+        Err(error) => BulkItemJson::Failed(error.into()),
+    });
+    let tokens = newest_tokens.values().map(ToString::to_string).collect();
+    encode(&BulkResponseJson { errors, items: items.collect(), tokens })
+}
+
+/// Decodes the response to a bulk request into the outcomes of its lines.
+pub fn decode_bulk_response(body: &[u8]) -> Result<Vec<Result<WriteResult>>> {
+    let items = decode::<BulkResponseJson>(body)?.items.into_iter();
+    items
+        .map(|item| match item {
+            BulkItemJson::Committed(result) => result.try_into().map(Ok),
+            BulkItemJson::Failed(error) => Ok(Err(error.into())),
+        })
+        .collect()
+}
+
+/// Decodes the response to a single write.
+pub fn decode_write_result(body: &[u8]) -> Result<WriteResult> {
+    decode::<WriteResultJson>(body)?.try_into()
+}

@@ -1,0 +1,53 @@
+//! The size limits of the public interface. A request past one of them fails with [`ErrorCode::TooLarge`].
+
+use std::fmt::Display;
+
+use crate::{Error, ErrorCode, Result};
+
+/// The size of a request body.
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// The non-blank lines of a bulk request.
+pub const MAX_BULK_LINES: usize = 1_000_000;
+/// The size of a document's text, summed over its fields, and of a search's text.
+pub const MAX_TEXT_BYTES: usize = 4 << 20;
+/// The named fields of a document's text.
+pub const MAX_TEXT_FIELDS: usize = 64;
+/// The size of a text field's name.
+pub const MAX_FIELD_NAME_BYTES: usize = 256;
+/// The size of a document's metadata as JSON.
+pub const MAX_METADATA_BYTES: usize = 1 << 20;
+/// The size of a filter as JSON.
+pub const MAX_FILTER_BYTES: usize = 1 << 20;
+/// The conditions of a filter. An `$in` list is one condition.
+pub const MAX_FILTER_CONDITIONS: usize = 1024;
+/// The nesting depth of objects and arrays in metadata and filters.
+pub const MAX_NESTING_DEPTH: usize = 64;
+/// The size of a document id.
+pub const MAX_ID_BYTES: usize = 1024;
+/// The size of a tenant's name.
+pub const MAX_TENANT_BYTES: usize = 256;
+/// The size of a collection's name.
+pub const MAX_COLLECTION_NAME_BYTES: usize = 128;
+/// The size of an idempotency key.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+/// The length of a vector.
+pub const MAX_DIMENSIONS: usize = 4096;
+/// The shards of a collection.
+pub const MAX_SHARDS: usize = 4096;
+/// The tokens of a search: enough for one per shard.
+pub const MAX_TOKENS: usize = MAX_SHARDS;
+/// The distinct terms of a search's text.
+pub const MAX_QUERY_TERMS: usize = 4096;
+/// A search's `offset + limit`, and its `rank_window`.
+pub const MAX_RESULT_WINDOW: usize = 10_000;
+/// A request's `timeout_ms`.
+pub const MAX_TIMEOUT_MS: usize = 3_600_000;
+
+/// Fails with [`ErrorCode::TooLarge`] if `value` exceeds `limit`. `quantity` is the subject of the message, such as
+/// "the byte length of `id`".
+pub fn check_limit(quantity: impl Display, value: usize, limit: usize) -> Result<()> {
+    if value <= limit {
+        return Ok(());
+    }
+    Err(Error::new(ErrorCode::TooLarge, format!("{quantity} is {value}, which exceeds the limit of {limit}")))
+}

@@ -1,0 +1,168 @@
+//! The JSON forms: round trips, defaults, and the errors of bad input.
+
+use std::time::Duration;
+
+use raftsearch_model::json::*;
+use raftsearch_model::*;
+use serde_json::{Value, json};
+
+fn create_content() -> Content {
+    Content {
+        text: Some(Text::Fields(vec![("body".into(), "a \"b\"\n\u{1}é\\".into()), ("subject".into(), "返金".into())])),
+        vector: Some(vec![0.1, -7.038531e-26, f32::MAX]),
+        metadata: decode_metadata(r#"{ "z": [1, 2.5, null], "a": {"b": 18446744073709551615} }"#).unwrap(),
+    }
+}
+
+fn create_token(shard: ShardId, index: LogIndex) -> Token {
+    Token { collection: 7, shard, index }
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: Result<T>, code: ErrorCode, fragments: &[&str]) {
+    let error = result.unwrap_err();
+    assert_eq!(error.code, code, "{error}");
+    assert!(fragments.iter().all(|fragment| error.message.contains(fragment)), "{error} lacks one of {fragments:?}");
+    assert!(error.message.len() < 1000, "the message has {} bytes", error.message.len());
+}
+
+#[test]
+fn metadata_is_compact_and_sorted() {
+    assert_eq!(create_content().metadata.as_json(), r#"{"a":{"b":18446744073709551615},"z":[1,2.5,null]}"#);
+}
+
+#[test]
+fn documents_round_trip() {
+    assert_eq!(decode_content(&encode_content(&create_content())).unwrap(), create_content());
+    for (tenant, content) in [("acme", create_content()), ("", Content::default())] {
+        let document = Document { key: DocumentKey::new(tenant, "a/b"), version: 9, content };
+        let body = encode_document(&document);
+        assert_eq!(decode_document(&body).unwrap(), document);
+        assert_eq!(decode::<Value>(&body).unwrap().get("tenant").is_some(), !tenant.is_empty());
+    }
+}
+
+#[test]
+fn searches_round_trip() {
+    let request = SearchRequest {
+        tenant: "acme".into(),
+        text: Some("refund \"now\"".into()),
+        vector: Some(vec![1.0, 0.25]),
+        filter: Some(decode_filter(r#"{"a": 1, "$or": [{"b": {"$nin": ["x", null]}}, {"c": {"$lt": 2.5}}]}"#).unwrap()),
+        limit: 3,
+        offset: 4,
+        rank_window: 20,
+        fusion: Fusion::ReciprocalRank { k: 10.0 },
+        exact: true,
+        tokens: vec![create_token(1, 2)],
+        timeout: Duration::from_millis(250),
+        allow_partial: true,
+        consistency: Consistency::Local,
+        include_vector: true,
+        include_positions: true,
+    };
+    assert_eq!(decode_search_request(&encode_search_request(&request)).unwrap(), request);
+
+    let document = Document { key: DocumentKey::new("acme", "1"), version: 9, content: create_content() };
+    let response = SearchResponse {
+        hits: vec![Hit { document, score: 1.0 / 61.0, keyword_score: None, vector_score: Some(-0.5) }],
+        total_shards: 12,
+        unreachable_shards: vec![3],
+        positions: Some(vec![(2, 5), (10, 6)]),
+    };
+    let body = encode_search_response(&response, Duration::from_micros(1400));
+    assert_eq!(decode_search_response(&body).unwrap(), response);
+    let value: Value = decode(&body).unwrap();
+    assert_eq!((&value["took_ms"], &value["positions"]), (&json!(1.4), &json!({"2": 5, "10": 6})));
+    assert_eq!(value["hits"][0].get("keyword_score"), Some(&Value::Null));
+}
+
+#[test]
+fn search_defaults_follow_the_limit() {
+    assert_eq!(decode_search_request(br#"{"limit": null, "tokens": null}"#).unwrap(), SearchRequest::default());
+    assert_eq!(decode_search_request(br#"{"limit": 80, "offset": 80}"#).unwrap().rank_window, 80);
+}
+
+#[test]
+fn search_text_may_hold_an_unpaired_surrogate() {
+    let text = decode_search_request(br#"{"text": "refund \ud83d"}"#).unwrap().text.unwrap();
+    assert!(text.starts_with("refund \u{fffd}"), "{text}");
+}
+
+#[test]
+fn filter_negations_wrap_their_positive_forms() {
+    let create_condition = |predicate| Filter::Condition { key: "k".into(), predicate };
+    let equals_two = create_condition(Predicate::In(vec![Scalar::Integer(2)]));
+    assert_eq!(decode_filter(r#"{"k": 2}"#).unwrap(), equals_two);
+    for json in [r#"{"k": {"$ne": 2}}"#, r#"{"k": {"$nin": [2]}}"#, r#"{"k": {"$not": {"$eq": 2}}}"#] {
+        assert_eq!(decode_filter(json).unwrap(), Filter::Not(Box::new(equals_two.clone())));
+    }
+    assert_eq!(
+        decode_filter(r#"{"k": {"$exists": false, "$gt": 9007199254740993}}"#).unwrap(),
+        Filter::And(vec![
+            Filter::Not(Box::new(create_condition(Predicate::Exists))),
+            create_condition(Predicate::Greater(Scalar::Integer((1 << 53) + 1))),
+        ])
+    );
+}
+
+#[test]
+fn bulk_lines_fail_alone() {
+    let operations = [Change::Put(create_content()), Change::Patch(create_content()), Change::Delete]
+        .map(|change| Operation { key: DocumentKey::new("acme", "1"), change, if_version: Some(0) });
+    let mut body = b"\xef\xbb\xbf\r\n{\"id\": 5}\r\n  \n\xff\n".to_vec();
+    operations.iter().for_each(|operation| encode_bulk_line(operation, &mut body));
+    body.pop();
+    let mut items = decode_bulk_request(&body).unwrap();
+    assert_eq!(items.split_off(2), operations.map(Ok));
+    assert_error(items.remove(0), ErrorCode::InvalidRequest, &["line 2", "`id`", "5"]);
+    assert_error(items.remove(0), ErrorCode::InvalidRequest, &["line 4", "UTF-8"]);
+}
+
+#[test]
+fn bulk_response_has_the_newest_token_of_each_shard() {
+    let commit = |shard, index| Ok(WriteResult { token: create_token(shard, index), effect: WriteEffect::Created });
+    let outcomes = vec![commit(1, 9), Err(Error::invalid_request("line 2")), commit(1, 8), commit(0, 3)];
+    let body = encode_bulk_response(outcomes.clone());
+    assert_eq!(decode_bulk_response(&body).unwrap(), outcomes);
+    let value: Value = decode(&body).unwrap();
+    assert_eq!(value["errors"], true);
+    assert_eq!(value["tokens"], json!([create_token(0, 3).to_string(), create_token(1, 9).to_string()]));
+}
+
+#[test]
+fn errors_name_the_field_and_the_value() {
+    let cases: [(&str, &[&str]); 13] = [
+        (r#"{"vector": [1, NaN]}"#, &["vector[1]", "NaN"]),
+        (r#"{"vector": [1e39]}"#, &["vector[0]", "1e39"]),
+        (r#"{"vector": [1, "x"]}"#, &["vector[1]", "\"x\""]),
+        (r#"{"limit": -1}"#, &["limit", "-1"]),
+        (r#"{"limt": 1}"#, &["limt"]),
+        (r#"{"consistency": "strong"}"#, &["consistency", "strong"]),
+        (r#"{"fusion": {"method": "sum"}}"#, &["fusion.method", "sum"]),
+        (r#"{"tenant": ""}"#, &["tenant"]),
+        (r#"{"filter": {"a": {"$regex": "x"}}}"#, &["filter", "$regex"]),
+        (r#"{"filter": {"a": {"$in": 3}}}"#, &["$in", "`a`", "3"]),
+        (r#"{"filter": [1]}"#, &["filter", "[1]"]),
+        (r#"{"text": "a"} x"#, &["trailing"]),
+        ("[]", &["object"]),
+    ];
+    for (body, fragments) in cases {
+        assert_error(decode_search_request(body.as_bytes()), ErrorCode::InvalidRequest, fragments);
+    }
+    assert_error(decode_search_request(br#"{"tokens": ["abc"]}"#), ErrorCode::InvalidToken, &["tokens", "abc"]);
+    let long_value = json!({"limit": "x".repeat(100_000)}).to_string();
+    assert_error(decode_search_request(long_value.as_bytes()), ErrorCode::InvalidRequest, &["limit"]);
+}
+
+#[test]
+fn nesting_is_limited() {
+    let nest = |depth| format!(r#"{{"metadata": {{"k": {}{}}}}}"#, "[".repeat(depth), "]".repeat(depth));
+    assert!(decode_content(nest(limits::MAX_NESTING_DEPTH - 1).as_bytes()).is_ok());
+    for depth in [limits::MAX_NESTING_DEPTH, 100_000] {
+        assert_error(decode_content(nest(depth).as_bytes()), ErrorCode::TooLarge, &["nesting depth", "metadata"]);
+    }
+    assert!(decode_metadata(&json!({"k": format!("\"{}", "[".repeat(1000))}).to_string()).is_ok());
+    let embedded = r#"{"k": {"\u0024serde_json::private::RawValue": "[[1]]"}}"#;
+    assert_error(decode_metadata(embedded), ErrorCode::InvalidRequest, &["metadata", "must not start"]);
+}
