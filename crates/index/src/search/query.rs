@@ -1,0 +1,111 @@
+//! A node's part of a search, and its answer.
+
+use std::cmp::Ordering;
+
+use compact_str::CompactString;
+use raftsearch_model::Filter;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::RowAddress;
+
+/// A search of one tenant in some views.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Query {
+    /// The tenant, or the empty string in a collection that has none.
+    pub tenant: String,
+    /// The keyword ranking, if requested.
+    pub keyword: Option<KeywordQuery>,
+    /// The vector ranking, if requested.
+    pub vector: Option<VectorQuery>,
+    /// Restricts both rankings, but not the statistics.
+    pub filter: Option<Filter>,
+}
+
+/// A request for the documents with the highest BM25 scores.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeywordQuery {
+    /// Distinct analyzed terms, of which a document must contain at least one.
+    pub terms: Vec<String>,
+    /// The most candidates to return.
+    pub limit: usize,
+    /// The statistics to score with, or `None` for those of the searched views.
+    pub statistics: Option<Statistics>,
+}
+
+/// A request for the nearest neighbors of a vector.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct VectorQuery {
+    /// The query vector.
+    pub vector: Vec<f32>,
+    /// The most candidates to return.
+    pub limit: usize,
+    /// Whether no neighbor may be missed.
+    pub exact: bool,
+}
+
+/// BM25 statistics over a tenant's live documents, whatever the filter.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics {
+    /// The documents, including those without text.
+    pub document_count: u64,
+    /// The sum of their lengths in tokens.
+    pub total_length: u64,
+    /// For each query term, the documents that contain it.
+    pub document_frequencies: Vec<u64>,
+}
+
+impl Statistics {
+    /// Adds the statistics of other shards for the same terms.
+    pub fn add(&mut self, other: &Self) {
+        self.document_count += other.document_count;
+        self.total_length += other.total_length;
+        let term_count = self.document_frequencies.len().max(other.document_frequencies.len());
+        self.document_frequencies.resize(term_count, 0);
+        for (sum, frequency) in self.document_frequencies.iter_mut().zip(&other.document_frequencies) {
+            *sum += frequency;
+        }
+    }
+}
+
+/// A document in a ranking.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Candidate {
+    /// The index of the document's view among the searched views.
+    pub view: u32,
+    /// The document's row in that view.
+    pub row: RowAddress,
+    /// The document's id.
+    pub id: CompactString,
+    /// The exact score.
+    pub score: f64,
+}
+
+impl Candidate {
+    /// Orders candidates by descending score, then by ascending id.
+    pub fn compare_rank(&self, other: &Self) -> Ordering {
+        other.score.partial_cmp(&self.score).unwrap_or(Ordering::Equal).then_with(|| self.id.cmp(&other.id))
+    }
+}
+
+/// A document in the keyword ranking, with what is needed to score it under other statistics.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeywordCandidate {
+    /// The document and its score.
+    pub candidate: Candidate,
+    /// The document's length in tokens.
+    pub length: u32,
+    /// For each query term, its occurrences in the document.
+    pub term_frequencies: SmallVec<[u32; 6]>,
+}
+
+/// The answer to a [`Query`]. Each ranking is sorted by [`Candidate::compare_rank`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Candidates {
+    /// The statistics of the searched views. They are zero unless the query has a keyword ranking.
+    pub statistics: Statistics,
+    /// The best documents by BM25 score.
+    pub keyword: Vec<KeywordCandidate>,
+    /// The best documents by vector score.
+    pub vector: Vec<Candidate>,
+}
