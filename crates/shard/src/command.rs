@@ -1,0 +1,174 @@
+//! The entries of a shard's log.
+//!
+//! ```text
+//! format version u8 | kind u8 | clock id u64 | time u64 | key count u32 | sorted key hashes u64 | body
+//! ```
+//!
+//! The header has fixed offsets, so the leader stamps an entry and hit validation tests it without decoding documents.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use raftsearch_model::{NodeId, Operation};
+use raftsearch_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const FORMAT_VERSION: u8 = 1;
+const STAMP_OFFSET: usize = 2;
+const HEADER_BYTES: usize = 22;
+const WRITE_KIND: u8 = 0;
+const DROP_KIND: u8 = 1;
+
+/// Identifies all attempts of one write, so that a coordinator may always retry it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// The coordinator's node.
+    pub node: NodeId,
+    /// A random number that the coordinator draws at each start.
+    pub session: u64,
+    /// The write's number within the session.
+    pub sequence: u64,
+    /// The coordinator no longer waits for any write of this session to this shard with a lower sequence number.
+    pub floor: u64,
+}
+
+/// A client's `Idempotency-Key`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Idempotency {
+    /// The header's value.
+    pub key: String,
+    /// Whether the key's scope is the shard. Otherwise it is the document of the first operation.
+    pub is_bulk: bool,
+}
+
+/// A change to a shard.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    /// Applies operations in order. They share the entry's log index as their version.
+    Write {
+        /// The coordinator's deduplication id.
+        attempt: AttemptId,
+        /// The client's deduplication key.
+        idempotency: Option<Idempotency>,
+        /// Operations that fit the collection's settings.
+        operations: Vec<Operation>,
+    },
+    /// Drops the shard. Every later write fails with `collection_not_found`.
+    Drop,
+}
+
+impl Command {
+    /// Returns the log entry, which the leader passes through [`Stamper::stamp_time`].
+    pub fn encode(&self) -> Bytes {
+        let Self::Write { attempt, idempotency, operations } = self else {
+            return encode_header(DROP_KIND, &[], 0).into();
+        };
+        let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.key.compute_hash()).collect();
+        key_hashes.sort_unstable();
+        let body = (attempt, idempotency, operations);
+        let body_bytes = postcard::experimental::serialized_size(&body).expect("a write has a known length");
+        let mut entry = encode_header(WRITE_KIND, &key_hashes, body_bytes);
+        let body_start = entry.len();
+        entry.resize(body_start + body_bytes, 0);
+        postcard::to_slice(&body, &mut entry[body_start..]).expect("the entry has room for the body");
+        entry.into()
+    }
+}
+
+fn encode_header(kind: u8, key_hashes: &[u64], body_bytes: usize) -> Vec<u8> {
+    let mut entry = Vec::with_capacity(HEADER_BYTES + size_of_val(key_hashes) + body_bytes);
+    entry.put_slice(&[FORMAT_VERSION, kind]);
+    entry.put_bytes(0, 2 * size_of::<u64>());
+    entry.put_u32_le(key_hashes.len() as u32);
+    key_hashes.iter().for_each(|&hash| entry.put_u64_le(hash));
+    entry
+}
+
+/// A reading of one process's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub(crate) clock_id: u64,
+    pub(crate) time_ms: u64,
+}
+
+/// Writes a leader's time into entries, which is how idempotency keys expire identically on every replica. Create one
+/// per process. The time is monotonic and names its process, so no step of a wall clock can expire a key early.
+#[derive(Clone)]
+pub struct Stamper {
+    runtime: Runtime,
+    clock_id: u64,
+}
+
+impl Stamper {
+    /// Creates a stamper with a random clock id.
+    pub fn new(runtime: &Runtime) -> Self {
+        Self { runtime: runtime.clone(), clock_id: runtime.random.generate_u64() }
+    }
+
+    /// Returns `entry` with the current time, or `None` if it is no entry of a format that this release can apply.
+    /// Copies the entry only if its buffer is shared.
+    pub fn stamp_time(&self, entry: Bytes) -> Option<Bytes> {
+        Entry::parse(&entry)?;
+        let mut entry = BytesMut::from(entry);
+        let mut stamp = &mut entry[STAMP_OFFSET..];
+        stamp.put_u64_le(self.clock_id);
+        stamp.put_u64_le(self.runtime.now().as_nanos() / 1_000_000);
+        Some(entry.freeze())
+    }
+}
+
+/// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
+/// This is true of a drop, and of any entry that this release cannot parse.
+pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
+    match Entry::parse(entry) {
+        Some(Entry::Write(write)) => {
+            write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
+        }
+        Some(Entry::Drop) | None => true,
+    }
+}
+
+/// An entry whose header is parsed.
+pub(crate) enum Entry<'a> {
+    Write(EncodedWrite<'a>),
+    Drop,
+}
+
+pub(crate) struct EncodedWrite<'a> {
+    pub(crate) stamp: Stamp,
+    key_hashes: &'a [[u8; 8]],
+    body: &'a [u8],
+}
+
+pub(crate) struct DecodedWrite {
+    pub(crate) attempt: AttemptId,
+    /// The client's key, and a hash of the operations.
+    pub(crate) idempotency: Option<(Idempotency, u64)>,
+    pub(crate) operations: Vec<Operation>,
+}
+
+impl<'a> Entry<'a> {
+    /// Returns `None` if `entry` is truncated, or has an unknown format version or kind.
+    pub(crate) fn parse(entry: &'a [u8]) -> Option<Self> {
+        let (mut header, rest) = entry.split_at_checked(HEADER_BYTES)?;
+        match (header.get_u8(), header.get_u8()) {
+            (FORMAT_VERSION, WRITE_KIND) => {
+                let stamp = Stamp { clock_id: header.get_u64_le(), time_ms: header.get_u64_le() };
+                let (key_hashes, body) = rest.split_at_checked(header.get_u32_le() as usize * size_of::<u64>())?;
+                Some(Self::Write(EncodedWrite { stamp, key_hashes: key_hashes.as_chunks().0, body }))
+            }
+            (FORMAT_VERSION, DROP_KIND) => Some(Self::Drop),
+            _ => None,
+        }
+    }
+}
+
+impl EncodedWrite<'_> {
+    pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
+        let ((attempt, idempotency), operations) = postcard::take_from_bytes::<(_, Option<_>)>(self.body)?;
+        Ok(DecodedWrite {
+            attempt,
+            idempotency: idempotency.map(|idempotency| (idempotency, xxh3_64(operations))),
+            operations: postcard::from_bytes(operations)?,
+        })
+    }
+}

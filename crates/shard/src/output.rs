@@ -1,0 +1,82 @@
+//! What applying an entry returns to its proposer.
+//!
+//! Outputs are remembered for retries, so they hold codes, and the proposer turns those into messages.
+
+use bytes::Bytes;
+use raftsearch_model::{Error, ErrorCode, LogIndex, Result, Token, WriteEffect, WriteResult};
+use serde::{Deserialize, Serialize};
+
+/// Variants are only ever appended, here and in [`Outcome`], because checkpoints store outputs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Output {
+    /// The entry at `token` was applied. There is one outcome per operation.
+    Applied {
+        token: Token,
+        outcomes: Vec<Outcome>,
+    },
+    Dropped,
+    IdempotencyConflict,
+    /// The attempt's sequence number is below its session's floor.
+    Abandoned,
+    Malformed,
+}
+
+/// The result of one operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Written(WriteEffect),
+    VersionConflict { expected: LogIndex, actual: LogIndex },
+    PatchOfAbsentDocument,
+    TextWithoutVector,
+    VectorWithoutVersion,
+    MetadataTooLarge { bytes: usize, limit: usize },
+}
+
+impl Output {
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("an output has a known length").into()
+    }
+}
+
+/// Returns the result of each operation of an applied entry, or the error that applies to all of them. A drop has no
+/// results.
+pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
+    let (code, message) = match postcard::from_bytes(output) {
+        Ok(Output::Applied { token, outcomes }) => {
+            return Ok(outcomes.into_iter().map(|outcome| convert_outcome(outcome, token)).collect());
+        }
+        Ok(Output::Dropped) => (ErrorCode::CollectionNotFound, "the collection was dropped"),
+        Ok(Output::IdempotencyConflict) => {
+            (ErrorCode::IdempotencyConflict, "the `Idempotency-Key` was already used with another request body")
+        }
+        Ok(Output::Abandoned) => (ErrorCode::OutcomeUnknown, "the write arrived after its coordinator stopped waiting"),
+        Ok(Output::Malformed) => (ErrorCode::InvalidRequest, "the shard could not decode the write"),
+        Err(_) => (ErrorCode::OutcomeUnknown, "the shard's result could not be decoded"),
+    };
+    Err(Error::new(code, message))
+}
+
+fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
+    Err(match outcome {
+        Outcome::Written(effect) => return Ok(WriteResult { token, effect }),
+        Outcome::VersionConflict { expected, actual: 0 } => Error::new(
+            ErrorCode::VersionConflict,
+            format!("`if_version` is {expected}, but the document does not exist"),
+        ),
+        Outcome::VersionConflict { expected, actual } => Error::new(
+            ErrorCode::VersionConflict,
+            format!("`if_version` is {expected}, but the document has version {actual}"),
+        ),
+        Outcome::PatchOfAbsentDocument => Error::new(ErrorCode::NotFound, "the document to patch does not exist"),
+        Outcome::TextWithoutVector => {
+            Error::invalid_request("the document has a vector, so a patch of `text` must also give `vector`")
+        }
+        Outcome::VectorWithoutVersion => {
+            Error::invalid_request("a patch of `vector` without `text` requires `if_version`")
+        }
+        Outcome::MetadataTooLarge { bytes, limit } => Error::new(
+            ErrorCode::TooLarge,
+            format!("`metadata` would have {bytes} bytes after the patch, more than the limit of {limit}"),
+        ),
+    })
+}
