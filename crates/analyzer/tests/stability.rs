@@ -1,0 +1,48 @@
+//! Version 1 of each analyzer must give the same output in every release.
+//!
+//! If a dependency update changes a hash here, keep the old dependency for version 1 and add a new analyzer version.
+
+use raftsearch_analyzer::{Analyzer, Scratch};
+use xxhash_rust::xxh3::Xxh3;
+
+fn hash_tokens(name: &str, texts: impl Iterator<Item = String>, hasher: &mut Xxh3) {
+    let analyzer = Analyzer::new(name, 1).unwrap();
+    let mut scratch = Scratch::default();
+    for text in texts {
+        analyzer.analyze(&text, &mut scratch, |term, position, _| {
+            hasher.update(term.as_bytes());
+            hasher.update(&position.to_le_bytes());
+        });
+    }
+}
+
+#[test]
+fn standard_is_unchanged_for_every_character() {
+    let mut hasher = Xxh3::new();
+    let texts = ('\0'..=char::MAX).map(|character| format!("a{character}{character}b 1{character}2"));
+    hash_tokens("standard", texts, &mut hasher);
+    assert_eq!(hasher.digest(), 16_142_411_897_646_238_768);
+}
+
+/// Also shows that no stemmer panics on these words, which would stop every replica of a shard.
+#[test]
+fn stemmers_are_unchanged_for_generated_words() {
+    let word_count = std::env::var("RAFTSEARCH_STEMMER_WORDS").map_or(20_000, |count| count.parse().unwrap());
+    let mut hasher = Xxh3::new();
+    for name in Analyzer::list_names().skip(1) {
+        let alphabet: Vec<char> = match name {
+            "arabic" => ('\u{621}'..='\u{652}').chain("الونيتهم".chars().cycle().take(60)).collect(),
+            "greek" => ('ά'..='ώ').chain("αεηιοστνμ".chars().cycle().take(60)).collect(),
+            "russian" => ('а'..='ё').collect(),
+            "tamil" => ('\u{b85}'..='\u{bcd}').chain("க்ுளினத".chars().cycle().take(90)).collect(),
+            _ => ('a'..='z').chain("äéıñõüşã'".chars()).chain("aeinrstl".chars().cycle().take(40)).collect(),
+        };
+        let words = (0..word_count).map(|number: u64| {
+            let bytes = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes();
+            let letters = &bytes[..=usize::from(bytes[15]) % 12];
+            letters.iter().map(|&byte| alphabet[usize::from(byte) % alphabet.len()]).collect()
+        });
+        hash_tokens(name, words, &mut hasher);
+    }
+    assert_eq!(hasher.digest(), 12_192_377_191_350_885_589);
+}

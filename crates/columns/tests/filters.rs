@@ -1,0 +1,247 @@
+//! Both forms of filter evaluation against a direct evaluation on JSON.
+
+use std::cmp::Ordering;
+
+use proptest::prelude::*;
+use proptest::sample::select;
+use raftsearch_blockfile::Section;
+use raftsearch_columns::{ColumnsReader, ColumnsWriter, CompiledFilter, ParsedRow};
+use raftsearch_model::{Filter, Metadata, Predicate, Scalar};
+use serde_json::{Value, json};
+
+/// Timestamps and their order as instants, which differs from their order as text.
+const TIMESTAMPS: [(&str, u32); 5] = [
+    ("1969-12-31T23:59:59Z", 0),
+    ("2024-03-01T01:00:00+02:00", 1),
+    ("2024-02-29T23:00:00Z", 1),
+    ("2024-02-29T23:00:00.000000001Z", 2),
+    ("2024-02-29T20:00:00-08:00", 3),
+];
+
+fn list_scalars() -> Vec<Value> {
+    let values = json!([
+        null,
+        true,
+        false,
+        0,
+        -0.0,
+        1,
+        2,
+        2.0,
+        2.5,
+        -2.5,
+        -3,
+        1e300,
+        -1e300,
+        5e-324,
+        9_007_199_254_740_992_u64,
+        9_007_199_254_740_993_u64,
+        9_007_199_254_740_992.0,
+        -9_007_199_254_740_993_i64,
+        1_700_000_000_000_000_001_u64,
+        1_700_000_000_000_000_002_u64,
+        i64::MIN,
+        i64::MIN + 1,
+        i64::MIN as f64,
+        i64::MAX,
+        i64::MAX as f64,
+        u64::MAX - 1,
+        u64::MAX,
+        u64::MAX as f64,
+        "",
+        "2",
+        "open",
+        "open\u{0}",
+        "opened",
+        "é",
+        "2024-03-01",
+        "2024-02-30T00:00:00Z",
+        "x".repeat(300),
+    ]);
+    values.as_array().unwrap().iter().cloned().chain(TIMESTAMPS.map(|(text, _)| text.into())).collect()
+}
+
+fn convert_scalar(value: &Value) -> Option<Scalar> {
+    Some(match value {
+        Value::Null => Scalar::Null,
+        Value::Bool(value) => Scalar::Boolean(*value),
+        Value::Number(number) => number.as_i128().map_or(Scalar::Float(number.as_f64()?), Scalar::Integer),
+        Value::String(text) => Scalar::String(text.clone()),
+        Value::Array(_) | Value::Object(_) => return None,
+    })
+}
+
+fn compare_scalars(left: &Scalar, right: &Scalar, is_range: bool) -> Option<Ordering> {
+    let find_instant = |text: &str| TIMESTAMPS.iter().find(|entry| is_range && entry.0 == text).map(|entry| entry.1);
+    match (left, right) {
+        (Scalar::Null, Scalar::Null) => Some(Ordering::Equal),
+        (Scalar::Boolean(left), Scalar::Boolean(right)) => Some(left.cmp(right)),
+        (Scalar::Integer(left), Scalar::Integer(right)) => Some(left.cmp(right)),
+        (Scalar::Float(left), Scalar::Float(right)) => left.partial_cmp(right),
+        (Scalar::Integer(left), Scalar::Float(right)) => {
+            Some(left.cmp(&(right.trunc() as i128)).then(0.0.partial_cmp(&right.fract())?))
+        }
+        (Scalar::Float(_), Scalar::Integer(_)) => compare_scalars(right, left, is_range).map(Ordering::reverse),
+        (Scalar::String(left), Scalar::String(right)) => match (find_instant(left), find_instant(right)) {
+            (Some(left), Some(right)) => Some(left.cmp(&right)),
+            _ => Some(left.cmp(right)),
+        },
+        _ => None,
+    }
+}
+
+/// Returns whether `test` holds for any value at `path` below `value`, or for any element of such a value.
+fn test_path(value: &Value, path: &[&str], test: &impl Fn(&Value) -> bool) -> bool {
+    (path.is_empty() && test(value))
+        || match value {
+            Value::Array(elements) => elements.iter().any(|element| test_path(element, path, test)),
+            Value::Object(object) => object.iter().any(|(key, child)| {
+                path.strip_prefix(&key.split('.').collect::<Vec<_>>()[..])
+                    .is_some_and(|rest| test_path(child, rest, test))
+            }),
+            _ => false,
+        }
+}
+
+fn evaluate_on_json(filter: &Filter, row: &Value) -> bool {
+    match filter {
+        Filter::And(filters) => filters.iter().all(|filter| evaluate_on_json(filter, row)),
+        Filter::Or(filters) => filters.iter().any(|filter| evaluate_on_json(filter, row)),
+        Filter::Not(filter) => !evaluate_on_json(filter, row),
+        Filter::Condition { key, predicate } => test_path(row, &key.split('.').collect::<Vec<_>>(), &|value| {
+            let compare = |operand, is_range| compare_scalars(&convert_scalar(value)?, operand, is_range);
+            match predicate {
+                Predicate::Exists => true,
+                Predicate::In(operands) => {
+                    operands.iter().any(|operand| compare(operand, false) == Some(Ordering::Equal))
+                }
+                Predicate::Greater(operand) => compare(operand, true).is_some_and(Ordering::is_gt),
+                Predicate::GreaterOrEqual(operand) => compare(operand, true).is_some_and(Ordering::is_ge),
+                Predicate::Less(operand) => compare(operand, true).is_some_and(Ordering::is_lt),
+                Predicate::LessOrEqual(operand) => compare(operand, true).is_some_and(Ordering::is_le),
+            }
+        }),
+    }
+}
+
+fn convert_metadata(row: &Value) -> Metadata {
+    Metadata::from_object(row.as_object().unwrap())
+}
+
+fn write_section(rows: &[Value]) -> Vec<u8> {
+    let (mut writer, mut parsed_writer) = (ColumnsWriter::new(), ColumnsWriter::new());
+    for metadata in rows.iter().map(convert_metadata) {
+        writer.push_row(&metadata);
+        parsed_writer.push_parsed_row(&ParsedRow::new(&metadata));
+    }
+    let (mut bytes, mut parsed_bytes) = (Vec::new(), Vec::new());
+    writer.finish(&mut bytes).unwrap();
+    parsed_writer.finish(&mut parsed_bytes).unwrap();
+    assert!(bytes == parsed_bytes);
+    bytes
+}
+
+fn check_filters(rows: &[Value], filters: &[Filter]) {
+    let reader = ColumnsReader::open(Section::from_bytes(write_section(rows))).unwrap();
+    let parsed_rows: Vec<_> = rows.iter().map(|row| ParsedRow::new(&convert_metadata(row))).collect();
+    for filter in filters {
+        let compiled = CompiledFilter::new(filter);
+        let expected: Vec<_> = rows.iter().map(|row| evaluate_on_json(filter, row)).collect();
+        assert_eq!(parsed_rows.iter().map(|row| row.matches(&compiled)).collect::<Vec<_>>(), expected, "{filter:?}");
+        for range in [0..rows.len(), rows.len() / 3..rows.len() * 3 / 4] {
+            let mut expected_mask = vec![0; range.len().div_ceil(64)];
+            for (bit, &is_match) in expected[range.clone()].iter().enumerate() {
+                expected_mask[bit / 64] |= u64::from(is_match) << (bit % 64);
+            }
+            let mut mask = vec![u64::MAX; expected_mask.len()];
+            reader.evaluate(&compiled, range.start as u32..range.end as u32, &mut mask).unwrap();
+            assert_eq!(mask, expected_mask, "{filter:?} on {range:?}");
+        }
+    }
+}
+
+fn list_predicates(operand: &Scalar) -> [Predicate; 5] {
+    let create_equality = |operand| Predicate::In(vec![operand]);
+    [create_equality, Predicate::Greater, Predicate::GreaterOrEqual, Predicate::Less, Predicate::LessOrEqual]
+        .map(|create| create(operand.clone()))
+}
+
+fn list_comparisons(key: &str, operands: &[Value]) -> Vec<Filter> {
+    let predicates = operands.iter().filter_map(convert_scalar).flat_map(|operand| list_predicates(&operand));
+    predicates.map(|predicate| Filter::Condition { key: key.into(), predicate }).collect()
+}
+
+#[test]
+fn every_pair_of_boundary_values_compares_exactly() {
+    let rows: Vec<_> = list_scalars().iter().map(|value| json!({"a": value})).chain([json!({})]).collect();
+    check_filters(&rows, &list_comparisons("a", &list_scalars()));
+}
+
+#[test]
+fn ordinals_of_every_width_are_evaluated() {
+    for value_count in [255, 256, 65_535, 65_536] {
+        let rows: Vec<_> = (0..value_count).map(|number| json!({"a": number * 7919 % value_count})).collect();
+        check_filters(&rows, &list_comparisons("a", &[json!(0), json!(value_count - 1)]));
+    }
+}
+
+#[test]
+fn sparse_keys_take_space_in_proportion_to_their_values() {
+    let rows: Vec<_> = (0..5000).map(|number| json!({format!("key{number}"): number})).collect();
+    assert!(write_section(&rows).len() < 64 * rows.len());
+    check_filters(&rows, &list_comparisons("key2500", &[json!(2500)]));
+}
+
+#[test]
+fn no_damaged_byte_causes_a_panic() {
+    let rows: Vec<_> = (0..20).map(|number| json!({"a": number % 3, "b": [number, "x"]})).collect();
+    let filter = Filter::Or(["a", "b"].iter().flat_map(|key| list_comparisons(key, &[json!(1)])).collect());
+    let (section, filter) = (write_section(&rows), CompiledFilter::new(&filter));
+    let mut error_count = 0;
+    for (offset, byte) in (0..section.len()).flat_map(|offset| [(offset, 0), (offset, 0x7f), (offset, 0xff)]) {
+        let mut damaged = section.clone();
+        damaged[offset] = byte;
+        let reader = ColumnsReader::open(Section::from_bytes(damaged));
+        error_count += usize::from(reader.and_then(|reader| reader.evaluate(&filter, 2..19, &mut [0])).is_err());
+    }
+    assert!(error_count > 0);
+}
+
+fn generate_object(values: impl Strategy<Value = Value>) -> impl Strategy<Value = Value> {
+    prop::collection::btree_map(select(&["a", "b", "a.b"][..]), values, 0..4).prop_map(|object| json!(object))
+}
+
+fn generate_rows() -> impl Strategy<Value = Vec<Value>> {
+    let nested_value = select(list_scalars()).prop_recursive(2, 8, 3, |inner| {
+        prop_oneof![prop::collection::vec(inner.clone(), 0..3).prop_map(Value::Array), generate_object(inner)]
+    });
+    prop_oneof![
+        prop::collection::vec(generate_object(select(list_scalars())), 0..200),
+        prop::collection::vec(generate_object(nested_value), 0..100),
+    ]
+}
+
+fn generate_filter() -> impl Strategy<Value = Filter> {
+    let scalar = select(list_scalars().iter().filter_map(convert_scalar).collect::<Vec<_>>());
+    let predicate = prop_oneof![
+        1 => Just(Predicate::Exists),
+        2 => prop::collection::vec(scalar.clone(), 0..30).prop_map(Predicate::In),
+        5 => (scalar, 0..5usize).prop_map(|(operand, index)| list_predicates(&operand)[index].clone()),
+    ];
+    let condition = (select(&["a", "b", "a.b", "b.a.b", "c"][..]), predicate)
+        .prop_map(|(key, predicate)| Filter::Condition { key: key.into(), predicate });
+    condition.prop_recursive(3, 8, 3, |inner| {
+        prop_oneof![
+            prop::collection::vec(inner.clone(), 0..3).prop_map(Filter::And),
+            prop::collection::vec(inner.clone(), 0..3).prop_map(Filter::Or),
+            inner.prop_map(|filter| Filter::Not(Box::new(filter))),
+        ]
+    })
+}
+
+proptest! {
+    #[test]
+    fn random_filters_agree_with_json(rows in generate_rows(), filters in prop::collection::vec(generate_filter(), 20)) {
+        check_filters(&rows, &filters);
+    }
+}
