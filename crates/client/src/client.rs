@@ -1,0 +1,116 @@
+//! Calls that concern the cluster and whole collections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::Method;
+use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
+use raftsearch_model::json::{self, ClusterJson, CollectionJson, CollectionListJson, ShardListJson, SuccessJson};
+use raftsearch_model::{CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, ShardStatus};
+use serde::de::DeserializeOwned;
+
+use crate::retry::send_idempotent;
+use crate::transport::{Request, Transport};
+use crate::{Collection, Result};
+
+/// How long a node may work on a call that has no `timeout_ms`.
+const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The settings of a [`Client`].
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// How long a connection attempt to one node may take.
+    pub connect_timeout: Duration,
+    /// How long transient errors are retried. Even with zero, each other node is tried once if a node does not respond.
+    pub retry_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { connect_timeout: Duration::from_secs(1), retry_timeout: Duration::from_secs(10) }
+    }
+}
+
+/// A connection pool to a cluster, for use in a Tokio runtime. Requests go to its nodes in turn. Cloning is cheap.
+#[derive(Clone)]
+pub struct Client {
+    transport: Arc<Transport>,
+}
+
+impl Client {
+    /// Creates a client of the nodes at `urls`, such as `http://127.0.0.1:7701`. It connects on first use.
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self> {
+        Self::with_options(urls, ClientOptions::default())
+    }
+
+    /// Creates a client with `options`.
+    pub fn with_options(urls: impl IntoIterator<Item = impl AsRef<str>>, options: ClientOptions) -> Result<Self> {
+        Ok(Self { transport: Arc::new(Transport::new(urls.into_iter(), options)?) })
+    }
+
+    /// Returns a handle for the documents of the collection `name`, without checking that it exists.
+    pub fn open_collection(&self, name: &str) -> Collection {
+        Collection::new(self.transport.clone(), format_collection_path(name))
+    }
+
+    /// Creates a collection and returns once every shard accepts writes. Repeating it with equal settings succeeds.
+    pub async fn create_collection(&self, name: &str, request: &CollectionRequest) -> Result<CollectionSettings> {
+        let created: CollectionJson =
+            self.call(Method::PUT, format_collection_path(name), json::encode(request)).await?;
+        Ok(created.settings)
+    }
+
+    /// Returns a collection's settings and document count.
+    pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
+        let collection: CollectionJson = self.get(format_collection_path(name)).await?;
+        Ok(CollectionInfo { settings: collection.settings, document_count: collection.document_count.unwrap_or(0) })
+    }
+
+    /// Returns the names of all collections.
+    pub async fn list_collections(&self) -> Result<Vec<String>> {
+        Ok(self.get::<CollectionListJson>("/v1/collections".to_owned()).await?.collections)
+    }
+
+    /// Drops a collection with all its documents.
+    pub async fn drop_collection(&self, name: &str) -> Result<()> {
+        self.delete(format_collection_path(name)).await
+    }
+
+    /// Returns the leader and the replicas of each shard of a collection.
+    pub async fn get_shards(&self, name: &str, with_digest: bool) -> Result<Vec<ShardStatus>> {
+        let target = format!("{}/shards?digest={with_digest}", format_collection_path(name));
+        Ok(self.get::<ShardListJson>(target).await?.shards)
+    }
+
+    /// Returns the members of the cluster.
+    pub async fn get_nodes(&self) -> Result<Vec<NodeStatus>> {
+        Ok(self.get::<ClusterJson>("/v1/cluster".to_owned()).await?.nodes)
+    }
+
+    /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it holds none.
+    pub async fn drain_node(&self, id: NodeId) -> Result<()> {
+        self.delete(format!("/v1/cluster/nodes/{id}")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T> {
+        self.call(Method::GET, target, Vec::new()).await
+    }
+
+    async fn delete(&self, target: String) -> Result<()> {
+        self.call::<SuccessJson>(Method::DELETE, target, Vec::new()).await.map(drop)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, method: Method, target: String, body: Vec<u8>) -> Result<T> {
+        let request = Request::new(method, target, body, ADMINISTRATION_TIMEOUT);
+        send_idempotent(&self.transport, &request, |body| json::decode(body)).await
+    }
+}
+
+fn format_collection_path(name: &str) -> String {
+    format!("/v1/collections/{}", escape(name))
+}
+
+/// Percent-encodes a path segment or a query value.
+pub(crate) fn escape(text: &str) -> PercentEncode<'_> {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}

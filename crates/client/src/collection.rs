@@ -1,0 +1,151 @@
+//! Writes, reads and searches of one collection's documents.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Method;
+use parking_lot::Mutex;
+use raftsearch_model::{
+    Change, Content, Document, DocumentKey, ErrorCode, Operation, SearchRequest, SearchResponse, ShardId, Token,
+    WriteOptions, WriteResult, json,
+};
+
+use crate::client::escape;
+use crate::retry::{Outcomes, send_idempotent, send_write};
+use crate::transport::{DecodeBody, Request, Transport};
+use crate::{ClientError, Result};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A handle for the documents of a collection. Cloning is cheap, and clones of a session share its tokens.
+#[derive(Clone)]
+pub struct Collection {
+    transport: Arc<Transport>,
+    path: String,
+    /// The newest token of each shard, if this handle is a session.
+    session_tokens: Option<Arc<Mutex<BTreeMap<ShardId, Token>>>>,
+}
+
+impl Collection {
+    pub(crate) fn new(transport: Arc<Transport>, path: String) -> Self {
+        Self { transport, path, session_tokens: None }
+    }
+
+    /// Returns a new session: a handle whose searches reflect all writes that were made through it.
+    pub fn start_session(&self) -> Self {
+        Self { session_tokens: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Returns the session's newest token of each shard, for example to continue the session in another process.
+    pub fn get_tokens(&self) -> Vec<Token> {
+        self.session_tokens.as_ref().map_or_else(Vec::new, |tokens| tokens.lock().values().copied().collect())
+    }
+
+    /// Makes the session's searches reflect the writes of `tokens`. Does nothing if this handle is not a session.
+    pub fn add_tokens(&self, tokens: impl IntoIterator<Item = Token>) {
+        let Some(session_tokens) = &self.session_tokens else { return };
+        let mut newest_tokens = session_tokens.lock();
+        for token in tokens {
+            let newest = newest_tokens.entry(token.shard).or_insert(token);
+            if newest.index < token.index {
+                *newest = token;
+            }
+        }
+    }
+
+    /// Creates or replaces a document.
+    pub async fn put(&self, key: DocumentKey, content: Content) -> Result<WriteResult> {
+        self.apply_change(key, Change::Put(content)).await
+    }
+
+    /// Merges the metadata of `content` into a document, and replaces its text and vector where they are given.
+    pub async fn patch(&self, key: DocumentKey, content: Content) -> Result<WriteResult> {
+        self.apply_change(key, Change::Patch(content)).await
+    }
+
+    /// Deletes a document.
+    pub async fn delete(&self, key: DocumentKey) -> Result<WriteResult> {
+        self.apply_change(key, Change::Delete).await
+    }
+
+    /// Applies `operation` at most once. A random idempotency key is used unless `options` has one.
+    pub async fn write(&self, operation: &Operation, options: &WriteOptions) -> Result<WriteResult> {
+        let (method, body) = match &operation.change {
+            Change::Put(content) => (Method::PUT, json::encode_content(content)),
+            Change::Patch(content) => (Method::PATCH, json::encode_content(content)),
+            Change::Delete => (Method::DELETE, Vec::new()),
+        };
+        let mut target = self.format_document_target(&operation.key, options.timeout);
+        if let Some(version) = operation.if_version {
+            target += &format!("&if_version={version}");
+        }
+        let request = Request::new(method, target, body, options.timeout);
+        let mut outcomes =
+            self.send_write(request, options, |body| Ok(vec![Ok(json::decode_write_result(body)?)])).await?;
+        outcomes.remove(0).map_err(ClientError::Api)
+    }
+
+    /// Applies each of `operations` at most once, in one request, and returns their outcomes in order.
+    pub async fn write_bulk(
+        &self,
+        operations: &[Operation],
+        options: &WriteOptions,
+    ) -> Result<Vec<raftsearch_model::Result<WriteResult>>> {
+        let mut body = Vec::new();
+        operations.iter().for_each(|operation| json::encode_bulk_line(operation, &mut body));
+        self.write_bulk_lines(body.into(), options).await
+    }
+
+    /// Like [`Collection::write_bulk`], for operations that are already encoded as JSON Lines.
+    pub async fn write_bulk_lines(
+        &self,
+        lines: Bytes,
+        options: &WriteOptions,
+    ) -> Result<Vec<raftsearch_model::Result<WriteResult>>> {
+        let target = format!("{}/bulk?timeout_ms={}", self.path, options.timeout.as_millis());
+        let request = Request::new(Method::POST, target, lines, options.timeout);
+        self.send_write(request, options, json::decode_bulk_response).await
+    }
+
+    /// Returns the current version of a document, or `None` if it does not exist. The read is linearizable.
+    pub async fn get(&self, key: &DocumentKey) -> Result<Option<Document>> {
+        let target = self.format_document_target(key, READ_TIMEOUT);
+        let request = Request::new(Method::GET, target, Bytes::new(), READ_TIMEOUT);
+        match send_idempotent(&self.transport, &request, json::decode_document).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Runs a search. A session adds its tokens to those of `search`.
+    pub async fn search(&self, mut search: SearchRequest) -> Result<SearchResponse> {
+        search.tokens.extend(self.get_tokens());
+        let body = json::encode_search_request(&search);
+        let request = Request::new(Method::POST, format!("{}/search", self.path), body, search.timeout);
+        send_idempotent(&self.transport, &request, json::decode_search_response).await
+    }
+
+    async fn apply_change(&self, key: DocumentKey, change: Change) -> Result<WriteResult> {
+        self.write(&Operation { key, change, if_version: None }, &WriteOptions::default()).await
+    }
+
+    async fn send_write(
+        &self,
+        mut request: Request,
+        options: &WriteOptions,
+        decode_body: DecodeBody<Outcomes>,
+    ) -> Result<Outcomes> {
+        let generate_key = || format!("{:032x}", rand::random::<u128>());
+        request.idempotency_key = Some(options.idempotency_key.clone().unwrap_or_else(generate_key));
+        let outcomes = send_write(&self.transport, &request, decode_body).await?;
+        self.add_tokens(outcomes.iter().flatten().map(|result| result.token));
+        Ok(outcomes)
+    }
+
+    fn format_document_target(&self, key: &DocumentKey, timeout: Duration) -> String {
+        let tenant = if key.tenant.is_empty() { String::new() } else { format!("&tenant={}", escape(&key.tenant)) };
+        format!("{}/documents/{}?timeout_ms={}{tenant}", self.path, escape(&key.id), timeout.as_millis())
+    }
+}

@@ -1,0 +1,141 @@
+//! Retries of reads and of writes.
+
+use std::time::{Duration, Instant};
+
+use raftsearch_model::{Error, ErrorCode, WriteResult};
+
+use crate::transport::{DecodeBody, Request, Transport};
+use crate::{ClientError, Result};
+
+const INITIAL_DELAY: Duration = Duration::from_millis(20);
+const MAX_DELAY: Duration = Duration::from_secs(1);
+
+/// Exponential backoff with jitter, up to the client's `retry_timeout`.
+struct Backoff {
+    deadline: Instant,
+    delay: Duration,
+    /// Nodes that may still be tried at once, whatever the deadline, after a node failed to respond.
+    failover_count: usize,
+}
+
+impl Backoff {
+    fn new(transport: &Transport) -> Self {
+        let deadline = Instant::now() + transport.options.retry_timeout;
+        Self { deadline, delay: INITIAL_DELAY, failover_count: transport.get_node_count() - 1 }
+    }
+
+    /// Waits for the next attempt after `error`. Returns false if there is none.
+    async fn wait(&mut self, error: &ClientError) -> bool {
+        if !error.is_transient() {
+            return false;
+        }
+        if error.get_code().is_none() && self.failover_count > 0 {
+            self.failover_count -= 1;
+            return true;
+        }
+        let delay = self.delay.mul_f64(rand::random_range(0.5..1.0));
+        if Instant::now() + delay > self.deadline {
+            return false;
+        }
+        tokio::time::sleep(delay).await;
+        self.delay = (self.delay * 2).min(MAX_DELAY);
+        true
+    }
+}
+
+/// Sends a request that is safe to repeat.
+pub(crate) async fn send_idempotent<T>(
+    transport: &Transport,
+    request: &Request,
+    decode_body: DecodeBody<T>,
+) -> Result<T> {
+    let mut backoff = Backoff::new(transport);
+    loop {
+        match transport.send(request, decode_body).await {
+            Err(error) if backoff.wait(&error).await => {}
+            result => return result,
+        }
+    }
+}
+
+/// The outcome of each operation of a write request.
+pub(crate) type Outcomes = Vec<raftsearch_model::Result<WriteResult>>;
+
+/// Sends a write request until every operation has a final outcome or the retries end. `request` must have an
+/// idempotency key. Fails as a whole only if no response had per-operation outcomes.
+pub(crate) async fn send_write(
+    transport: &Transport,
+    request: &Request,
+    decode_body: DecodeBody<Outcomes>,
+) -> Result<Outcomes> {
+    let mut backoff = Backoff::new(transport);
+    let mut known: Option<Result<Outcomes>> = None;
+    loop {
+        let attempt = transport.send(request, decode_body).await;
+        let attempt_error = attempt.as_ref().err().cloned();
+        let attempt = attempt.map_err(mark_outcome_unknown);
+        let merged = match known {
+            Some(earlier) => merge_attempts(earlier, attempt),
+            None => attempt,
+        };
+        let error = attempt_error.or_else(|| {
+            let errors = merged.iter().flatten().filter_map(|outcome| outcome.clone().err());
+            errors.map(ClientError::Api).find(ClientError::is_transient)
+        });
+        match error {
+            Some(error) if backoff.wait(&error).await => known = Some(merged),
+            _ => return merged,
+        }
+    }
+}
+
+fn mark_outcome_unknown(error: ClientError) -> ClientError {
+    match error {
+        ClientError::Response { .. } => {
+            ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, format!("the write may have been applied: {error}")))
+        }
+        error => error,
+    }
+}
+
+/// Combines two attempts. A refusal speaks of its own attempt alone, so it never hides an earlier result.
+fn merge_attempts(earlier: Result<Outcomes>, later: Result<Outcomes>) -> Result<Outcomes> {
+    let select = |earlier: raftsearch_model::Result<WriteResult>, later| {
+        if rank_outcome(&earlier) > rank_outcome(&later) { earlier } else { later }
+    };
+    match (earlier, later) {
+        (Ok(earlier), Ok(later)) => Ok(earlier.into_iter().zip(later).map(|(a, b)| select(a, b)).collect()),
+        (Ok(outcomes), Err(ClientError::Api(error))) | (Err(ClientError::Api(error)), Ok(outcomes)) => {
+            Ok(outcomes.into_iter().map(|outcome| select(Err(error.clone()), outcome)).collect())
+        }
+        (Ok(outcomes), Err(_)) | (Err(_), Ok(outcomes)) => Ok(outcomes),
+        (Err(earlier), Err(later)) => {
+            Err(if rank_code(earlier.get_code()) > rank_code(later.get_code()) { earlier } else { later })
+        }
+    }
+}
+
+/// How much an attempt's outcome says about the write as a whole, in ascending order.
+#[derive(PartialEq, PartialOrd)]
+enum Evidence {
+    NotSent,
+    Refused,
+    Unknown,
+    /// The state machine evaluated the write and rejected it.
+    Rejected,
+    Committed,
+}
+
+fn rank_outcome(outcome: &raftsearch_model::Result<WriteResult>) -> Evidence {
+    outcome.as_ref().map_or_else(|error| rank_code(Some(error.code)), |_| Evidence::Committed)
+}
+
+fn rank_code(code: Option<ErrorCode>) -> Evidence {
+    use ErrorCode::*;
+    match code {
+        None => Evidence::NotSent,
+        Some(OutcomeUnknown) => Evidence::Unknown,
+        Some(InvalidRequest | NotFound | VersionConflict | IdempotencyConflict | TooLarge) => Evidence::Rejected,
+        Some(_) => Evidence::Refused,
+    }
+}

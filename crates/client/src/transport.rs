@@ -1,0 +1,154 @@
+//! Single HTTP attempts, and the choice of the node that gets the next one.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::CONTENT_TYPE;
+use hyper::{Method, StatusCode, Uri};
+use hyper_util::client::legacy::Client as HttpClient;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
+use raftsearch_model::json::{self, ErrorResponseJson};
+
+use crate::{ClientError, ClientOptions, Result};
+
+/// How long a node that failed to respond is skipped while another node is available.
+const NODE_COOLDOWN: Duration = Duration::from_secs(5);
+/// Added to a request's own timeout, for the transfer of the request and the response.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The slowest upload rate that an attempt's timeout allows for.
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// A request that any node can answer.
+pub(crate) struct Request {
+    pub method: Method,
+    /// The percent-encoded path and query.
+    pub target: String,
+    pub body: Bytes,
+    pub idempotency_key: Option<String>,
+    /// How long the node may work on the request.
+    pub timeout: Duration,
+}
+
+impl Request {
+    pub fn new(method: Method, target: String, body: impl Into<Bytes>, timeout: Duration) -> Self {
+        Self { method, target, body: body.into(), idempotency_key: None, timeout }
+    }
+}
+
+struct Endpoint {
+    url: String,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+/// The connections to a cluster's nodes.
+pub(crate) struct Transport {
+    http: HttpClient<HttpConnector, Full<Bytes>>,
+    endpoints: Vec<Endpoint>,
+    next_endpoint: AtomicUsize,
+    pub options: ClientOptions,
+}
+
+impl Transport {
+    pub fn new(urls: impl Iterator<Item = impl AsRef<str>>, options: ClientOptions) -> Result<Self> {
+        let endpoints = urls
+            .map(|url| Ok(Endpoint { url: normalize_url(url.as_ref())?, failed_at: Mutex::new(None) }))
+            .collect::<Result<Vec<_>>>()?;
+        if endpoints.is_empty() {
+            return Err(ClientError::InvalidArgument("`urls` is empty, but it must name a node".to_owned()));
+        }
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(options.connect_timeout));
+        let http = HttpClient::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        Ok(Self { http, endpoints, next_endpoint: AtomicUsize::new(0), options })
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.endpoints.len()
+    }
+
+    /// Sends `request` once, to the next node in turn, and decodes a successful response with `decode_body`.
+    pub async fn send<T>(&self, request: &Request, decode_body: DecodeBody<T>) -> Result<T> {
+        let endpoint = self.select_endpoint();
+        let result = self.send_to(&endpoint.url, request, decode_body).await;
+        let has_failed = matches!(result, Err(ClientError::Connection { .. } | ClientError::Response { .. }));
+        *endpoint.failed_at.lock() = has_failed.then(Instant::now);
+        result
+    }
+
+    /// Returns the next node that has not failed lately, or else the one that failed longest ago.
+    fn select_endpoint(&self) -> &Endpoint {
+        let count = self.endpoints.len();
+        let start = self.next_endpoint.fetch_add(1, Ordering::Relaxed);
+        (0..count)
+            .map(|step| &self.endpoints[start.wrapping_add(step) % count])
+            .min_by_key(|endpoint| endpoint.failed_at.lock().filter(|time| time.elapsed() < NODE_COOLDOWN))
+            .expect("there is at least one endpoint")
+    }
+
+    async fn send_to<T>(&self, url: &str, request: &Request, decode_body: DecodeBody<T>) -> Result<T> {
+        let upload_time = Duration::from_secs(request.body.len() as u64 / MIN_BYTES_PER_SECOND);
+        let timeout = request.timeout + self.options.connect_timeout + upload_time + TRANSFER_TIMEOUT;
+        let describe = |reason| ClientError::Response { url: url.to_owned(), reason };
+        let (status, body) = tokio::time::timeout(timeout, self.exchange(url, request))
+            .await
+            .map_err(|_| describe(format!("timed out after {timeout:?}")))??;
+        if status.is_success() {
+            return decode_body(&body).map_err(|error| describe(error.message));
+        }
+        Err(match json::decode::<ErrorResponseJson>(&body) {
+            Ok(error) => ClientError::Api(error.into()),
+            Err(_) => describe(format!("status {status} with the body \"{:.200}\"", String::from_utf8_lossy(&body))),
+        })
+    }
+
+    async fn exchange(&self, url: &str, request: &Request) -> Result<(StatusCode, Bytes)> {
+        let mut builder = hyper::Request::builder()
+            .method(&request.method)
+            .uri(format!("{url}{}", request.target))
+            .header(CONTENT_TYPE, "application/json");
+        if let Some(key) = &request.idempotency_key {
+            builder = builder.header("idempotency-key", key);
+        }
+        let http_request = builder.body(Full::new(request.body.clone())).map_err(|error| {
+            ClientError::InvalidArgument(format!("cannot build the request for {:.200}: {error}", request.target))
+        })?;
+        let response = self.http.request(http_request).await.map_err(|error| {
+            let (url, reason) = (url.to_owned(), describe_root_cause(&error));
+            if error.is_connect() {
+                ClientError::Connection { url, reason }
+            } else {
+                ClientError::Response { url, reason }
+            }
+        })?;
+        let status = response.status();
+        match response.into_body().collect().await {
+            Ok(body) => Ok((status, body.to_bytes())),
+            Err(error) => Err(ClientError::Response { url: url.to_owned(), reason: describe_root_cause(&error) }),
+        }
+    }
+}
+
+/// Decodes the body of a successful response.
+pub(crate) type DecodeBody<T> = fn(&[u8]) -> raftsearch_model::Result<T>;
+
+/// Adds the default scheme to a bare `host:port` and removes a trailing slash.
+fn normalize_url(url: &str) -> Result<String> {
+    let scheme = if url.contains("://") { "" } else { "http://" };
+    let normalized = format!("{scheme}{}", url.trim_end_matches('/'));
+    match normalized.parse::<Uri>() {
+        Ok(uri) if uri.scheme_str() == Some("http") => Ok(normalized),
+        _ => Err(ClientError::InvalidArgument(format!("the URL {url:?} must have the form http://host:port"))),
+    }
+}
+
+fn describe_root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

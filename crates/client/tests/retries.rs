@@ -1,0 +1,111 @@
+//! Retries and sessions against a mock node that gives scripted responses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{HeaderMap, StatusCode};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftsearch_client::model::json::{self, ErrorResponseJson, WriteResultJson};
+use raftsearch_client::model::*;
+use raftsearch_client::{Client, ClientOptions, Collection};
+use tokio::net::TcpListener;
+
+type Response = (StatusCode, Vec<u8>);
+/// The idempotency key and the body of a request.
+type RecordedRequest = (Option<String>, Bytes);
+
+/// Gives its responses in order and then repeats the last one.
+struct MockNode {
+    url: String,
+    requests: Arc<Mutex<Vec<RecordedRequest>>>,
+}
+
+async fn start_mock_node(responses: Vec<Response>) -> MockNode {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = MockNode { url: listener.local_addr().unwrap().to_string(), requests: Arc::default() };
+    let requests = node.requests.clone();
+    let router = axum::Router::new().fallback(move |headers: HeaderMap, body: Bytes| async move {
+        let mut requests = requests.lock();
+        requests.push((headers.get("idempotency-key").map(|key| key.to_str().unwrap().to_owned()), body));
+        responses[requests.len().min(responses.len()) - 1].clone()
+    });
+    tokio::spawn(axum::serve(listener, router).into_future());
+    node
+}
+
+fn open_collection(nodes: &[&MockNode], retry_timeout: Duration) -> Collection {
+    let options = ClientOptions { retry_timeout, ..ClientOptions::default() };
+    Client::with_options(nodes.iter().map(|node| &node.url), options).unwrap().open_collection("tickets")
+}
+
+fn create_result(shard: ShardId, index: LogIndex) -> WriteResult {
+    WriteResult { token: Token { collection: 1, shard, index }, effect: WriteEffect::Deleted }
+}
+
+fn create_success(result: WriteResult) -> Response {
+    (StatusCode::OK, json::encode(&WriteResultJson::from(result)))
+}
+
+fn create_failure(code: ErrorCode) -> Response {
+    let body = json::encode(&ErrorResponseJson::from(Error::new(code, "scripted")));
+    (StatusCode::from_u16(code.get_http_status()).unwrap(), body)
+}
+
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn retries_share_one_idempotency_key() {
+    let responses = [ErrorCode::OutcomeUnknown, ErrorCode::Overloaded].map(create_failure);
+    let node = start_mock_node([responses.to_vec(), vec![create_success(create_result(0, 5))]].concat()).await;
+    let collection = open_collection(&[&node], LONG_TIMEOUT);
+    assert_eq!(collection.delete(DocumentKey::new("", "1")).await, Ok(create_result(0, 5)));
+    collection.delete(DocumentKey::new("", "1")).await.unwrap();
+    let keys: Vec<_> = node.requests.lock().iter().map(|(key, _)| key.clone().unwrap()).collect();
+    assert_eq!(keys[..3], [keys[0].as_str(); 3]);
+    assert_ne!(keys[3], keys[0]);
+}
+
+#[tokio::test]
+async fn refusal_after_a_lost_response_is_an_unknown_outcome() {
+    let broken_node = start_mock_node(vec![(StatusCode::BAD_GATEWAY, Vec::new())]).await;
+    let refusing_node = start_mock_node(vec![create_failure(ErrorCode::NoQuorum)]).await;
+    let collection = open_collection(&[&broken_node, &refusing_node], Duration::ZERO);
+    for expected in [ErrorCode::OutcomeUnknown, ErrorCode::NoQuorum] {
+        assert_eq!(collection.delete(DocumentKey::new("", "1")).await.unwrap_err().get_code(), Some(expected));
+    }
+    assert_eq!((broken_node.requests.lock().len(), refusing_node.requests.lock().len()), (1, 2));
+}
+
+#[tokio::test]
+async fn final_errors_are_not_retried() {
+    let node = start_mock_node(vec![create_failure(ErrorCode::VersionConflict)]).await;
+    let error = open_collection(&[&node], LONG_TIMEOUT).delete(DocumentKey::new("", "1")).await.unwrap_err();
+    assert_eq!((error.get_code(), node.requests.lock().len()), (Some(ErrorCode::VersionConflict), 1));
+}
+
+#[tokio::test]
+async fn bulk_keeps_the_results_of_earlier_attempts() {
+    let refusal = Err(Error::new(ErrorCode::NoQuorum, "scripted"));
+    let (first, second) = (Ok(create_result(0, 5)), Ok(create_result(1, 7)));
+    let attempts = [vec![first.clone(), refusal.clone()], vec![refusal, second.clone()]];
+    let node = start_mock_node(attempts.map(|items| (StatusCode::OK, json::encode_bulk_response(items))).into()).await;
+    let operations =
+        ["1", "2"].map(|id| Operation { key: DocumentKey::new("", id), change: Change::Delete, if_version: None });
+    let outcomes = open_collection(&[&node], LONG_TIMEOUT).write_bulk(&operations, &WriteOptions::default()).await;
+    assert_eq!(outcomes, Ok(vec![first, second]));
+}
+
+#[tokio::test]
+async fn session_sends_the_newest_token_of_each_shard() {
+    let results = [create_result(0, 9), create_result(0, 5), create_result(1, 2)];
+    let responses = [results.map(create_success).to_vec(), vec![create_failure(ErrorCode::InvalidRequest)]].concat();
+    let node = start_mock_node(responses).await;
+    let session = open_collection(&[&node], LONG_TIMEOUT).start_session();
+    for _ in results {
+        session.delete(DocumentKey::new("", "1")).await.unwrap();
+    }
+    session.search(SearchRequest::default()).await.unwrap_err();
+    let search = json::decode_search_request(&node.requests.lock()[3].1).unwrap();
+    assert_eq!(search.tokens, [results[0].token, results[2].token]);
+}
