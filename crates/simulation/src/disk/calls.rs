@@ -1,0 +1,288 @@
+//! The file system calls of a process.
+
+use std::any::Any;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_runtime::{Disk, DiskSpace, File, FileIdentity};
+
+use super::DiskOperation::{self, Read, Sync, Write};
+use super::content::Content;
+use super::tree::{Claim, FileState, Inode, SharedFile};
+use super::{CAPACITY_BYTES, State};
+use crate::process::Process;
+
+const PAGE_BYTES: usize = 4096;
+
+impl State {
+    /// Accounts for a file whose length changes.
+    fn reallocate(&mut self, old_length: usize, new_length: usize) -> io::Result<()> {
+        let available_bytes = (self.available_bytes + old_length as u64).checked_sub(new_length as u64);
+        self.available_bytes = available_bytes.ok_or(ErrorKind::StorageFull)?;
+        Ok(())
+    }
+
+    fn remove_inode(&mut self, path: &Path) -> io::Result<()> {
+        let entry = self.tree.find_entry(path)?;
+        self.available_bytes += entry.get_inode().ok_or(ErrorKind::NotFound)?.count_bytes();
+        self.tree.apply_change(vec![(entry, None)]);
+        Ok(())
+    }
+
+    /// Removes the entries of a directory one by one, so that a power loss may keep some of them.
+    fn remove_recursively(&mut self, path: &Path) -> io::Result<()> {
+        if let Inode::Directory(directory) = self.tree.find_inode(path)? {
+            let names: Vec<_> = directory.lock().entries.keys().cloned().collect();
+            names.iter().try_for_each(|name| self.remove_recursively(&path.join(name)))?;
+        }
+        self.remove_inode(path)
+    }
+}
+
+impl Process {
+    /// Applies the injected faults to one call, and runs `call` if it may proceed.
+    fn call_disk<T>(
+        &self,
+        operation: DiskOperation,
+        path: &Path,
+        call: impl FnOnce(&mut State) -> io::Result<T>,
+    ) -> io::Result<T> {
+        if operation != Read && self.is_running() {
+            self.count_operation(operation, path);
+        }
+        let mut state = self.host.get_disk().state.lock();
+        let result = if !self.is_running() {
+            Err(io::Error::other("the process has stopped"))
+        } else if state.failing_operation == Some(operation) {
+            Err(io::Error::other("injected I/O error"))
+        } else {
+            call(&mut state)
+        };
+        result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+
+    /// Counts a write or sync, and stops the process if a crash is scheduled at it.
+    fn count_operation(&self, operation: DiskOperation, path: &Path) {
+        let mut state = self.host.get_disk().state.lock();
+        state.operation_count += 1;
+        state.sync_count += u64::from(operation == Sync);
+        let Some(crash) = &mut state.scheduled_crash else { return };
+        if !path.to_string_lossy().contains(&crash.path_substring) {
+            return;
+        }
+        if crash.remaining_operations > 0 {
+            crash.remaining_operations -= 1;
+            return;
+        }
+        let exit = crash.exit.clone();
+        state.scheduled_crash = None;
+        drop(state);
+        self.stop(exit);
+    }
+
+    fn open_or_create(&self, state: &mut State, path: &Path) -> io::Result<SharedFile> {
+        let entry = state.tree.find_entry(path)?;
+        if let Some(inode) = entry.get_inode() {
+            return inode.into_file();
+        }
+        let inode = Inode::create_file(self.host.get_disk().generate_identity(), Content::default());
+        state.tree.apply_change(vec![(entry, Some(inode.clone()))]);
+        inode.into_file()
+    }
+
+    fn find_file(&self, path: &Path) -> io::Result<SharedFile> {
+        self.call_disk(Read, path, |state| state.tree.find_inode(path)?.into_file())
+    }
+}
+
+struct OpenFile {
+    process: Arc<Process>,
+    path: PathBuf,
+    file: SharedFile,
+}
+
+impl OpenFile {
+    fn modify(&self, modify: impl FnOnce(&mut State, &mut Content) -> io::Result<()>) -> io::Result<()> {
+        self.process.call_disk(Write, &self.path, |state| {
+            let file = &mut *self.file.lock();
+            check_unmapped(file, &self.path);
+            modify(state, &mut file.content)
+        })
+    }
+}
+
+/// On a real system, changing a mapped file changes borrowed memory or raises `SIGBUS`.
+fn check_unmapped(file: &FileState, path: &Path) {
+    assert!(!Claim::is_held(&file.mapping), "file {} is written while it is mapped", path.display());
+}
+
+impl File for OpenFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.process.call_disk(Read, &self.path, |_| {
+            let file = self.file.lock();
+            let rest = file.content.bytes.get(offset as usize..).unwrap_or_default();
+            buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
+            Ok(())
+        })
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.modify(|state, content| {
+            self.process.scheduler.trace(data);
+            let (length, offset) = (content.bytes.len(), offset as usize);
+            // A full disk accepts the part that fits.
+            let written_bytes = data.len().min((length + state.available_bytes as usize).saturating_sub(offset));
+            if written_bytes > 0 {
+                state.reallocate(length, length.max(offset + written_bytes))?;
+                content.write(&data[..written_bytes], offset);
+            }
+            if written_bytes < data.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        })
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.process.call_disk(Read, &self.path, |_| Ok(self.file.lock().content.bytes.len() as u64))
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.modify(|state, content| {
+            state.reallocate(content.bytes.len(), length as usize)?;
+            content.set_length(length as usize);
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let result = self.process.call_disk(Sync, &self.path, |_| Ok(()));
+        let content = &mut self.file.lock().content;
+        if result.is_ok() {
+            content.sync();
+        } else if self.process.is_running() {
+            content.lose_unsynced_writes(&mut self.process.scheduler.lock_generator());
+        }
+        result
+    }
+}
+
+/// A page-aligned copy of a file.
+struct Mapping {
+    buffer: Vec<u8>,
+    start: usize,
+    _claim: Arc<Claim>,
+}
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer[self.start..]
+    }
+}
+
+impl Disk for Process {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        let file = self.call_disk(Write, path, |state| {
+            let shared = self.open_or_create(state, path)?;
+            let mut file = shared.lock();
+            check_unmapped(&file, path);
+            state.reallocate(file.content.bytes.len(), 0)?;
+            file.content.set_length(0);
+            Ok(shared.clone())
+        })?;
+        Ok(Box::new(OpenFile { process: self.get_shared(), path: path.to_owned(), file }))
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(OpenFile { process: self.get_shared(), path: path.to_owned(), file: self.find_file(path)? }))
+    }
+
+    fn map_file(&self, path: &Path) -> io::Result<Bytes> {
+        let file = self.find_file(path)?;
+        let mut file = file.lock();
+        let claim = file.mapping.upgrade().filter(|claim| claim.0.is_running());
+        let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.get_shared())));
+        file.mapping = Arc::downgrade(&claim);
+        let mut buffer = Vec::<u8>::with_capacity(file.content.bytes.len() + PAGE_BYTES);
+        let start = buffer.as_ptr().align_offset(PAGE_BYTES);
+        buffer.resize(start, 0);
+        buffer.extend_from_slice(&file.content.bytes);
+        Ok(Bytes::from_owner(Mapping { buffer, start, _claim: claim }))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.call_disk(Write, path, |state| {
+            state.tree.find_inode(path)?.into_file()?;
+            state.remove_inode(path)
+        })
+    }
+
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.call_disk(Write, source, |state| {
+            let (source_entry, target_entry) = (state.tree.find_entry(source)?, state.tree.find_entry(target)?);
+            let inode = source_entry.get_inode().ok_or(ErrorKind::NotFound)?;
+            match (&inode, target_entry.get_inode()) {
+                _ if source == target => return Ok(()),
+                (_, None) => {}
+                (Inode::File(_), Some(replaced)) => {
+                    state.available_bytes += replaced.into_file()?.lock().content.bytes.len() as u64;
+                }
+                (Inode::Directory(_), Some(replaced)) => {
+                    if !replaced.into_directory()?.lock().entries.is_empty() {
+                        return Err(ErrorKind::DirectoryNotEmpty.into());
+                    }
+                }
+            }
+            state.tree.apply_change(vec![(source_entry, None), (target_entry, Some(inode))]);
+            Ok(())
+        })
+    }
+
+    fn get_file_identity(&self, path: &Path) -> io::Result<FileIdentity> {
+        Ok(self.find_file(path)?.lock().identity)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.call_disk(Write, path, |state| state.tree.create_directory(path))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.call_disk(Read, path, |state| {
+            Ok(state.tree.find_inode(path)?.into_directory()?.lock().entries.keys().cloned().collect())
+        })
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.call_disk(Write, path, |state| {
+            state.tree.find_inode(path)?.into_directory()?;
+            state.remove_recursively(path)
+        })
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.call_disk(Sync, path, |state| {
+            let directory = state.tree.find_inode(path)?.into_directory()?;
+            state.tree.sync_directory(&directory);
+            Ok(())
+        })
+    }
+
+    fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Any + Send + std::marker::Sync>> {
+        self.call_disk(Write, path, |state| {
+            let file = self.open_or_create(state, path)?;
+            let mut file = file.lock();
+            if Claim::is_held(&file.lock) {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            let claim = Arc::new(Claim(self.get_shared()));
+            file.lock = Arc::downgrade(&claim);
+            Ok(Box::new(claim) as _)
+        })
+    }
+
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        self.call_disk(Read, path, |state| {
+            state.tree.find_inode(path)?;
+            Ok(DiskSpace { available_bytes: state.available_bytes.min(CAPACITY_BYTES), total_bytes: CAPACITY_BYTES })
+        })
+    }
+}

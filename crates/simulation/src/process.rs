@@ -1,0 +1,223 @@
+//! One run of a program on a host: its tasks, clocks and random numbers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftsearch_runtime::{BoxFuture, Clock, Instant, Pool, Random, Runtime, Tasks};
+use rand::Rng;
+
+use crate::Host;
+use crate::network::Endpoint;
+use crate::scheduler::{Scheduler, Task, convert_to_nanos};
+
+/// The wall-clock time at which every simulation begins.
+const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+/// Each monotonic clock begins at a random time below this, so that instants of two processes do not compare.
+const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
+const PARALLELISM: usize = 2;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Why a process stopped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was killed. Its connections were closed, and its unsynced writes are still in the page cache.
+    Killed,
+    /// Its host lost power. Its peers were not notified, and any part of its unsynced writes may be lost.
+    PowerLoss,
+    /// It called `abort_process` with this reason. The effect is that of [`Exit::Killed`].
+    Aborted(String),
+}
+
+#[derive(Default)]
+struct State {
+    tasks: BTreeMap<u64, Arc<Task>>,
+    is_paused: bool,
+    paused_threads: BTreeSet<String>,
+    /// Tasks that became ready during a pause.
+    held_tasks: Vec<Arc<Task>>,
+    /// Jobs of [`Pool::Log`], which has one thread and so keeps their order.
+    log_jobs: VecDeque<Job>,
+    log_busy_until: Duration,
+    endpoints: Vec<Weak<Endpoint>>,
+}
+
+pub(crate) struct Process {
+    this: Weak<Self>,
+    pub(crate) host: Host,
+    pub(crate) scheduler: Arc<Scheduler>,
+    clock_offset_ns: AtomicU64,
+    exit: OnceLock<Exit>,
+    state: Mutex<State>,
+}
+
+impl Process {
+    pub(crate) fn new(host: Host, scheduler: Arc<Scheduler>) -> Arc<Self> {
+        let clock_offset_ns = convert_to_nanos(scheduler.sample_duration(&(Duration::ZERO..=MAX_CLOCK_ORIGIN))).into();
+        let (exit, state) = Default::default();
+        Arc::new_cyclic(|this| Self { this: this.clone(), host, scheduler, clock_offset_ns, exit, state })
+    }
+
+    pub(crate) fn get_shared(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a process is reachable only through an Arc")
+    }
+
+    pub(crate) fn get_runtime(&self) -> Runtime {
+        let this = self.get_shared();
+        Runtime { clock: this.clone(), disk: this.clone(), network: this.clone(), random: this.clone(), tasks: this }
+    }
+
+    pub(crate) fn get_host_index(&self) -> usize {
+        self.host.get_index()
+    }
+
+    pub(crate) fn get_exit(&self) -> Option<&Exit> {
+        self.exit.get()
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.get_exit().is_none()
+    }
+
+    /// Ends every effect of the process on the world. Its tasks are dropped later, because the caller may be one of them
+    /// and may hold a lock that the destructor of another needs.
+    pub(crate) fn stop(&self, exit: Exit) {
+        let is_power_loss = exit == Exit::PowerLoss;
+        if self.exit.set(exit).is_ok() {
+            self.take_endpoints().iter().for_each(|endpoint| endpoint.close(!is_power_loss));
+            // The scheduler cancels the tasks of a stopped process when it finds one of them ready.
+            self.scheduler.create_task(Some(self.get_shared()), None, None);
+        }
+        if is_power_loss {
+            self.host.lose_power();
+        }
+    }
+
+    pub(crate) fn cancel_tasks(&self) {
+        let state = std::mem::take(&mut *self.state.lock());
+        state.tasks.values().for_each(|task| task.cancel());
+    }
+
+    pub(crate) fn forget_task(&self, id: u64) {
+        self.state.lock().tasks.remove(&id);
+    }
+
+    /// Pauses or resumes the dedicated threads named `thread_name`, or the whole process.
+    pub(crate) fn set_paused(&self, thread_name: Option<&str>, is_paused: bool) {
+        let mut state = self.state.lock();
+        match thread_name {
+            None => state.is_paused = is_paused,
+            Some(name) if is_paused => drop(state.paused_threads.insert(name.to_owned())),
+            Some(name) => drop(state.paused_threads.remove(name)),
+        }
+        state.held_tasks.drain(..).for_each(Task::release);
+    }
+
+    pub(crate) fn list_thread_names(&self) -> Vec<String> {
+        self.state.lock().tasks.values().filter_map(|task| task.name.clone()).collect()
+    }
+
+    /// Keeps `task` until the next resumption and returns true, if it is paused.
+    pub(crate) fn hold_if_paused(&self, task: &Arc<Task>) -> bool {
+        let mut state = self.state.lock();
+        let is_paused = state.is_paused || task.name.as_ref().is_some_and(|name| state.paused_threads.contains(name));
+        if is_paused {
+            state.held_tasks.push(task.clone());
+        }
+        is_paused
+    }
+
+    pub(crate) fn sample_task_delay(&self) -> Option<Duration> {
+        let (probability, max_delay) = self.host.lock_conditions().task_delay;
+        self.scheduler.sample_event(probability).then(|| self.scheduler.sample_duration(&(Duration::ZERO..=max_delay)))
+    }
+
+    pub(crate) fn advance_monotonic_clock(&self, duration: Duration) {
+        self.clock_offset_ns.fetch_add(convert_to_nanos(duration), Relaxed);
+    }
+
+    pub(crate) fn add_endpoint(&self, endpoint: &Arc<Endpoint>) {
+        let mut state = self.state.lock();
+        state.endpoints.retain(|endpoint| endpoint.strong_count() > 0);
+        state.endpoints.push(Arc::downgrade(endpoint));
+    }
+
+    pub(crate) fn take_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        self.state.lock().endpoints.drain(..).filter_map(|endpoint| endpoint.upgrade()).collect()
+    }
+
+    fn spawn_task(&self, name: Option<String>, future: BoxFuture<'static, ()>) {
+        // A stopped process keeps the task too, so that it is dropped with the others and not by the caller.
+        let task = self.scheduler.create_task(Some(self.get_shared()), name, Some(future));
+        self.state.lock().tasks.insert(task.id, task);
+    }
+
+    /// Queues `job` on the log thread. Returns its start time, and a job that runs the oldest queued job.
+    fn enqueue_log_job(&self, job: Job, latency: Duration) -> (Duration, Job) {
+        let mut state = self.state.lock();
+        state.log_jobs.push_back(job);
+        state.log_busy_until = state.log_busy_until.max(self.scheduler.get_time()) + latency;
+        let this = self.get_shared();
+        let run_oldest_job = move || {
+            let job = this.state.lock().log_jobs.pop_front();
+            job.into_iter().for_each(|job| job());
+        };
+        (state.log_busy_until, Box::new(run_oldest_job))
+    }
+}
+
+impl Tasks for Process {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_task(None, task);
+    }
+
+    fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
+        self.spawn_task(Some(name.to_owned()), task);
+    }
+
+    fn spawn_blocking(&self, pool: Pool, job: Job) {
+        let latency = self.scheduler.sample_duration(&self.host.lock_conditions().pool_latencies[pool as usize]);
+        let (start_time, job) = match pool {
+            Pool::Log => self.enqueue_log_job(job, latency),
+            _ => (self.scheduler.get_time() + latency, job),
+        };
+        let start = self.scheduler.sleep_until(start_time);
+        self.spawn(Box::pin(async move {
+            start.await;
+            job();
+        }));
+    }
+
+    fn get_parallelism(&self) -> usize {
+        PARALLELISM
+    }
+
+    fn abort_process(&self, reason: &str) {
+        self.stop(Exit::Aborted(reason.to_owned()));
+    }
+}
+
+impl Clock for Process {
+    fn now(&self) -> Instant {
+        Instant::from_nanos(self.clock_offset_ns.load(Relaxed)) + self.scheduler.get_time()
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        let true_time_ms = START_UNIX_TIME_MS + self.scheduler.get_time().as_millis() as u64;
+        true_time_ms.saturating_add_signed(self.host.lock_conditions().wall_clock_offset_ms)
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(self.scheduler.sleep(deadline - self.now()))
+    }
+}
+
+impl Random for Process {
+    fn generate_u64(&self) -> u64 {
+        self.scheduler.lock_generator().random()
+    }
+}
