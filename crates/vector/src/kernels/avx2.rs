@@ -1,0 +1,122 @@
+//! Kernels for AVX2.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::candidates::Appender;
+use super::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, get_query_word, scalar};
+
+const LANES: usize = 8;
+
+/// For each 8-bit mask, the indexes of its set bits, one in each byte.
+static SET_BIT_INDEXES: [u64; 256] = {
+    let mut table = [0; 256];
+    let mut mask = 1usize;
+    while mask < 256 {
+        table[mask] = table[mask & (mask - 1)] << 8 | mask.trailing_zeros() as u64;
+        mask += 1;
+    }
+    table
+};
+
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("popcnt")
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
+    function()
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
+    let mut appender = candidates.create_appender(scan.masks.len() * BLOCK_ROWS);
+    let (formula, threshold) = (scan.formula, _mm256_set1_ps(scan.threshold));
+    let lane_indexes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
+    scan.visit_blocks(
+        #[inline(always)]
+        |query, block| {
+            let mut products = [_mm256_setzero_si256(); 2];
+            for (lines, query) in block.codes.iter().zip(query) {
+                for (half, products) in products.iter_mut().enumerate() {
+                    *products = _mm256_add_epi32(*products, multiply_codes(lines, half, query));
+                }
+            }
+            for (half, products) in products.into_iter().enumerate() {
+                let norms = cast(block.norms.as_chunks::<LANES>().0[half]);
+                let mut scores = _mm256_mul_ps(_mm256_cvtepi32_ps(products), _mm256_set1_ps(formula.product_weight));
+                scores = _mm256_add_ps(scores, _mm256_set1_ps(formula.norm_weight));
+                scores = _mm256_add_ps(scores, _mm256_mul_ps(norms, _mm256_set1_ps(formula.squared_norm_weight)));
+                scores = _mm256_add_ps(_mm256_mul_ps(scores, norms), _mm256_set1_ps(formula.constant));
+                let mask = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(scores, threshold)) as u8;
+                let first_position = block.first_position + (half * LANES) as u32;
+                let positions = _mm256_add_epi32(lane_indexes, _mm256_set1_epi32(first_position as i32));
+                // SAFETY: the appender has room for every row of every block.
+                unsafe { append_masked(&mut appender, mask & block.mask.to_le_bytes()[half], scores, positions) };
+            }
+        },
+    );
+}
+
+/// Returns the dot products of `query` with the first or second 8 rows of `lines`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn multiply_codes(lines: &CodeSlice, half: usize, query: &QuerySlice) -> __m256i {
+    // The odd fields are not shifted down, so their sum is too large by a factor of 4: at most 16 × 12 × 128.
+    let mut sums = [_mm256_setzero_si256(); 2];
+    for (line_index, line) in lines.iter().enumerate() {
+        let low = cast(line.as_chunks::<32>().0[half]);
+        let high = _mm256_srli_epi16::<4>(low);
+        for (field, nibbles) in [low, low, high, high].into_iter().enumerate() {
+            let codes = _mm256_and_si256(nibbles, _mm256_set1_epi8(3 << (field % 2 * 2)));
+            let products = _mm256_maddubs_epi16(codes, _mm256_set1_epi32(get_query_word(query, field, line_index)));
+            sums[field % 2] = _mm256_add_epi16(sums[field % 2], products);
+        }
+    }
+    _mm256_madd_epi16(_mm256_add_epi16(sums[0], _mm256_srai_epi16::<2>(sums[1])), _mm256_set1_epi16(1))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn multiply_bytes(byte_row: &[[u8; SLICE_DIMENSIONS]], query: &[QuerySlice]) -> i32 {
+    let mut sum = _mm256_setzero_si256();
+    for (bytes, query) in byte_row.iter().zip(query) {
+        for (&bytes, &query) in bytes.as_chunks::<16>().0.iter().zip(query.as_chunks::<16>().0) {
+            let products = _mm256_madd_epi16(_mm256_cvtepu8_epi16(cast(bytes)), _mm256_cvtepi8_epi16(cast(query)));
+            sum = _mm256_add_epi32(sum, products);
+        }
+    }
+    cast::<_, [i32; LANES]>(sum).iter().sum()
+}
+
+#[target_feature(enable = "avx2,popcnt")]
+pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
+    let mut appender = output.create_appender(input.len());
+    let score_chunks = input.get_scores().as_chunks::<LANES>().0;
+    for (&scores, &positions) in score_chunks.iter().zip(input.get_positions().as_chunks::<LANES>().0) {
+        let is_selected = _mm256_and_ps(
+            _mm256_cmp_ps::<_CMP_GE_OQ>(cast(scores), _mm256_set1_ps(minimum)),
+            _mm256_cmp_ps::<_CMP_LT_OQ>(cast(scores), _mm256_set1_ps(limit)),
+        );
+        // SAFETY: the appender has room for all of `input`.
+        unsafe { append_masked(&mut appender, _mm256_movemask_ps(is_selected) as u8, cast(scores), cast(positions)) };
+    }
+    drop(appender);
+    scalar::select_candidates_from(score_chunks.len() * LANES, input, minimum, limit, output);
+}
+
+/// # Safety
+/// `appender` has room for the lanes in `mask`.
+#[inline]
+#[target_feature(enable = "avx2,popcnt")]
+unsafe fn append_masked(appender: &mut Appender<'_>, mask: u8, scores: __m256, positions: __m256i) {
+    let indexes = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BIT_INDEXES[usize::from(mask)] as i64));
+    let (scores, positions) =
+        (_mm256_permutevar8x32_ps(scores, indexes), _mm256_permutevar8x32_epi32(positions, indexes));
+    // SAFETY: guaranteed by the caller.
+    unsafe { appender.append_lanes::<LANES>(cast(scores), cast(positions), mask.count_ones() as usize) };
+}

@@ -1,0 +1,200 @@
+//! SIMD kernels and their selection at run time. All instruction sets give bit-identical results.
+//!
+//! Codes are stored in blocks of [`BLOCK_ROWS`] rows. A block has [`SLICE_LINES`] lines for each slice of
+//! [`SLICE_DIMENSIONS`] dimensions, and a line has 4 bytes for each row. Bits `2f..2f + 2` of byte `b` of a row in
+//! line `l` hold dimension `16f + 4l + b` of the slice. One mask and one 4-byte dot product instruction thus process
+//! 4 dimensions of 16 rows, and a query needs no lookup tables.
+
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod candidates;
+#[cfg(target_arch = "aarch64")]
+mod neon;
+mod scalar;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+pub(crate) use candidates::Candidates;
+use raftsearch_blockfile::prefetch;
+
+pub(crate) const BLOCK_ROWS: usize = 16;
+pub(crate) const LINE_BYTES: usize = 64;
+pub(crate) const SLICE_DIMENSIONS: usize = 64;
+pub(crate) const SLICE_LINES: usize = 4;
+
+/// A byte row stores each signed component plus this.
+pub(crate) const BYTE_BIAS: u8 = 128;
+
+/// How far ahead of a scan its codes are prefetched.
+pub(crate) const PREFETCH_BYTES: usize = 2048;
+
+pub(crate) type CodeSlice = [[u8; LINE_BYTES]; SLICE_LINES];
+pub(crate) type QuerySlice = [i8; SLICE_DIMENSIONS];
+
+/// Maps the integer dot product of a row and the query, and the row's norm, to a score.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ScoreFormula {
+    pub product_weight: f32,
+    pub norm_weight: f32,
+    pub squared_norm_weight: f32,
+    pub constant: f32,
+}
+
+impl ScoreFormula {
+    #[inline(always)]
+    pub fn evaluate(&self, product: i32, norm: f32) -> f32 {
+        (product as f32 * self.product_weight + self.norm_weight + self.squared_norm_weight * norm) * norm
+            + self.constant
+    }
+}
+
+/// The input of a scan over consecutive blocks.
+pub(crate) struct CodeScan<'a> {
+    pub query: &'a [QuerySlice],
+    /// `query.len()` slices for each block.
+    pub codes: &'a [CodeSlice],
+    /// The rows to consider in each block.
+    pub masks: &'a [u16],
+    /// The norms of each block, or `None` if all are 1.
+    pub norms: Option<&'a [[f32; BLOCK_ROWS]]>,
+    pub formula: ScoreFormula,
+    /// The lowest score of a candidate.
+    pub threshold: f32,
+    /// The position of the first row of the first block.
+    pub first_position: u32,
+}
+
+/// One block of a [`CodeScan`].
+struct CodeBlock<'a> {
+    codes: &'a [CodeSlice],
+    mask: u16,
+    norms: &'a [f32; BLOCK_ROWS],
+    first_position: u32,
+}
+
+impl CodeScan<'_> {
+    /// Calls `visit` with the query and each block that has a row to consider, and prefetches later blocks.
+    #[inline(always)]
+    fn visit_blocks(&self, mut visit: impl FnMut(&[QuerySlice], CodeBlock<'_>)) {
+        // The constant length lets the compiler keep a query of one slice in registers.
+        match *self.query {
+            [slice] => self.visit_blocks_with(&[slice], &mut visit),
+            _ => self.visit_blocks_with(self.query, &mut visit),
+        }
+    }
+
+    #[inline(always)]
+    fn visit_blocks_with(&self, query: &[QuerySlice], visit: &mut impl FnMut(&[QuerySlice], CodeBlock<'_>)) {
+        let (all_codes, all_norms, first_position) = (self.codes, self.norms, self.first_position);
+        for (block_index, &mask) in self.masks.iter().enumerate() {
+            let first_slice = block_index * query.len();
+            let ahead = first_slice + PREFETCH_BYTES / size_of::<CodeSlice>();
+            for slice_index in ahead..ahead + query.len() {
+                if let Some(slice) = all_codes.get(slice_index) {
+                    slice.iter().for_each(|line| prefetch(line.as_ptr()));
+                }
+            }
+            if mask != 0 {
+                let codes = &all_codes[first_slice..][..query.len()];
+                let norms = all_norms.map_or(&[1.0; BLOCK_ROWS], |norms| &norms[block_index]);
+                let first_position = first_position + (block_index * BLOCK_ROWS) as u32;
+                visit(query, CodeBlock { codes, mask, norms, first_position });
+            }
+        }
+    }
+}
+
+/// Returns the 4 query components that multiply bit field `field` of line `line`.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+#[inline(always)]
+fn get_query_word(query: &QuerySlice, field: usize, line: usize) -> i32 {
+    bytemuck::cast(query.as_chunks::<4>().0[field * SLICE_LINES + line])
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Level {
+    Scalar,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+    #[cfg(target_arch = "aarch64")]
+    Neon,
+}
+
+/// A set of kernels that this CPU supports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InstructionSet(Level);
+
+/// Calls the function of the module that belongs to an [`InstructionSet`].
+macro_rules! dispatch {
+    ($instruction_set:expr, $function:ident($($argument:expr),*)) => {
+        match $instruction_set.0 {
+            Level::Scalar => scalar::$function($($argument),*),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `iterate_supported` creates this level only if the CPU has the module's target features.
+            Level::Avx2 => unsafe { avx2::$function($($argument),*) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: as above.
+            Level::Avx512 => unsafe { avx512::$function($($argument),*) },
+            #[cfg(target_arch = "aarch64")]
+            // SAFETY: as above.
+            Level::Neon => unsafe { neon::$function($($argument),*) },
+        }
+    };
+}
+
+impl InstructionSet {
+    /// Returns the instruction sets of this CPU, from the fastest to the scalar reference.
+    pub fn iterate_supported() -> impl Iterator<Item = Self> {
+        let levels = [
+            #[cfg(target_arch = "x86_64")]
+            (Level::Avx512, avx512::is_supported()),
+            #[cfg(target_arch = "x86_64")]
+            (Level::Avx2, avx2::is_supported()),
+            #[cfg(target_arch = "aarch64")]
+            (Level::Neon, neon::is_supported()),
+            (Level::Scalar, true),
+        ];
+        levels.into_iter().filter_map(|(level, is_supported)| is_supported.then_some(Self(level)))
+    }
+
+    /// Returns the fastest instruction set of this CPU.
+    pub fn detect() -> Self {
+        Self::iterate_supported().next().unwrap_or(Self(Level::Scalar))
+    }
+
+    /// Calls `function`, compiled for this instruction set as far as it is inlined.
+    #[inline(always)]
+    pub(crate) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
+        dispatch!(self, vectorize(function))
+    }
+
+    /// Appends the rows of `scan` whose score reaches its threshold to `candidates`.
+    pub(crate) fn scan_codes(self, scan: &CodeScan<'_>, candidates: &mut Candidates) {
+        dispatch!(self, scan_codes(scan, candidates))
+    }
+
+    /// Returns the dot product of `byte_row` and `query`, which have equal lengths.
+    #[inline(always)]
+    pub(crate) fn multiply_bytes(self, byte_row: &[u8], query: &[QuerySlice]) -> i32 {
+        dispatch!(self, multiply_bytes(byte_row.as_chunks().0, query))
+    }
+
+    /// Appends the candidates of `input` whose score is at least `minimum` and less than `limit` to `output`.
+    pub(crate) fn select_candidates(self, input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
+        dispatch!(self, select_candidates(input, minimum, limit, output))
+    }
+}
+
+impl fmt::Display for InstructionSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}", self.0)
+    }
+}

@@ -1,0 +1,87 @@
+//! Compares every kernel of this CPU with the scalar reference.
+
+use std::array;
+
+use rand::prelude::*;
+
+use super::*;
+
+const SCALAR: InstructionSet = InstructionSet(Level::Scalar);
+const SLICE_COUNTS: [usize; 5] = [1, 2, 6, 13, 64];
+
+/// Returns a random query, and the two that are most likely to overflow an accumulator.
+fn generate_queries(random: &mut StdRng, slice_count: usize) -> [Vec<QuerySlice>; 3] {
+    let random_query = (0..slice_count).map(|_| array::from_fn(|_| random.random_range(-127..=127))).collect();
+    [random_query, vec![[127; SLICE_DIMENSIONS]; slice_count], vec![[-127; SLICE_DIMENSIONS]; slice_count]]
+}
+
+#[test]
+fn scan_codes_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(1);
+    for slice_count in SLICE_COUNTS {
+        let mut masks: Vec<u16> = (0..40).map(|_| random.random()).collect();
+        masks[..2].copy_from_slice(&[u16::MAX, 0]);
+        let mut codes: Vec<CodeSlice> = (0..masks.len() * slice_count).map(|_| random.random()).collect();
+        codes[..slice_count].fill([[u8::MAX; LINE_BYTES]; SLICE_LINES]);
+        let mut norms: Vec<[f32; BLOCK_ROWS]> = masks.iter().map(|_| random.random()).collect();
+        norms[2] = [f32::NAN; BLOCK_ROWS];
+        let formula = ScoreFormula { product_weight: 0.01, norm_weight: 0.3, squared_norm_weight: -0.5, constant: 0.1 };
+        for query in &generate_queries(random, slice_count) {
+            for norms in [None, Some(&norms[..])] {
+                let mut scan = CodeScan {
+                    query,
+                    codes: &codes,
+                    masks: &masks,
+                    norms,
+                    formula,
+                    threshold: f32::MIN,
+                    first_position: 48,
+                };
+                for _ in 0..2 {
+                    let mut expected = Candidates::default();
+                    SCALAR.scan_codes(&scan, &mut expected);
+                    for instruction_set in InstructionSet::iterate_supported() {
+                        let mut actual = Candidates::default();
+                        instruction_set.scan_codes(&scan, &mut actual);
+                        assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices");
+                    }
+                    scan.threshold = expected.get_scores()[expected.len() / 2];
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn multiply_bytes_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(2);
+    for slice_count in SLICE_COUNTS {
+        let length = slice_count * SLICE_DIMENSIONS;
+        for byte_row in [random.random_iter().take(length).collect(), vec![u8::MAX; length]] {
+            for query in generate_queries(random, slice_count) {
+                for instruction_set in InstructionSet::iterate_supported() {
+                    let actual = instruction_set.multiply_bytes(&byte_row, &query);
+                    assert_eq!(actual, SCALAR.multiply_bytes(&byte_row, &query), "{instruction_set}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn select_candidates_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let mut input = Candidates::default();
+    for position in 0..300 {
+        let select_twice = |instruction_set: InstructionSet| {
+            let mut output = Candidates::default();
+            instruction_set.select_candidates(&input, 2.0, 7.0, &mut output);
+            instruction_set.select_candidates(&input, 0.0, 10.0, &mut output);
+            output
+        };
+        for instruction_set in InstructionSet::iterate_supported() {
+            assert_eq!(select_twice(instruction_set), select_twice(SCALAR), "{instruction_set}");
+        }
+        input.push(random.random_range(0..10) as f32, position);
+    }
+}

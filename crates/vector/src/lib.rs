@@ -1,0 +1,37 @@
+//! Vector storage for segments and memtables, and top-k similarity search over many of them at once.
+//!
+//! Each vector is stored at three precisions. A search passes a row to the next precision only while the upper bound
+//! of its score reaches the threshold, which is a lower bound of the k-th best score among all sources:
+//!
+//! | Precision | Size | Content | Read for |
+//! |---|---|---|---|
+//! | code | 2 bits per dimension | the rotated residual | every matching row of a segment |
+//! | byte row | 8 bits per dimension | the rotated residual | a few times k rows, and every matching memtable row |
+//! | vector | 32 bits per dimension | the vector as written | about k rows |
+//!
+//! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
+//! pseudo-random orthogonal transform, so the quantization error has a known standard deviation for any data.
+//! Difficult data therefore costs time instead of recall, and nothing is trained or tuned.
+//!
+//! Invariants:
+//! - Stored bytes, scores and search results are identical on every CPU.
+//! - Every returned score is [`VectorSpace::compute_score`] of the query and the vector as written.
+//! - A search returns at least min(`limit`, matching rows that have a vector) hits.
+//! - Damaged bytes cause an error, never a panic.
+//!
+//! The crate knows nothing of documents, tenants' names, filters or files.
+
+mod append_buffer;
+mod encoding;
+mod kernels;
+mod memtable;
+mod rotation;
+mod search;
+mod segment;
+mod space;
+
+pub use kernels::InstructionSet;
+pub use memtable::MemtableVectors;
+pub use search::{RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorSearch};
+pub use segment::{SegmentVectors, SegmentVectorsWriter};
+pub use space::{MAX_DIMENSIONS, VectorSpace};

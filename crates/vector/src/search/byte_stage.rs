@@ -1,0 +1,148 @@
+//! The second stage: tight bounds from byte rows, and the threshold that follows from them.
+
+use raftsearch_blockfile::prefetch;
+
+use super::query::QueryForms;
+use super::selection::find_cutoff;
+use super::{BATCH_BYTES, RowFilter, prefetch_slice};
+use crate::encoding::ABSENT_BYTE;
+use crate::kernels::InstructionSet;
+use crate::space::VectorSpace;
+
+/// A row, with the tag of its source and the index of that source in the search.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RowReference {
+    pub source: u32,
+    pub source_index: u32,
+    pub row: u32,
+}
+
+/// A row that awaits its bounds.
+pub(super) struct PendingRow<'a> {
+    pub reference: RowReference,
+    pub byte_row: &'a [u8],
+    pub norm: &'a f32,
+    pub form_index: u32,
+}
+
+/// Bounds the scores of rows in prefetched batches, and keeps those that may be among the best.
+pub(super) struct ByteStage<'a> {
+    pub forms: QueryForms,
+    instruction_set: InstructionSet,
+    limit: usize,
+    batch_length: usize,
+    batch: Vec<PendingRow<'a>>,
+    /// The upper bound of each kept row, and its lower bound at the same index.
+    survivors: Vec<(f32, RowReference)>,
+    lower_bounds: Vec<f32>,
+    /// The lower bounds of at least `limit` survivors reach this value, unless it is negative infinity.
+    threshold: f32,
+    /// The number of survivors at which the threshold is raised.
+    prune_length: usize,
+    pub row_filter: Option<RowFilter<'a>>,
+    /// The number of leading survivors that `row_filter` has accepted.
+    accepted_count: usize,
+    pub row_count: usize,
+}
+
+impl<'a> ByteStage<'a> {
+    /// `limit` is positive.
+    pub fn new(space: &VectorSpace, forms: QueryForms, limit: usize) -> Self {
+        let batch_length = (BATCH_BYTES / space.padded_dimensions).clamp(1, 128);
+        Self {
+            forms,
+            instruction_set: space.instruction_set,
+            limit,
+            batch_length,
+            batch: Vec::with_capacity(batch_length),
+            survivors: Vec::new(),
+            lower_bounds: Vec::new(),
+            threshold: f32::NEG_INFINITY,
+            prune_length: 3 * limit + 64,
+            row_filter: None,
+            accepted_count: 0,
+            row_count: 0,
+        }
+    }
+
+    pub fn get_threshold(&self) -> f32 {
+        self.threshold
+    }
+
+    #[inline(always)]
+    pub fn push_row(&mut self, row: PendingRow<'a>) {
+        prefetch_slice(row.byte_row);
+        prefetch(row.norm);
+        self.batch.push(row);
+        if self.batch.len() == self.batch_length {
+            self.bound_batch();
+            if self.survivors.len() >= self.prune_length {
+                self.raise_threshold();
+            }
+        }
+    }
+
+    /// Derives the threshold from all pushed rows, and removes the survivors below it.
+    pub fn raise_threshold(&mut self) {
+        self.bound_batch();
+        if let Some(filter) = self.row_filter {
+            self.retain_survivors(self.accepted_count, |_, reference| filter(reference.source, reference.row));
+        }
+        let cutoff = self.instruction_set.vectorize(
+            #[inline(always)]
+            || find_cutoff(&self.lower_bounds, self.limit, self.limit / 16),
+        );
+        self.threshold = self.threshold.max(cutoff);
+        let threshold = self.threshold;
+        self.retain_survivors(0, |upper_bound, _| upper_bound >= threshold);
+        self.accepted_count = self.survivors.len();
+        self.prune_length = 3 * self.survivors.len().max(self.limit) + 64;
+    }
+
+    /// Removes the survivors from index `start` on that fail `is_retained`, without a branch.
+    fn retain_survivors(&mut self, start: usize, is_retained: impl Fn(f32, RowReference) -> bool) {
+        let (survivors, lower_bounds, mut length) = (&mut self.survivors[..], &mut self.lower_bounds[..], start);
+        for index in start..survivors.len() {
+            let survivor = survivors[index];
+            (survivors[length], lower_bounds[length]) = (survivor, lower_bounds[index]);
+            length += usize::from(is_retained(survivor.0, survivor.1));
+        }
+        self.resize_survivors(length);
+    }
+
+    /// Returns the rows that need an exact score.
+    pub fn finish(&mut self) -> impl Iterator<Item = RowReference> {
+        self.raise_threshold();
+        self.survivors.iter().map(|&(_, reference)| reference)
+    }
+
+    fn bound_batch(&mut self) {
+        let mut length = self.survivors.len();
+        self.resize_survivors(length + self.batch.len());
+        let (instruction_set, threshold) = (self.instruction_set, self.threshold);
+        let (survivors, lower_bounds) = (&mut self.survivors[..], &mut self.lower_bounds[..]);
+        let (batch, forms) = (&self.batch[..], &self.forms);
+        length = instruction_set.vectorize(
+            #[inline(always)]
+            move || {
+                for row in batch {
+                    let (query, bounds) = forms.get_form(row.form_index);
+                    let product = instruction_set.multiply_bytes(row.byte_row, query) - bounds.byte_bias;
+                    let upper_bound = bounds.byte_upper.evaluate(product, *row.norm);
+                    survivors[length] = (upper_bound, row.reference);
+                    lower_bounds[length] = bounds.byte_lower.evaluate(product, *row.norm);
+                    length += usize::from((upper_bound >= threshold) & (row.byte_row[0] != ABSENT_BYTE));
+                }
+                length
+            },
+        );
+        self.resize_survivors(length);
+        self.row_count += self.batch.len();
+        self.batch.clear();
+    }
+
+    fn resize_survivors(&mut self, length: usize) {
+        self.survivors.resize(length, Default::default());
+        self.lower_bounds.resize(length, 0.0);
+    }
+}

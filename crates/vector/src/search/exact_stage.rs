@@ -1,0 +1,93 @@
+//! The last stage: exact scores of vectors.
+
+use super::{BATCH_BYTES, RowFilter, VectorHit, prefetch_slice};
+use crate::space::{VectorSpace, compute_score, compute_squared_norm, filter_present};
+
+/// Scores vectors in prefetched batches and keeps the best.
+pub(super) struct ExactStage<'a> {
+    space: VectorSpace,
+    query: &'a [f32],
+    query_squared_norm: f64,
+    limit: usize,
+    batch_length: usize,
+    /// The source tag, row and stored vector of each row that awaits its score.
+    batch: Vec<(u32, u32, &'a [f32])>,
+    hits: Vec<VectorHit>,
+    /// At least `limit` hits reach this score, unless it is negative infinity.
+    threshold: f64,
+    /// The number of hits at which the worst are removed.
+    prune_length: usize,
+    pub row_filter: Option<RowFilter<'a>>,
+    pub row_count: usize,
+}
+
+impl<'a> ExactStage<'a> {
+    /// `limit` is positive.
+    #[inline(always)]
+    pub fn new(space: VectorSpace, query: &'a [f32], limit: usize) -> Self {
+        let batch_length = (BATCH_BYTES / size_of_val(query)).clamp(1, 64);
+        Self {
+            space,
+            query,
+            query_squared_norm: compute_squared_norm(query),
+            limit,
+            batch_length,
+            batch: Vec::with_capacity(batch_length),
+            hits: Vec::new(),
+            threshold: f64::NEG_INFINITY,
+            prune_length: 2 * limit + 64,
+            row_filter: None,
+            row_count: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn push_row(&mut self, source: u32, row: u32, stored_vector: &'a [f32]) {
+        prefetch_slice(stored_vector);
+        self.batch.push((source, row, stored_vector));
+        if self.batch.len() == self.batch_length {
+            self.score_batch();
+        }
+    }
+
+    /// Returns the best `limit` hits and all that tie with the last of them.
+    pub fn take_hits(&mut self) -> Vec<VectorHit> {
+        self.score_batch();
+        let mut hits = std::mem::take(&mut self.hits);
+        hits.sort_unstable_by_key(get_rank_key);
+        if let Some(last) = hits.get(self.limit - 1).copied() {
+            hits.truncate(hits.partition_point(|hit| hit.score >= last.score));
+        }
+        hits
+    }
+
+    fn score_batch(&mut self) {
+        self.row_count += self.batch.len();
+        self.hits.reserve(self.batch.len());
+        self.space.instruction_set.vectorize(
+            #[inline(always)]
+            || {
+                for &(source, row, stored_vector) in &self.batch {
+                    let Some(vector) = filter_present(stored_vector) else { continue };
+                    let score = compute_score(self.space.metric, self.query, self.query_squared_norm, vector);
+                    if score >= self.threshold && self.row_filter.is_none_or(|filter| filter(source, row)) {
+                        self.hits.push(VectorHit { source, row, score });
+                    }
+                }
+            },
+        );
+        self.batch.clear();
+        if self.hits.len() >= self.prune_length {
+            self.threshold = self.hits.select_nth_unstable_by_key(self.limit - 1, get_rank_key).1.score;
+            self.hits.retain(|hit| hit.score >= self.threshold);
+            self.prune_length = 2 * self.hits.len() + 64;
+        }
+    }
+}
+
+/// Orders hits by descending score, then by source and row, with one integer comparison.
+fn get_rank_key(hit: &VectorHit) -> u128 {
+    let bits = hit.score.to_bits();
+    let descending_score = if hit.score.is_sign_negative() { bits } else { bits ^ u64::MAX >> 1 };
+    u128::from(descending_score) << 64 | u128::from(hit.source) << 32 | u128::from(hit.row)
+}

@@ -1,0 +1,132 @@
+//! The quantized forms of a query, and the error bounds that belong to them.
+//!
+//! Bounds apply to a monotonic function of the score. For a query q, a center c and a residual r, it is
+//! - under dot: q·c + s·r, with s = q;
+//! - under l2, and under cosine after normalization: -|s - r|²/2 = s·r - |r|²/2 - |s|²/2, with s = q - c.
+//!
+//! Only s·r is estimated, with an error proportional to |s| × |r|.
+
+use raftsearch_model::Metric;
+
+use crate::encoding::{BYTE_DEVIATION, CODE_ERROR, CODE_GAIN, prepare_vector, round_to_byte};
+use crate::kernels::{BYTE_BIAS, QuerySlice, SLICE_DIMENSIONS, ScoreFormula};
+use crate::rotation::rotate_vector;
+use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
+
+/// The margin of a code's estimate, in standard deviations. A row whose score equals the final threshold is missed
+/// with a probability of 2.3%, and a better row much less often.
+const CODE_MARGIN: f32 = 2.0;
+
+/// The margin of a byte row's estimate, in standard deviations.
+const BYTE_MARGIN: f32 = 3.5;
+
+/// Bounds the relative `f32` rounding error of normalization, rotation and the formulas.
+const ROUNDING_ERROR: f32 = 2e-6;
+
+/// Bounds the absolute error from `f32` underflow. Queries with only smaller components are quantized to zero.
+const UNDERFLOW_ERROR: f32 = 1e-30;
+
+/// The formulas for the rows of one center.
+pub(super) struct Bounds {
+    /// The upper bound from a code.
+    pub code_upper: ScoreFormula,
+    /// The bounds from a byte row.
+    pub byte_upper: ScoreFormula,
+    pub byte_lower: ScoreFormula,
+    /// The part of a byte row's dot product that comes from [`BYTE_BIAS`].
+    pub byte_bias: i32,
+}
+
+/// A query, quantized relative to each center that the search has met. Form 0 is relative to the origin.
+pub(super) struct QueryForms {
+    metric: Metric,
+    rotated: Vec<f32>,
+    norm: f32,
+    difference: Vec<f32>,
+    slices: Vec<QuerySlice>,
+    bounds: Vec<Bounds>,
+}
+
+impl QueryForms {
+    /// Returns `None` if the scores of `query` cannot be bounded.
+    #[inline(always)]
+    pub fn new(space: &VectorSpace, query: &[f32]) -> Option<Self> {
+        let mut rotated = vec![0.0; space.padded_dimensions];
+        if !space.is_quantized() || !prepare_vector(space.metric, query, &mut rotated) {
+            return None;
+        }
+        rotate_vector(&mut rotated);
+        let norm = compute_squared_norm(&rotated).sqrt() as f32;
+        let difference = rotated.clone();
+        let mut forms =
+            Self { metric: space.metric, rotated, norm, difference, slices: Vec::new(), bounds: Vec::new() };
+        forms.push_form(0.0, 0.0);
+        Some(forms)
+    }
+
+    /// Adds the form for the rotated `center` and returns its index.
+    #[inline(always)]
+    pub fn add_center(&mut self, center: &[f32]) -> u32 {
+        let mut center_product = 0.0;
+        if self.metric == Metric::Dot {
+            center_product = compute_dot_product(&self.rotated, center) as f32;
+        } else {
+            for ((difference, query), center) in self.difference.iter_mut().zip(&self.rotated).zip(center) {
+                *difference = query - center;
+            }
+        }
+        self.push_form(compute_squared_norm(center).sqrt() as f32, center_product);
+        self.bounds.len() as u32 - 1
+    }
+
+    #[inline(always)]
+    pub fn get_form(&self, index: u32) -> (&[QuerySlice], &Bounds) {
+        let slice_count = self.rotated.len() / SLICE_DIMENSIONS;
+        (&self.slices[index as usize * slice_count..][..slice_count], &self.bounds[index as usize])
+    }
+
+    /// Quantizes `difference`, which is s, and derives the bounds.
+    #[inline(always)]
+    fn push_form(&mut self, center_norm: f32, center_product: f32) {
+        let max_magnitude = f32::from_bits(self.difference.iter().fold(0, |max, value| max.max(value.abs().to_bits())));
+        let scale = if max_magnitude > UNDERFLOW_ERROR { 127.0 / max_magnitude } else { 0.0 };
+        let mut component_sum = 0;
+        for values in self.difference.as_chunks::<SLICE_DIMENSIONS>().0 {
+            let mut slice = [0; SLICE_DIMENSIONS];
+            for (byte, value) in slice.iter_mut().zip(values) {
+                *byte = round_to_byte(value * scale);
+                component_sum += i32::from(*byte);
+            }
+            self.slices.push(slice);
+        }
+
+        let step = max_magnitude / 127.0;
+        let root_length = (self.difference.len() as f32).sqrt();
+        let norm = compute_squared_norm(&self.difference).sqrt() as f32;
+        let (constant, squared_norm_weight, constant_error, norm_error) = if self.metric == Metric::Dot {
+            (center_product, 0.0, ROUNDING_ERROR * self.norm * center_norm, 0.0)
+        } else {
+            let difference_error = ROUNDING_ERROR * (self.norm + center_norm);
+            (-0.5 * norm * norm, -0.5, difference_error * (norm + difference_error), difference_error)
+        };
+        // `direction` is 1 for an upper bound and -1 for a lower bound.
+        let create_bound = |product_weight: f32, norm_weight: f32, margin: f32, direction: f32| ScoreFormula {
+            product_weight,
+            norm_weight: norm_weight + direction * (margin + norm_error + UNDERFLOW_ERROR * root_length),
+            squared_norm_weight: squared_norm_weight * (1.0 - direction * ROUNDING_ERROR),
+            constant: constant + direction * (constant_error + UNDERFLOW_ERROR),
+        };
+        let code_weight = step / (CODE_GAIN * root_length);
+        let code_margin = CODE_MARGIN * CODE_ERROR * norm / root_length;
+        // Rounding to a step has a variance of step²/12, and both the row and the query are rounded.
+        let row_step = 1.0 / (BYTE_DEVIATION * root_length);
+        let byte_variance = (f64::from(norm * row_step).powi(2) + f64::from(step).powi(2)) / 12.0;
+        let byte_margin = BYTE_MARGIN * byte_variance.sqrt() as f32;
+        self.bounds.push(Bounds {
+            code_upper: create_bound(code_weight, -1.5 * component_sum as f32 * code_weight, code_margin, 1.0),
+            byte_upper: create_bound(step * row_step, 0.0, byte_margin, 1.0),
+            byte_lower: create_bound(step * row_step, 0.0, byte_margin, -1.0),
+            byte_bias: component_sum * i32::from(BYTE_BIAS),
+        });
+    }
+}

@@ -1,0 +1,54 @@
+//! The matching rows of a segment, and their conversion to one mask for each block of codes.
+
+use std::ops::Range;
+
+use crate::kernels::BLOCK_ROWS;
+
+/// Bit `i` of `words` tells whether row `first_row + i` matches. Without `words`, every row matches.
+#[derive(Clone, Copy)]
+pub(super) struct RowMask<'a> {
+    pub first_row: u32,
+    pub words: Option<&'a [u64]>,
+}
+
+impl RowMask<'_> {
+    /// Appends one mask for each block that overlaps `rows`, with the bits of the matching rows among `rows`. Returns
+    /// their number. `rows` is not empty and starts at or after `first_row`.
+    #[inline(always)]
+    pub fn append_block_masks(&self, rows: &Range<u32>, output: &mut Vec<u16>) -> usize {
+        let (start, end) = (rows.start as usize, rows.end as usize);
+        let (aligned_start, output_start) = (start - start % BLOCK_ROWS, output.len());
+        let mut match_count = 0;
+        for word_start in (aligned_start..end).step_by(64) {
+            let first_row = word_start.max(start);
+            let mut word = self.read_word(first_row) << (first_row - word_start);
+            word &= u64::MAX >> (word_start + 64).saturating_sub(end);
+            match_count += word.count_ones() as usize;
+            output.extend_from_slice(&bytemuck::cast::<u64, [u16; 4]>(word));
+        }
+        output.truncate(output_start + (end - aligned_start).div_ceil(BLOCK_ROWS));
+        match_count
+    }
+
+    /// Returns the bits of the 64 rows from `row`.
+    #[inline(always)]
+    fn read_word(&self, row: usize) -> u64 {
+        let Some(words) = self.words else { return u64::MAX };
+        let bit = row - self.first_row as usize;
+        let next_word = words.get(bit / 64 + 1).copied().unwrap_or(0);
+        ((u128::from(next_word) << 64 | u128::from(words[bit / 64])) >> (bit % 64)) as u64
+    }
+}
+
+/// Calls `visit` with the index of each set bit of `block_masks`, until it fails.
+#[inline(always)]
+pub(super) fn visit_set_bits<E>(block_masks: &[u16], mut visit: impl FnMut(u32) -> Result<(), E>) -> Result<(), E> {
+    for (word_index, masks) in block_masks.chunks(4).enumerate() {
+        let mut word = masks.iter().rev().fold(0, |word, &mask| word << BLOCK_ROWS | u64::from(mask));
+        while word != 0 {
+            visit(word_index as u32 * 64 + word.trailing_zeros())?;
+            word &= word - 1;
+        }
+    }
+    Ok(())
+}

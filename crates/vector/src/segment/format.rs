@@ -1,0 +1,114 @@
+//! The records and offsets of the section.
+
+use bytemuck::{Pod, Zeroable};
+use raftsearch_model::Metric;
+
+use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
+use crate::space::VectorSpace;
+
+pub(super) const FORMAT_VERSION: u32 = 1;
+
+/// The number of rows in each group except the last.
+pub(crate) const GROUP_ROWS: usize = 1024;
+
+/// How the rows of a partition are scanned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PartitionKind {
+    /// By codes, with no center. Every row has a vector and norm 1, so the scan skips the norms.
+    Unit,
+    /// By codes, with no center.
+    Uncentered,
+    /// By codes, relative to the center with this index.
+    Centered(u32),
+    /// By byte rows: codes cannot tell the rows apart without a center, and there are too few rows to store one.
+    BytesOnly,
+    /// By vectors: scores cannot be bounded, or the space is not quantized.
+    Exact,
+}
+
+impl PartitionKind {
+    const FIRST_CENTER_TAG: u32 = 4;
+
+    pub(super) fn encode(self) -> u32 {
+        match self {
+            Self::Unit => 0,
+            Self::Uncentered => 1,
+            Self::BytesOnly => 2,
+            Self::Exact => 3,
+            Self::Centered(index) => Self::FIRST_CENTER_TAG + index,
+        }
+    }
+
+    pub(super) fn decode(tag: u32) -> Self {
+        match tag {
+            0 => Self::Unit,
+            1 => Self::Uncentered,
+            2 => Self::BytesOnly,
+            3 => Self::Exact,
+            _ => Self::Centered(tag - Self::FIRST_CENTER_TAG),
+        }
+    }
+}
+
+/// The rows from the end of the previous partition up to `end_row`.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Partition {
+    pub end_row: u32,
+    /// An encoded [`PartitionKind`].
+    pub kind_tag: u32,
+}
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Footer {
+    pub dimensions: u32,
+    pub metric_tag: u32,
+    pub row_count: u32,
+    pub center_count: u32,
+    pub partition_count: u32,
+    pub version: u32,
+}
+
+pub(super) fn encode_metric(metric: Metric) -> u32 {
+    match metric {
+        Metric::Cosine => 0,
+        Metric::Dot => 1,
+        Metric::L2 => 2,
+    }
+}
+
+/// Returns the size of one block of codes.
+#[inline(always)]
+pub(super) fn get_block_bytes(space: &VectorSpace) -> usize {
+    space.padded_dimensions / 4 * BLOCK_ROWS
+}
+
+/// Returns the size of the byte row and vector of one row.
+#[inline(always)]
+pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
+    space.padded_dimensions + space.dimensions * size_of::<f32>()
+}
+
+/// The byte offsets of the parts that follow the groups.
+pub(super) struct Layout {
+    pub codes: usize,
+    pub norms: usize,
+    pub centers: usize,
+    pub partitions: usize,
+    pub footer: usize,
+}
+
+impl Layout {
+    /// Cannot overflow, because the counts have 32 bits and each element is smaller than 2^15 bytes.
+    pub fn new(space: &VectorSpace, footer: &Footer) -> Self {
+        let row_count = footer.row_count as usize;
+        let block_count = if space.is_quantized() { row_count.div_ceil(BLOCK_ROWS) } else { 0 };
+        let codes = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
+        let norms = codes + block_count * get_block_bytes(space);
+        let centers = norms + block_count * BLOCK_ROWS * size_of::<f32>();
+        let partitions = centers + footer.center_count as usize * space.padded_dimensions * size_of::<f32>();
+        let footer = partitions + footer.partition_count as usize * size_of::<Partition>();
+        Self { codes, norms, centers, partitions, footer }
+    }
+}

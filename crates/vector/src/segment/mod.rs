@@ -1,0 +1,21 @@
+//! The vector section of a segment.
+//!
+//! ```text
+//! groups      for each GROUP_ROWS rows: their byte rows, their vectors, padding to a cache line
+//! codes       one block for each BLOCK_ROWS rows
+//! norms       one f32 for each row, padded to whole blocks; NaN if the row has no vector
+//! centers     one rotated center for each centered partition
+//! partitions  one Partition for each run of rows that are scanned in the same way
+//! footer
+//! ```
+//!
+//! Byte rows and vectors are interleaved so that the writer can stream both. Codes are contiguous for the scan. A
+//! space that is not quantized has no byte rows, codes or norms.
+
+mod format;
+mod reader;
+mod writer;
+
+pub(crate) use format::{GROUP_ROWS, PartitionKind};
+pub use reader::SegmentVectors;
+pub use writer::SegmentVectorsWriter;

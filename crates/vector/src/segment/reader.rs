@@ -1,0 +1,123 @@
+//! Reads the section.
+
+use std::ops::Range;
+
+use raftsearch_blockfile::{Corruption, Section};
+
+use super::format::{
+    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_block_bytes, get_row_bytes,
+};
+use crate::kernels::{BLOCK_ROWS, CodeSlice};
+use crate::space::{VectorSpace, filter_present};
+
+/// The vectors of a segment, read from its section on demand.
+pub struct SegmentVectors {
+    section: Section,
+    space: VectorSpace,
+    layout: Layout,
+    row_count: u32,
+    /// The kind of all rows if there is only one partition, which saves a search one cache miss.
+    only_kind: Option<PartitionKind>,
+    /// Their `end_row` increases strictly, up to `row_count`.
+    partitions: Box<[Partition]>,
+}
+
+impl SegmentVectors {
+    /// Opens a section that a [`crate::SegmentVectorsWriter`] wrote for `space`. Reads only its footer and partitions.
+    pub fn open(space: VectorSpace, section: Section) -> Result<Self, Corruption> {
+        let footer_offset = section.len().saturating_sub(size_of::<Footer>());
+        let footer: Footer = section.read_value(footer_offset)?;
+        let check_field = |name: &str, actual: usize, expected: usize| match actual == expected {
+            true => Ok(()),
+            false => Err(section.create_error(format_args!("vector {name} is {actual}, expected {expected}"))),
+        };
+        check_field("format version", footer.version as usize, FORMAT_VERSION as usize)?;
+        check_field("dimensions", footer.dimensions as usize, space.dimensions)?;
+        check_field("metric tag", footer.metric_tag as usize, encode_metric(space.metric) as usize)?;
+        let layout = Layout::new(&space, &footer);
+        check_field("footer offset", footer_offset, layout.footer)?;
+
+        let partitions: Box<[Partition]> =
+            section.read_slice(layout.partitions, footer.partition_count as usize)?.into();
+        let mut start_row = 0;
+        for partition in &partitions {
+            let is_kind_valid = match PartitionKind::decode(partition.kind_tag) {
+                PartitionKind::Exact => true,
+                PartitionKind::Centered(index) if index >= footer.center_count => false,
+                _ => space.is_quantized(),
+            };
+            if !is_kind_valid || partition.end_row <= start_row {
+                return Err(section.create_error(format_args!("vector {partition:?} at row {start_row} is invalid")));
+            }
+            start_row = partition.end_row;
+        }
+        check_field("partition row count", start_row as usize, footer.row_count as usize)?;
+        let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
+        Ok(Self { section, space, layout, row_count: footer.row_count, only_kind, partitions })
+    }
+
+    /// Returns the number of rows, with or without a vector.
+    pub fn get_row_count(&self) -> u32 {
+        self.row_count
+    }
+
+    /// Returns the vector of `row` as it was written, or `None` if the row has none.
+    pub fn get_vector(&self, row: u32) -> Result<Option<&[f32]>, Corruption> {
+        self.check_rows(&(row..row.saturating_add(1)))?;
+        self.read_stored_vector(row).map(filter_present)
+    }
+
+    #[inline(always)]
+    pub(crate) fn check_rows(&self, rows: &Range<u32>) -> Result<(), Corruption> {
+        if rows.start < self.row_count && rows.end <= self.row_count {
+            return Ok(());
+        }
+        Err(self.section.create_error(format_args!("rows {rows:?} exceed the vector row count {}", self.row_count)))
+    }
+
+    /// Returns the kind and the end of the partition of `row`. This and the following methods take checked rows.
+    #[inline(always)]
+    pub(crate) fn find_partition(&self, row: u32) -> (PartitionKind, u32) {
+        if let Some(kind) = self.only_kind {
+            return (kind, self.row_count);
+        }
+        let partition = self.partitions[self.partitions.partition_point(|partition| partition.end_row <= row)];
+        (PartitionKind::decode(partition.kind_tag), partition.end_row)
+    }
+
+    /// Returns the vector of `row` or the marker of its absence.
+    #[inline(always)]
+    pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
+        let row_in_group = row as usize % GROUP_ROWS;
+        let group_start = row as usize - row_in_group;
+        let group_row_count = GROUP_ROWS.min(self.row_count as usize - group_start);
+        let offset = group_start * get_row_bytes(&self.space)
+            + group_row_count * self.space.padded_dimensions
+            + row_in_group * self.space.dimensions * size_of::<f32>();
+        self.section.read_slice(offset, self.space.dimensions)
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_byte_row(&self, row: u32) -> Result<&[u8], Corruption> {
+        let (row_in_group, length) = (row as usize % GROUP_ROWS, self.space.padded_dimensions);
+        self.section.read((row as usize - row_in_group) * get_row_bytes(&self.space) + row_in_group * length, length)
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_codes(&self, blocks: &Range<usize>) -> Result<&[CodeSlice], Corruption> {
+        let block_bytes = get_block_bytes(&self.space);
+        let slice_count = blocks.len() * block_bytes / size_of::<CodeSlice>();
+        self.section.read_slice(self.layout.codes + blocks.start * block_bytes, slice_count)
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_norms(&self, blocks: &Range<usize>) -> Result<&[[f32; BLOCK_ROWS]], Corruption> {
+        self.section.read_slice(self.layout.norms + blocks.start * size_of::<[f32; BLOCK_ROWS]>(), blocks.len())
+    }
+
+    /// Returns the rotated center with `index`.
+    pub(crate) fn read_center(&self, index: u32) -> Result<&[f32], Corruption> {
+        let length = self.space.padded_dimensions;
+        self.section.read_slice(self.layout.centers + index as usize * length * size_of::<f32>(), length)
+    }
+}

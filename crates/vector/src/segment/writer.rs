@@ -1,0 +1,196 @@
+//! Builds the section.
+
+use std::io::{self, Write};
+use std::ops::Range;
+
+use bytemuck::{bytes_of, cast_slice};
+use raftsearch_model::Metric;
+
+use super::format::{
+    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_block_bytes, get_row_bytes,
+};
+use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
+use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
+use crate::rotation::rotate_vector;
+use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_squared_norm, filter_present};
+
+/// A center is used if it holds this share of the rows' squared norm, beyond what chance explains. A smaller one
+/// reduces the error by less than reading the center and the norms costs.
+const MIN_CENTER_SHARE: f64 = 0.15;
+
+/// The fewest vectors that get a center, which limits its cost to an eighth of their byte rows.
+const MIN_CENTERED_VECTORS: usize = 32;
+
+/// Streams the vector section of a segment. It keeps one group of rows in memory, and the codes and norms of all rows.
+pub struct SegmentVectorsWriter {
+    space: VectorSpace,
+    /// The number of rows before the current group.
+    written_row_count: usize,
+    /// The vectors of the current group.
+    vectors: Vec<f32>,
+    /// The byte rows of the current group, up to the start of the current tenant.
+    byte_rows: Vec<u8>,
+    /// The number of rows, in all groups, that have been assigned to a partition.
+    encoded_row_count: usize,
+    /// Scratch space: the padded vectors of the rows being encoded, and their mean.
+    residuals: Vec<f32>,
+    center: Vec<f32>,
+    codes: Vec<u8>,
+    norms: Vec<f32>,
+    centers: Vec<f32>,
+    center_count: u32,
+    partitions: Vec<Partition>,
+}
+
+impl SegmentVectorsWriter {
+    /// Creates a writer of a section that starts at a multiple of 64 bytes.
+    pub fn new(space: VectorSpace) -> Self {
+        Self {
+            space,
+            written_row_count: 0,
+            vectors: Vec::new(),
+            byte_rows: Vec::new(),
+            encoded_row_count: 0,
+            residuals: Vec::new(),
+            center: Vec::new(),
+            codes: Vec::new(),
+            norms: Vec::new(),
+            centers: Vec::new(),
+            center_count: 0,
+            partitions: Vec::new(),
+        }
+    }
+
+    /// Declares that the following rows belong to another tenant, whose vectors may have another mean.
+    pub fn start_tenant(&mut self) {
+        let rows = self.encoded_row_count..self.get_row_count();
+        if rows.is_empty() {
+            return;
+        }
+        self.encoded_row_count = rows.end;
+        let end_row = u32::try_from(rows.end).expect("a segment has fewer than 2^32 rows");
+        let kind = if self.space.is_quantized() {
+            self.space.instruction_set.vectorize(
+                #[inline(always)]
+                || self.encode_rows(rows),
+            )
+        } else {
+            PartitionKind::Exact
+        };
+        match self.partitions.last_mut() {
+            Some(last) if last.kind_tag == kind.encode() => last.end_row = end_row,
+            _ => self.partitions.push(Partition { end_row, kind_tag: kind.encode() }),
+        }
+    }
+
+    /// Appends a row, and writes a group to `output` if the row completes one. The components must be finite.
+    ///
+    /// # Panics
+    /// If the length of `vector` differs from the space's dimensions.
+    pub fn push_row(&mut self, vector: Option<&[f32]>, output: &mut impl Write) -> io::Result<()> {
+        match vector {
+            Some(vector) => {
+                self.space.check_length(vector);
+                self.vectors.extend_from_slice(vector);
+            }
+            None => self.vectors.resize(self.vectors.len() + self.space.dimensions, ABSENT_COMPONENT),
+        }
+        if self.vectors.len() == GROUP_ROWS * self.space.dimensions { self.write_group(output) } else { Ok(()) }
+    }
+
+    /// Writes the rest of the section.
+    pub fn finish(mut self, output: &mut impl Write) -> io::Result<()> {
+        self.write_group(output)?;
+        let footer = Footer {
+            dimensions: self.space.dimensions as u32,
+            metric_tag: encode_metric(self.space.metric),
+            row_count: self.written_row_count as u32,
+            center_count: self.center_count,
+            partition_count: self.partitions.len() as u32,
+            version: FORMAT_VERSION,
+        };
+        let padding = Layout::new(&self.space, &footer).codes - self.written_row_count * get_row_bytes(&self.space);
+        output.write_all(&[0; LINE_BYTES][..padding])?;
+        output.write_all(&self.codes)?;
+        output.write_all(cast_slice(&self.norms))?;
+        output.write_all(cast_slice(&self.centers))?;
+        output.write_all(cast_slice(&self.partitions))?;
+        output.write_all(bytes_of(&footer))
+    }
+
+    fn get_row_count(&self) -> usize {
+        self.written_row_count + self.vectors.len() / self.space.dimensions
+    }
+
+    fn write_group(&mut self, output: &mut impl Write) -> io::Result<()> {
+        self.start_tenant();
+        output.write_all(&self.byte_rows)?;
+        output.write_all(cast_slice(&self.vectors))?;
+        self.written_row_count = self.encoded_row_count;
+        self.byte_rows.clear();
+        self.vectors.clear();
+        Ok(())
+    }
+
+    /// Appends the byte rows, codes and norms of `rows`, the last rows of the current group.
+    #[inline(always)]
+    fn encode_rows(&mut self, rows: Range<usize>) -> PartitionKind {
+        let kind = self.prepare_rows(&rows);
+        let space = self.space;
+        let (length, block_bytes) = (space.padded_dimensions, get_block_bytes(&space));
+        let block_count = rows.end.div_ceil(BLOCK_ROWS);
+        self.codes.resize(block_count * block_bytes, 0);
+        self.norms.resize(block_count * BLOCK_ROWS, ABSENT_COMPONENT);
+        self.byte_rows.resize((rows.end - self.written_row_count) * length, ABSENT_BYTE);
+        for (row, residual) in rows.zip(self.residuals.chunks_exact_mut(length)) {
+            if filter_present(residual).is_none() {
+                continue;
+            }
+            if let PartitionKind::Centered(_) = kind {
+                residual.iter_mut().zip(&self.center).for_each(|(component, center)| *component -= center);
+            }
+            let byte_row = &mut self.byte_rows[row % GROUP_ROWS * length..][..length];
+            self.norms[row] = encode_byte_row(&space, residual, byte_row);
+            encode_code(byte_row, row % BLOCK_ROWS, &mut self.codes[row / BLOCK_ROWS * block_bytes..][..block_bytes]);
+        }
+        if let PartitionKind::Centered(_) = kind {
+            rotate_vector(&mut self.center);
+            self.centers.extend_from_slice(&self.center);
+            self.center_count += 1;
+        }
+        kind
+    }
+
+    /// Fills `residuals` and `center` from `rows`, and chooses their kind.
+    #[inline(always)]
+    fn prepare_rows(&mut self, rows: &Range<usize>) -> PartitionKind {
+        let VectorSpace { dimensions, padded_dimensions, metric, .. } = self.space;
+        self.residuals.clear();
+        self.residuals.resize(rows.len() * padded_dimensions, 0.0);
+        self.center.clear();
+        self.center.resize(padded_dimensions, 0.0);
+        let (mut vector_count, mut squared_norm_sum, mut is_bounded) = (0, 0.0, true);
+        let vectors = self.vectors[rows.start % GROUP_ROWS * dimensions..].chunks_exact(dimensions);
+        for (vector, residual) in vectors.zip(self.residuals.chunks_exact_mut(padded_dimensions)) {
+            if filter_present(vector).is_none() {
+                residual[0] = ABSENT_COMPONENT;
+                continue;
+            }
+            is_bounded &= prepare_vector(metric, vector, residual);
+            vector_count += 1;
+            squared_norm_sum += if metric == Metric::Cosine { 1.0 } else { compute_squared_norm(residual) };
+            self.center.iter_mut().zip(residual).for_each(|(sum, component)| *sum += *component);
+        }
+        self.center.iter_mut().for_each(|sum| *sum /= vector_count.max(1) as f32);
+        // The mean of n unrelated vectors holds 1/n of their squared norm.
+        let min_share = MIN_CENTER_SHARE + 2.0 / vector_count.max(1) as f64;
+        let has_common_mean = compute_squared_norm(&self.center) * vector_count as f64 > min_share * squared_norm_sum;
+        match (is_bounded, has_common_mean) {
+            (false, _) => PartitionKind::Exact,
+            (true, true) if vector_count >= MIN_CENTERED_VECTORS => PartitionKind::Centered(self.center_count),
+            (true, true) => PartitionKind::BytesOnly,
+            (true, false) if metric == Metric::Cosine && vector_count == rows.len() => PartitionKind::Unit,
+            (true, false) => PartitionKind::Uncentered,
+        }
+    }
+}
