@@ -17,6 +17,8 @@ const STAMP_OFFSET: usize = 2;
 const HEADER_BYTES: usize = 22;
 const WRITE_KIND: u8 = 0;
 const DROP_KIND: u8 = 1;
+const COMPACT_KIND: u8 = 2;
+const PURGE_KIND: u8 = 3;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,13 +56,20 @@ pub enum Command {
     },
     /// Drops the shard. Every later write fails with `collection_not_found`.
     Drop,
+    /// Seals the memtable and merges segments. It changes no document.
+    Compact,
+    /// Rewrites every file that holds a deleted or superseded document. It changes no document.
+    Purge,
 }
 
 impl Command {
     /// Returns the log entry, which the leader passes through [`Stamper::stamp_time`].
     pub fn encode(&self) -> Bytes {
-        let Self::Write { attempt, idempotency, operations } = self else {
-            return encode_header(DROP_KIND, &[], 0).into();
+        let (attempt, idempotency, operations) = match self {
+            Self::Write { attempt, idempotency, operations } => (attempt, idempotency, operations),
+            Self::Drop => return encode_header(DROP_KIND, &[], 0).into(),
+            Self::Compact => return encode_header(COMPACT_KIND, &[], 0).into(),
+            Self::Purge => return encode_header(PURGE_KIND, &[], 0).into(),
         };
         let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.key.compute_hash()).collect();
         key_hashes.sort_unstable();
@@ -123,6 +132,7 @@ pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
         Some(Entry::Write(write)) => {
             write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
         }
+        Some(Entry::Compact | Entry::Purge) => false,
         Some(Entry::Drop) | None => true,
     }
 }
@@ -131,6 +141,8 @@ pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
 pub(crate) enum Entry<'a> {
     Write(EncodedWrite<'a>),
     Drop,
+    Compact,
+    Purge,
 }
 
 pub(crate) struct EncodedWrite<'a> {
@@ -157,6 +169,8 @@ impl<'a> Entry<'a> {
                 Some(Self::Write(EncodedWrite { stamp, key_hashes: key_hashes.as_chunks().0, body }))
             }
             (FORMAT_VERSION, DROP_KIND) => Some(Self::Drop),
+            (FORMAT_VERSION, COMPACT_KIND) => Some(Self::Compact),
+            (FORMAT_VERSION, PURGE_KIND) => Some(Self::Purge),
             _ => None,
         }
     }

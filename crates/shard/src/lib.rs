@@ -1,9 +1,25 @@
 //! A replica's state machine: commands, versions, deduplication and checkpoints.
+//!
+//! Invariants:
+//!
+//! - The state and every output depend on the log alone: not on batching, timing, checkpoints or restarts.
+//! - An entry is visible entirely or not at all, and the version of each document that it writes is its log index.
+//! - A write is applied at most once per [`AttemptId`], and at most once per [`Idempotency`] key for 15 minutes.
+//! - Applying fails only if local data is damaged or the entry's format is unknown. A refused operation is an output.
+//!
+//! The crate knows nothing of the network.
 
-#![expect(dead_code, reason = "the state machine follows")]
-
+mod attempts;
 mod command;
+mod descriptor;
+mod idempotency;
+mod operation;
 mod output;
+mod state_machine;
+mod versioned;
 
 pub use command::{AttemptId, Command, Idempotency, Stamper, may_write_key};
+pub use descriptor::ShardDescriptor;
 pub use output::decode_output;
+pub use raftsearch_index::verify_file;
+pub use state_machine::{ShardReader, ShardStateMachine};

@@ -14,6 +14,8 @@ pub(crate) enum Output {
         token: Token,
         outcomes: Vec<Outcome>,
     },
+    /// A command other than a write was applied.
+    Done,
     Dropped,
     IdempotencyConflict,
     /// The attempt's sequence number is below its session's floor.
@@ -38,19 +40,20 @@ impl Output {
     }
 }
 
-/// Returns the result of each operation of an applied entry, or the error that applies to all of them. A drop has no
-/// results.
+/// Returns the result of each operation of an applied entry, or the error that applies to all of them. Only a write
+/// has results.
 pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
     let (code, message) = match postcard::from_bytes(output) {
         Ok(Output::Applied { token, outcomes }) => {
             return Ok(outcomes.into_iter().map(|outcome| convert_outcome(outcome, token)).collect());
         }
+        Ok(Output::Done) => return Ok(Vec::new()),
         Ok(Output::Dropped) => (ErrorCode::CollectionNotFound, "the collection was dropped"),
         Ok(Output::IdempotencyConflict) => {
             (ErrorCode::IdempotencyConflict, "the `Idempotency-Key` was already used with another request body")
         }
         Ok(Output::Abandoned) => (ErrorCode::OutcomeUnknown, "the write arrived after its coordinator stopped waiting"),
-        Ok(Output::Malformed) => (ErrorCode::InvalidRequest, "the shard could not decode the write"),
+        Ok(Output::Malformed) => (ErrorCode::InvalidRequest, "the write is malformed or does not fit the collection"),
         Err(_) => (ErrorCode::OutcomeUnknown, "the shard's result could not be decoded"),
     };
     Err(Error::new(code, message))

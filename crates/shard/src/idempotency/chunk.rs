@@ -1,0 +1,66 @@
+//! Full chunks of idempotency records, and their files.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context;
+use raftsearch_blockfile::{BlockFile, BlockFileWriter};
+use raftsearch_runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_128;
+
+/// The start of the name of every file of this module, including temporary ones.
+pub(crate) const FILE_PREFIX: &str = "idempotency-";
+const SECTION_NAME: &str = "records";
+
+/// Encoded records that never change. The file's name is their hash.
+pub(crate) struct Chunk {
+    records: Box<[u8]>,
+    file_name: String,
+    is_durable: AtomicBool,
+}
+
+impl Chunk {
+    pub(crate) fn new(records: Vec<u8>) -> Self {
+        let file_name = format!("{FILE_PREFIX}{:032x}", xxh3_128(&records));
+        Self { records: records.into(), file_name, is_durable: AtomicBool::new(false) }
+    }
+
+    pub(crate) fn load(runtime: &Runtime, directory: &Path, file_name: String) -> anyhow::Result<Self> {
+        let path = directory.join(&file_name);
+        let bytes = runtime.disk.map_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let records = BlockFile::open(&file_name, bytes)?.get_section(SECTION_NAME)?.read_all()?.into();
+        Ok(Self { records, file_name, is_durable: AtomicBool::new(true) })
+    }
+
+    pub(crate) fn get_records(&self) -> &[u8] {
+        &self.records
+    }
+
+    pub(crate) fn get_file_name(&self) -> &str {
+        &self.file_name
+    }
+
+    /// Makes the file of each of `chunks` durable, unless it already is. It blocks.
+    pub(crate) fn store_all<'a>(
+        runtime: &Runtime,
+        directory: &Path,
+        chunks: impl Iterator<Item = &'a Self>,
+    ) -> io::Result<()> {
+        let new_chunks: Vec<_> = chunks.filter(|chunk| !chunk.is_durable.load(Ordering::Acquire)).collect();
+        if new_chunks.is_empty() {
+            return Ok(());
+        }
+        for chunk in &new_chunks {
+            // A failure leaves the temporary file to the next removal of unused files.
+            let temporary_path = directory.join(format!("{FILE_PREFIX}{:016x}.tmp", runtime.random.generate_u64()));
+            let mut writer = BlockFileWriter::new(runtime.disk.create_file(&temporary_path)?);
+            writer.write_section(SECTION_NAME, &chunk.records)?;
+            writer.finish()?.0.sync()?;
+            runtime.disk.rename(&temporary_path, &directory.join(&chunk.file_name))?;
+        }
+        runtime.disk.sync_directory(directory)?;
+        new_chunks.iter().for_each(|chunk| chunk.is_durable.store(true, Ordering::Release));
+        Ok(())
+    }
+}

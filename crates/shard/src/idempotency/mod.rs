@@ -1,0 +1,208 @@
+//! Remembers the outputs of writes that carry an `Idempotency-Key`.
+//!
+//! Records form a queue in log order, cut into chunks. A full chunk never changes, so a checkpoint writes it once, as a
+//! file, and the cost of a checkpoint does not grow with the number of remembered keys.
+
+mod chunk;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use raftsearch_model::DocumentKey;
+use raftsearch_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Idempotency;
+use crate::command::Stamp;
+pub(crate) use chunk::{Chunk, FILE_PREFIX};
+
+/// How long a key is remembered. The promise is 10 minutes.
+const RETENTION_MS: u64 = 15 * 60 * 1000;
+/// The most that one entry advances the table's time, so that one wrong stamp cannot expire a key early.
+const MAX_STEP_MS: u64 = 60 * 1000;
+/// The size at which a chunk is full.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// A hash of a key and its scope.
+pub(crate) type ScopedKey = [u8; 16];
+
+/// Returns the hash of `idempotency` for a write whose first operation is on `document`.
+pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&DocumentKey>) -> ScopedKey {
+    let scope = document.filter(|_| !idempotency.is_bulk);
+    xxh3_128(&postcard::to_stdvec(&(&idempotency.key, scope)).expect("strings have a known length")).to_le_bytes()
+}
+
+/// The first write under a key.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record<'a> {
+    key: ScopedKey,
+    time_ms: u64,
+    /// A hash of the operations.
+    pub(crate) fingerprint: u64,
+    pub(crate) output: &'a [u8],
+}
+
+/// Time as the log shows it. It advances only between two stamps of one clock, so it never outruns real time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct LogClock {
+    time_ms: u64,
+    last_stamp: Stamp,
+}
+
+/// The part of a table that a checkpoint holds inline.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TableManifest {
+    clock: LogClock,
+    chunk_files: Vec<String>,
+    open_chunk: Vec<u8>,
+}
+
+/// A record's chunk number and byte offset. Chunk numbers are local to the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Location {
+    chunk: u32,
+    offset: u32,
+}
+
+/// The unexpired keys of one shard.
+#[derive(Default)]
+pub(crate) struct IdempotencyTable {
+    clock: LogClock,
+    full_chunks: VecDeque<Arc<Chunk>>,
+    open_chunk: Vec<u8>,
+    /// The oldest unexpired record. It is in the first full chunk, or in the open chunk if there is none.
+    front: Location,
+    locations: BTreeMap<ScopedKey, Location>,
+}
+
+impl IdempotencyTable {
+    /// Restores the table of a checkpoint from `manifest` and the files in `directory`.
+    pub(crate) fn load(runtime: &Runtime, directory: &Path, manifest: TableManifest) -> anyhow::Result<Self> {
+        let TableManifest { clock, chunk_files, open_chunk } = manifest;
+        let full_chunks: VecDeque<_> = chunk_files
+            .into_iter()
+            .map(|name| Chunk::load(runtime, directory, name).map(Arc::new))
+            .collect::<anyhow::Result<_>>()?;
+        let mut locations = BTreeMap::new();
+        for (chunk, records) in (0..).zip(full_chunks.iter().map(|chunk| chunk.get_records()).chain([&open_chunk[..]]))
+        {
+            let mut remaining = records;
+            while !remaining.is_empty() {
+                let (record, rest) = decode_record(remaining).context("an idempotency record is malformed")?;
+                locations.insert(record.key, Location { chunk, offset: (records.len() - remaining.len()) as u32 });
+                remaining = rest;
+            }
+        }
+        let mut table = Self { clock, full_chunks, open_chunk, front: Location::default(), locations };
+        table.remove_expired_records();
+        Ok(table)
+    }
+
+    /// Returns what [`IdempotencyTable::load`] needs once [`IdempotencyTable::get_full_chunks`] are stored.
+    pub(crate) fn create_manifest(&self) -> TableManifest {
+        let chunk_files = self.full_chunks.iter().map(|chunk| chunk.get_file_name().to_owned()).collect();
+        TableManifest { clock: self.clock, chunk_files, open_chunk: self.open_chunk.clone() }
+    }
+
+    pub(crate) fn get_full_chunks(&self) -> &VecDeque<Arc<Chunk>> {
+        &self.full_chunks
+    }
+
+    /// Advances the time to that of an entry, and forgets the keys that have expired by then.
+    pub(crate) fn advance_time(&mut self, stamp: Stamp) {
+        let last_stamp = self.clock.last_stamp;
+        if stamp.clock_id == last_stamp.clock_id {
+            // Concurrent proposals may reach the log out of the order of their stamps.
+            let Some(step_ms) = stamp.time_ms.checked_sub(last_stamp.time_ms) else { return };
+            self.clock.time_ms += step_ms.min(MAX_STEP_MS);
+        }
+        self.clock.last_stamp = stamp;
+        self.remove_expired_records();
+    }
+
+    pub(crate) fn find_record(&self, key: &ScopedKey) -> Option<Record<'_>> {
+        Some(decode_record(self.get_records_from(*self.locations.get(key)?))?.0)
+    }
+
+    /// Remembers `output` under `key`, which has no record.
+    pub(crate) fn insert_record(&mut self, key: ScopedKey, fingerprint: u64, output: &[u8]) {
+        let chunk = self.front.chunk.wrapping_add(self.full_chunks.len() as u32);
+        self.locations.insert(key, Location { chunk, offset: self.open_chunk.len() as u32 });
+        let record = Record { key, time_ms: self.clock.time_ms, fingerprint, output };
+        postcard::to_io(&record, &mut self.open_chunk).expect("writing to a Vec succeeds");
+        if self.open_chunk.len() >= CHUNK_BYTES {
+            self.full_chunks.push_back(Arc::new(Chunk::new(std::mem::take(&mut self.open_chunk))));
+        }
+    }
+
+    /// Returns the rest of a chunk.
+    fn get_records_from(&self, location: Location) -> &[u8] {
+        let chunk = self.full_chunks.get(location.chunk.wrapping_sub(self.front.chunk) as usize);
+        &chunk.map_or(&self.open_chunk[..], |chunk| chunk.get_records())[location.offset as usize..]
+    }
+
+    fn remove_expired_records(&mut self) {
+        loop {
+            let records = self.get_records_from(self.front);
+            let Some((record, rest)) = decode_record(records) else { return };
+            if self.clock.time_ms.saturating_sub(record.time_ms) <= RETENTION_MS {
+                return;
+            }
+            let (key, record_bytes, is_last) = (record.key, records.len() - rest.len(), rest.is_empty());
+            // A loaded chunk may hold an expired record whose key was used again.
+            if self.locations.get(&key) == Some(&self.front) {
+                self.locations.remove(&key);
+            }
+            self.front.offset += record_bytes as u32;
+            if is_last {
+                self.front = Location { chunk: self.front.chunk.wrapping_add(1), offset: 0 };
+                if self.full_chunks.pop_front().is_none() {
+                    self.open_chunk = Vec::new();
+                }
+            }
+        }
+    }
+}
+
+fn decode_record(records: &[u8]) -> Option<(Record<'_>, &[u8])> {
+    postcard::take_from_bytes(records).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE_MS: u64 = 60 * 1000;
+
+    #[test]
+    fn a_key_expires_after_the_retention_and_frees_its_memory() {
+        let mut table = IdempotencyTable::default();
+        let create_key = |minute: u64| u128::from(minute).to_le_bytes();
+        for minute in 0..60 {
+            table.advance_time(Stamp { clock_id: 1, time_ms: minute * MINUTE_MS });
+            if minute < 40 {
+                table.insert_record(create_key(minute), minute, &[7; CHUNK_BYTES / 3]);
+            }
+            for earlier in 0..=minute.min(39) {
+                let fingerprint = table.find_record(&create_key(earlier)).map(|record| record.fingerprint);
+                assert_eq!(fingerprint, (minute - earlier <= 15).then_some(earlier));
+            }
+        }
+        assert!(table.locations.is_empty() && table.full_chunks.is_empty() && table.open_chunk.is_empty());
+    }
+
+    #[test]
+    fn differing_clocks_and_one_jump_expire_nothing() {
+        let mut table = IdempotencyTable::default();
+        table.insert_record([1; 16], 1, &[]);
+        for round in 0..100 {
+            table.advance_time(Stamp { clock_id: 1, time_ms: round });
+            table.advance_time(Stamp { clock_id: 2, time_ms: 1000 * MINUTE_MS + round });
+        }
+        table.advance_time(Stamp { clock_id: 2, time_ms: u64::MAX });
+        assert!(table.find_record(&[1; 16]).is_some());
+    }
+}

@@ -1,0 +1,246 @@
+//! Applies a shard's log to its index.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context;
+use bytes::Bytes;
+use metrics::{Counter, counter};
+use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, View};
+use raftsearch_model::{Change, LogIndex, Operation, Token};
+use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
+use raftsearch_runtime::{BoxFuture, Pool, Runtime};
+use serde::{Deserialize, Serialize};
+
+use crate::ShardDescriptor;
+use crate::attempts::{AttemptState, AttemptTable};
+use crate::command::{DecodedWrite, EncodedWrite, Entry};
+use crate::idempotency::{Chunk, FILE_PREFIX, IdempotencyTable, TableManifest, compute_scoped_key};
+use crate::operation::apply_operation;
+use crate::output::Output;
+use crate::versioned::{decode_versioned, encode_versioned};
+
+/// The read side of a replica, which any thread may use without blocking the writer.
+pub struct ShardReader {
+    descriptor: ShardDescriptor,
+    index: IndexReader,
+    is_dropped: AtomicBool,
+}
+
+impl ShardReader {
+    /// Returns the state after the last published entry.
+    pub fn get_view(&self) -> Arc<View> {
+        self.index.get_view()
+    }
+
+    /// Returns whether a [`crate::Command::Drop`] is published. Call it after [`ShardReader::get_view`]: it is true if
+    /// that view includes the drop.
+    pub fn is_dropped(&self) -> bool {
+        self.is_dropped.load(Ordering::Acquire)
+    }
+
+    /// Returns the shard's identity and settings.
+    pub fn get_descriptor(&self) -> &ShardDescriptor {
+        &self.descriptor
+    }
+}
+
+/// The inline data of a checkpoint.
+#[derive(Default, Serialize, Deserialize)]
+struct Manifest {
+    is_dropped: bool,
+    attempts: AttemptTable,
+    idempotency: TableManifest,
+    index: Option<Vec<u8>>,
+}
+
+/// The state of one replica of a shard.
+pub struct ShardStateMachine {
+    runtime: Runtime,
+    directory: PathBuf,
+    index: Index,
+    attempts: AttemptTable,
+    idempotency: IdempotencyTable,
+    is_dropped: bool,
+    reader: Arc<ShardReader>,
+    applied_operations: Counter,
+    deduplicated_writes: Counter,
+}
+
+impl ShardStateMachine {
+    /// Opens the replica of the encoded `descriptor` in `directory`, at `checkpoint` or empty. It blocks. All replicas
+    /// of a shard must use equal `options`.
+    pub fn open(
+        runtime: &Runtime,
+        descriptor: &[u8],
+        directory: &Path,
+        options: IndexOptions,
+        checkpoint: Option<&Checkpoint>,
+    ) -> anyhow::Result<Self> {
+        let descriptor = ShardDescriptor::decode(descriptor)?;
+        let manifest = match checkpoint {
+            Some(checkpoint) => decode_versioned("shard checkpoint", &checkpoint.data)?,
+            None => Manifest::default(),
+        };
+        let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
+        let reader = ShardReader { descriptor, index: index.get_reader(), is_dropped: manifest.is_dropped.into() };
+        Ok(Self {
+            runtime: runtime.clone(),
+            directory: directory.to_owned(),
+            index,
+            attempts: manifest.attempts,
+            idempotency: IdempotencyTable::load(runtime, directory, manifest.idempotency)?,
+            is_dropped: manifest.is_dropped,
+            reader: Arc::new(reader),
+            applied_operations: counter!("raftsearch_shard_applied_operations_total"),
+            deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
+        })
+    }
+
+    /// A retry gets the output of its first attempt even after a drop, because that attempt did take effect.
+    fn apply_write(&mut self, log_index: LogIndex, write: &EncodedWrite<'_>) -> anyhow::Result<Bytes> {
+        self.idempotency.advance_time(write.stamp);
+        let Ok(write) = write.decode() else { return Ok(Output::Malformed.encode()) };
+        let attempt = write.attempt;
+        match self.attempts.open_session(&attempt).get_state(attempt.sequence) {
+            AttemptState::Applied(output) => {
+                self.deduplicated_writes.increment(1);
+                Ok(output)
+            }
+            AttemptState::Abandoned => Ok(Output::Abandoned.encode()),
+            AttemptState::New if self.is_dropped => Ok(Output::Dropped.encode()),
+            AttemptState::New => {
+                let output = self.apply_first_attempt(log_index, write)?;
+                self.attempts.open_session(&attempt).record_output(attempt.sequence, output.clone());
+                Ok(output)
+            }
+        }
+    }
+
+    fn apply_first_attempt(&mut self, log_index: LogIndex, write: DecodedWrite) -> anyhow::Result<Bytes> {
+        let Some((idempotency, fingerprint)) = write.idempotency else {
+            return self.apply_operations(log_index, write.operations);
+        };
+        let key = compute_scoped_key(&idempotency, write.operations.first().map(|operation| &operation.key));
+        match self.idempotency.find_record(&key) {
+            Some(record) if record.fingerprint == fingerprint => {
+                self.deduplicated_writes.increment(1);
+                Ok(Bytes::copy_from_slice(record.output))
+            }
+            Some(_) => Ok(Output::IdempotencyConflict.encode()),
+            None => {
+                let output = self.apply_operations(log_index, write.operations)?;
+                self.idempotency.insert_record(key, fingerprint, &output);
+                Ok(output)
+            }
+        }
+    }
+
+    fn apply_operations(&mut self, log_index: LogIndex, operations: Vec<Operation>) -> anyhow::Result<Bytes> {
+        let descriptor = &self.reader.descriptor;
+        // Coordinators check operations too. One that the index rejects would otherwise stop every replica.
+        let dimensions = descriptor.settings.dimensions as usize;
+        if !operations.iter().all(|operation| has_valid_vector(operation, dimensions)) {
+            return Ok(Output::Malformed.encode());
+        }
+        self.applied_operations.increment(operations.len() as u64);
+        let outcomes = operations
+            .into_iter()
+            .map(|operation| apply_operation(&mut self.index, operation, log_index))
+            .collect::<Result<_, _>>()?;
+        let token = Token { collection: descriptor.collection, shard: descriptor.shard, index: log_index };
+        Ok(Output::Applied { token, outcomes }.encode())
+    }
+
+    fn try_remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
+        let chunk_files = self.idempotency.get_full_chunks().iter().map(|chunk| chunk.get_file_name().to_owned());
+        let mut retained_files: Vec<_> = chunk_files.chain(retained_files.iter().cloned()).collect();
+        retained_files.sort_unstable();
+        for name in self.runtime.disk.list_directory(&self.directory)? {
+            if name.starts_with(FILE_PREFIX) && retained_files.binary_search(&name).is_err() {
+                self.runtime.disk.remove_file(&self.directory.join(name))?;
+            }
+        }
+        Ok(self.index.remove_unused_files(&retained_files)?)
+    }
+}
+
+fn has_valid_vector(operation: &Operation, dimensions: usize) -> bool {
+    match &operation.change {
+        Change::Put(content) | Change::Patch(content) => {
+            content.vector.as_ref().is_none_or(|vector| vector.len() == dimensions)
+        }
+        Change::Delete => true,
+    }
+}
+
+impl StateMachine for ShardStateMachine {
+    fn apply(&mut self, log_index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes> {
+        let entry = Entry::parse(data).with_context(|| {
+            format!("entry {log_index} has an unknown format (version and kind {:?})", data.get(..2))
+        })?;
+        let output = match entry {
+            Entry::Write(write) => self.apply_write(log_index, &write)?,
+            Entry::Drop => {
+                self.is_dropped = true;
+                Output::Done.encode()
+            }
+            Entry::Compact | Entry::Purge if self.is_dropped => Output::Dropped.encode(),
+            Entry::Compact => {
+                self.index.compact();
+                Output::Done.encode()
+            }
+            Entry::Purge => {
+                self.index.purge();
+                Output::Done.encode()
+            }
+        };
+        self.index.finish_entry(log_index);
+        Ok(output)
+    }
+
+    fn publish(&mut self, applied_index: LogIndex) {
+        if self.is_dropped {
+            self.reader.is_dropped.store(true, Ordering::Release);
+        }
+        self.index.publish(applied_index);
+    }
+
+    fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>> {
+        let (runtime, directory) = (self.runtime.clone(), self.directory.clone());
+        let index_job = self.index.begin_checkpoint();
+        let chunks = self.idempotency.get_full_chunks().clone();
+        let mut manifest = Manifest {
+            is_dropped: self.is_dropped,
+            attempts: self.attempts.clone(),
+            idempotency: self.idempotency.create_manifest(),
+            index: None,
+        };
+        Box::pin(self.runtime.run_blocking(Pool::Disk, move || {
+            let raftsearch_index::Checkpoint { manifest: index_manifest, mut files } = index_job.run()?;
+            manifest.index = Some(index_manifest);
+            Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref))?;
+            files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));
+            Ok(Checkpoint { data: encode_versioned(&manifest), files })
+        }))
+    }
+
+    fn remove_unused_files(&mut self, retained_files: &[String]) {
+        if let Err(error) = self.try_remove_unused_files(retained_files) {
+            tracing::warn!(directory = %self.directory.display(), "cannot remove unused files: {error:#}");
+        }
+    }
+
+    fn get_pressure(&self) -> Pressure {
+        match self.index.get_backlog() {
+            Backlog::Normal => Pressure::Normal,
+            Backlog::High | Backlog::DiskFull => Pressure::RefuseProposals,
+            Backlog::Full => Pressure::PauseApply,
+        }
+    }
+
+    fn get_reader(&self) -> Reader {
+        self.reader.clone()
+    }
+}
