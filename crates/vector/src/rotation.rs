@@ -1,7 +1,7 @@
 //! A fixed pseudo-random orthogonal transform in O(d log d). It is part of the stored format.
 //!
 //! Each round flips signs and applies a Walsh-Hadamard transform to the largest power-of-two prefix or suffix. If that
-//! leaves components out, a butterfly between the two halves mixes them in.
+//! leaves components out, prefix and suffix alternate, and a butterfly between the two halves follows each pair.
 
 use std::array;
 use std::f32::consts::FRAC_1_SQRT_2;
@@ -41,7 +41,7 @@ pub(crate) fn rotate_vector(vector: &mut [f32]) {
     for (round, signs) in SIGNS[..round_count].iter().enumerate() {
         let window_start = if round % 2 == 0 { 0 } else { chunk_count - window_length };
         apply_hadamard(&mut chunks[window_start..][..window_length], signs.as_chunks().0);
-        if window_length < chunk_count {
+        if window_start > 0 {
             apply_butterfly(chunks, FRAC_1_SQRT_2);
         }
     }

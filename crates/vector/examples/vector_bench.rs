@@ -1,0 +1,263 @@
+//! Measures the encoding time, search time and recall of one node's vectors, on one thread.
+//!
+//! Run `cargo run --release -p raftsearch-vector --example vector_bench -- --help` for the options.
+
+use std::error::Error;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use raftsearch_blockfile::Section;
+use raftsearch_model::Metric;
+use raftsearch_vector::{
+    InstructionSet, MemtableVectors, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch,
+    VectorSpace,
+};
+use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
+use rand::prelude::*;
+
+#[derive(Parser)]
+struct Arguments {
+    /// helpdesk, single-tenant or uniform.
+    #[arg(long, default_value = "helpdesk")]
+    workload: CorpusKind,
+    #[arg(long, default_value_t = 1_000_000)]
+    documents: u64,
+    #[arg(long, default_value_t = 64)]
+    dimensions: usize,
+    /// A file of little-endian f32 vectors that replaces the workload's documents, as one tenant.
+    #[arg(long, requires = "query_file")]
+    document_file: Option<PathBuf>,
+    /// A file of little-endian f32 query vectors.
+    #[arg(long, requires = "document_file")]
+    query_file: Option<PathBuf>,
+    /// The number of segments in all shards.
+    #[arg(long, default_value_t = 36)]
+    segments: usize,
+    #[arg(long, default_value_t = 12)]
+    memtables: usize,
+    /// The share of the documents that is in memtables.
+    #[arg(long, default_value_t = 0.04)]
+    memtable_share: f64,
+    #[arg(long, default_value_t = 50)]
+    limit: usize,
+    /// The share of the searches that have a filter.
+    #[arg(long, default_value_t = 0.3)]
+    filtered_share: f64,
+    /// The share of the rows that a filter matches.
+    #[arg(long, default_value_t = 0.1)]
+    selectivity: f64,
+    #[arg(long, default_value_t = 20_000)]
+    queries: usize,
+    /// The number of searches that are compared with an exact search.
+    #[arg(long, default_value_t = 300)]
+    checked_queries: usize,
+    #[arg(long, default_value_t = 3)]
+    repeats: usize,
+    /// avx512, avx2, neon or scalar. The default is the fastest that the CPU supports.
+    #[arg(long)]
+    instruction_set: Option<String>,
+}
+
+type Vectors = Vec<Vec<f32>>;
+
+struct Query {
+    tenant: usize,
+    vector: Vec<f32>,
+    is_filtered: bool,
+}
+
+/// The sources, and for each tenant its rows in them.
+struct Node {
+    space: VectorSpace,
+    segments: Vec<SegmentVectors>,
+    memtables: Vec<MemtableVectors>,
+    segment_rows: Vec<Vec<(u32, std::ops::Range<u32>)>>,
+    memtable_rows: Vec<Vec<(u32, Vec<u32>)>>,
+    /// The filter's result for the first rows of every range.
+    mask: Vec<u64>,
+}
+
+impl Node {
+    fn build(space: VectorSpace, tenants: &[Vectors], arguments: &Arguments) -> Result<Self, Box<dyn Error>> {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut segment_inputs = vec![Vec::new(); arguments.segments];
+        let mut memtable_inputs = vec![Vec::new(); arguments.memtables];
+        for (tenant, vectors) in tenants.iter().enumerate() {
+            for vector in vectors {
+                let is_in_memtable = random.random_bool(arguments.memtable_share);
+                let inputs = if is_in_memtable { &mut memtable_inputs } else { &mut segment_inputs };
+                inputs.choose_mut(&mut random).ok_or("--segments or --memtables is 0")?.push((tenant, &vector[..]));
+            }
+        }
+        let word_count = tenants.iter().map(Vec::len).max().unwrap_or(0).div_ceil(64);
+        let generate_word =
+            |_| (0..64).fold(0, |word, _| word << 1 | u64::from(random.random_bool(arguments.selectivity)));
+        let mut node = Self {
+            space,
+            segments: Vec::new(),
+            memtables: Vec::new(),
+            segment_rows: vec![Vec::new(); tenants.len()],
+            memtable_rows: vec![Vec::new(); tenants.len()],
+            mask: (0..word_count).map(generate_word).collect(),
+        };
+        let (mut segment_time, mut memtable_time) = (Duration::ZERO, Duration::ZERO);
+        for rows in &segment_inputs {
+            segment_time += node.add_segment(rows)?;
+        }
+        for rows in &mut memtable_inputs {
+            rows.shuffle(&mut random);
+            memtable_time += node.add_memtable(rows);
+        }
+        let [segment_time, memtable_time] = [(segment_time, segment_inputs), (memtable_time, memtable_inputs)]
+            .map(|(time, inputs)| time.as_nanos() as usize / inputs.iter().map(Vec::len).sum::<usize>().max(1));
+        println!("encoding: {segment_time} ns per segment row, {memtable_time} ns per memtable row");
+        Ok(node)
+    }
+
+    /// Returns the encoding time.
+    fn add_segment(&mut self, rows: &[(usize, &[f32])]) -> Result<Duration, Box<dyn Error>> {
+        let mut writer = SegmentVectorsWriter::new(self.space);
+        let mut bytes = Vec::with_capacity(rows.len() * self.space.get_dimensions() * 6);
+        let (start_time, mut start) = (Instant::now(), 0);
+        for tenant_rows in rows.chunk_by(|left, right| left.0 == right.0) {
+            writer.start_tenant();
+            tenant_rows.iter().try_for_each(|(_, vector)| writer.push_row(Some(vector), &mut bytes))?;
+            let end = start + tenant_rows.len() as u32;
+            self.segment_rows[tenant_rows[0].0].push((self.segments.len() as u32, start..end));
+            start = end;
+        }
+        writer.finish(&mut bytes)?;
+        let elapsed = start_time.elapsed();
+        self.segments.push(SegmentVectors::open(self.space, Section::from_bytes(bytes))?);
+        Ok(elapsed)
+    }
+
+    /// Returns the encoding time.
+    fn add_memtable(&mut self, rows: &[(usize, &[f32])]) -> Duration {
+        let (memtable, index, start_time) =
+            (MemtableVectors::new(self.space), self.memtables.len() as u32, Instant::now());
+        for (_, vector) in rows {
+            memtable.push_row(Some(vector));
+        }
+        let elapsed = start_time.elapsed();
+        for (row, &(tenant, _)) in (0..).zip(rows) {
+            match self.memtable_rows[tenant].last_mut() {
+                Some((last_index, rows)) if *last_index == index => rows.push(row),
+                _ => self.memtable_rows[tenant].push((index, vec![row])),
+            }
+        }
+        self.memtables.push(memtable);
+        elapsed
+    }
+
+    fn run_search(&self, query: &Query, limit: usize, exact: bool) -> (Vec<VectorHit>, SearchCounters) {
+        let mut search = VectorSearch::new(self.space, &query.vector, limit, exact);
+        for (index, rows) in &self.segment_rows[query.tenant] {
+            let mask = query.is_filtered.then(|| &self.mask[rows.start as usize % 8 % self.mask.len()..]);
+            let mask = mask.map(|words| if words.len() * 64 >= rows.len() { words } else { &self.mask });
+            search.add_segment(*index, &self.segments[*index as usize], rows.clone(), mask).expect("a valid segment");
+        }
+        for (index, rows) in &self.memtable_rows[query.tenant] {
+            let is_matching = |row: &u32| {
+                !query.is_filtered || self.mask[*row as usize / 64 % self.mask.len()] >> (row % 64) & 1 == 1
+            };
+            let rows = rows.iter().copied().filter(is_matching);
+            search.add_memtable(!index, &self.memtables[*index as usize], rows).expect("a valid memtable");
+        }
+        search.finish_with_counters().expect("valid sources")
+    }
+}
+
+fn read_vectors(path: &Path, dimensions: usize) -> Result<Vectors, Box<dyn Error>> {
+    let bytes = std::fs::read(path).map_err(|error| format!("{}: {error}", path.display()))?;
+    let components: Vec<f32> = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
+    Ok(components.chunks_exact(dimensions).map(<[f32]>::to_vec).collect())
+}
+
+/// Returns each tenant's vectors, and the queries.
+fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<dyn Error>> {
+    let mut random = SmallRng::seed_from_u64(2);
+    let mut create_query =
+        |tenant, vector| Query { tenant, vector, is_filtered: random.random_bool(arguments.filtered_share) };
+    if let (Some(document_file), Some(query_file)) = (&arguments.document_file, &arguments.query_file) {
+        let queries = read_vectors(query_file, arguments.dimensions)?.into_iter().cycle().take(arguments.queries);
+        return Ok((
+            vec![read_vectors(document_file, arguments.dimensions)?],
+            queries.map(|vector| create_query(0, vector)).collect(),
+        ));
+    }
+    let spec =
+        CorpusSpec { dimensions: arguments.dimensions, ..CorpusSpec::new(arguments.workload, arguments.documents) };
+    let corpus = &Corpus::new(spec);
+    let indexes: Vec<u64> = (0..arguments.documents).collect();
+    let vectors: Vec<Vectors> = std::thread::scope(|scope| {
+        let generate_vectors =
+            |indexes: &[u64]| indexes.iter().flat_map(|&index| corpus.generate_content(index).vector).collect();
+        let threads: Vec<_> =
+            indexes.chunks(indexes.len().div_ceil(8)).map(|part| scope.spawn(move || generate_vectors(part))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the generator does not panic")).collect()
+    });
+    let mut vectors = vectors.into_iter().flatten();
+    let tenants =
+        (0..spec.tenant_count).map(|tenant| vectors.by_ref().take(corpus.get_tenant_size(tenant) as usize).collect());
+    let searches = (0..arguments.queries as u64).map(|index| corpus.generate_search(index));
+    Ok((
+        tenants.collect(),
+        searches.flat_map(|search| Some(create_query(search.tenant as usize, search.request.vector?))).collect(),
+    ))
+}
+
+fn print_recall(node: &Node, queries: &[Query], limit: usize) {
+    // Recall at `limit`, and recall@10 of a search whose limit is 10.
+    for limit in [limit, 10] {
+        let (mut found_count, mut expected_count) = (0, 0);
+        for query in queries {
+            let (actual, expected) = (node.run_search(query, limit, false).0, node.run_search(query, limit, true).0);
+            found_count += expected.iter().filter(|hit| actual.contains(hit)).count();
+            expected_count += expected.len();
+        }
+        print!("recall@{limit} {:.4}  ", found_count as f64 / expected_count as f64);
+    }
+    println!();
+}
+
+fn print_search_times(node: &Node, queries: &[Query], limit: usize) {
+    let mut totals = [0; 3];
+    let mut times: Vec<f64> = Vec::with_capacity(queries.len());
+    for query in queries {
+        let start_time = Instant::now();
+        let (_, counters) = node.run_search(query, limit, false);
+        times.push(start_time.elapsed().as_secs_f64() * 1e6);
+        totals =
+            [totals[0] + counters.code_count, totals[1] + counters.byte_row_count, totals[2] + counters.vector_count];
+    }
+    times.sort_by(f64::total_cmp);
+    let mean = times.iter().sum::<f64>() / times.len() as f64;
+    let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
+    let [codes, byte_rows, vectors] = totals.map(|total| total / queries.len());
+    println!(
+        "mean {mean:.1} µs, p50 {median:.1}, p99 {p99:.1}; {codes} codes, {byte_rows} byte rows, {vectors} vectors"
+    );
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments = Arguments::parse();
+    let is_requested = |set: &InstructionSet| {
+        arguments.instruction_set.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(&set.to_string()))
+    };
+    let instruction_set =
+        InstructionSet::iterate_supported().find(is_requested).ok_or("unsupported --instruction-set")?;
+    let space = VectorSpace::new(arguments.dimensions, Metric::Cosine).with_instruction_set(instruction_set);
+    let (tenants, queries) = load_input(&arguments)?;
+    if queries.is_empty() {
+        return Err("there are no queries".into());
+    }
+    let node = Node::build(space, &tenants, &arguments)?;
+    drop(tenants);
+    print_recall(&node, &queries[..arguments.checked_queries.min(queries.len())], arguments.limit);
+    for _ in 0..arguments.repeats {
+        print_search_times(&node, &queries, arguments.limit);
+    }
+    Ok(())
+}

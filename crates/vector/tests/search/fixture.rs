@@ -1,0 +1,110 @@
+//! A list of rows, stored in a segment and a memtable.
+
+use std::ops::Range;
+
+use raftsearch_blockfile::Section;
+use raftsearch_model::Metric;
+use raftsearch_vector::{
+    MemtableVectors, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch, VectorSpace,
+};
+
+pub const ALL_METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::L2];
+pub const SEGMENT: u32 = 7;
+pub const MEMTABLE: u32 = 9;
+
+pub type Row = Option<Vec<f32>>;
+
+/// Returns the section of `rows`, with a new tenant every `tenant_size` rows.
+pub fn write_section(space: VectorSpace, rows: &[Row], tenant_size: usize) -> Vec<u8> {
+    let (mut writer, mut bytes) = (SegmentVectorsWriter::new(space), Vec::new());
+    for tenant_rows in rows.chunks(tenant_size) {
+        writer.start_tenant();
+        tenant_rows.iter().for_each(|row| writer.push_row(row.as_deref(), &mut bytes).unwrap());
+    }
+    writer.finish(&mut bytes).unwrap();
+    bytes
+}
+
+/// The first rows are in the segment, and the others in the memtable.
+pub struct Fixture {
+    pub space: VectorSpace,
+    pub rows: Vec<Row>,
+    pub segment: SegmentVectors,
+    pub memtable: MemtableVectors,
+}
+
+/// The parameters of a search. `is_matching` has one element for each row of the fixture.
+pub struct Request<'a> {
+    pub query: &'a [f32],
+    pub limit: usize,
+    pub rows: Range<u32>,
+    pub is_matching: &'a [bool],
+}
+
+impl Fixture {
+    pub fn new(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
+        let (segment_rows, memtable_rows) = rows.split_at(rows.len() * 7 / 8);
+        let section = Section::from_bytes(write_section(space, segment_rows, tenant_size));
+        let memtable = MemtableVectors::new(space);
+        for (index, row) in memtable_rows.iter().enumerate() {
+            assert_eq!(memtable.push_row(row.as_deref()) as usize, index);
+        }
+        Self { space, segment: SegmentVectors::open(space, section).unwrap(), memtable, rows }
+    }
+
+    /// Returns the index in `rows` of `row` of `source`.
+    pub fn get_row_index(&self, source: u32, row: u32) -> usize {
+        (if source == SEGMENT { row } else { row + self.segment.get_row_count() }) as usize
+    }
+
+    pub fn run_search(&self, request: &Request, exact: bool) -> (Vec<VectorHit>, SearchCounters) {
+        let mut search = VectorSearch::new(self.space, request.query, request.limit, exact);
+        self.add_sources(&mut search, request);
+        search.finish_with_counters().unwrap()
+    }
+
+    pub fn add_sources<'a>(&'a self, search: &mut VectorSearch<'a>, request: &Request) {
+        let boundary = self.segment.get_row_count();
+        let segment_rows = request.rows.start.min(boundary)..request.rows.end.min(boundary);
+        // The bits beyond the rows stay set, because the search must ignore them.
+        let mut mask = vec![u64::MAX; segment_rows.len().div_ceil(64)];
+        for (bit, row) in segment_rows.clone().enumerate() {
+            mask[bit / 64] ^= u64::from(!request.is_matching[row as usize]) << (bit % 64);
+        }
+        let mask = request.is_matching.contains(&false).then_some(&mask[..]);
+        search.add_segment(SEGMENT, &self.segment, segment_rows, mask).unwrap();
+        let memtable_rows = request.rows.clone().filter(|&row| row >= boundary && request.is_matching[row as usize]);
+        search.add_memtable(MEMTABLE, &self.memtable, memtable_rows.map(|row| row - boundary)).unwrap();
+    }
+
+    /// Returns the best hits and their ties by brute force.
+    pub fn compute_expected_hits(&self, request: &Request) -> Vec<VectorHit> {
+        let boundary = self.segment.get_row_count();
+        let mut hits = Vec::new();
+        for index in request.rows.clone().filter(|&index| request.is_matching[index as usize]) {
+            let Some(vector) = &self.rows[index as usize] else { continue };
+            let (source, row) = if index < boundary { (SEGMENT, index) } else { (MEMTABLE, index - boundary) };
+            hits.push(VectorHit { source, row, score: self.space.compute_score(request.query, vector) });
+        }
+        hits.sort_by(|left, right| right.score.total_cmp(&left.score));
+        let cutoff = hits.iter().take(request.limit).next_back().map_or(f64::INFINITY, |hit| hit.score);
+        hits.retain(|hit| hit.score >= cutoff);
+        hits
+    }
+
+    /// Checks what every approximate result guarantees, and returns its recall. A tie counts as found.
+    pub fn check_hits(&self, request: &Request, hits: &[VectorHit]) -> f64 {
+        for hit in hits {
+            let index = self.get_row_index(hit.source, hit.row);
+            assert!(request.rows.contains(&(index as u32)) && request.is_matching[index], "{hit:?} does not match");
+            assert_eq!(hit.score, self.space.compute_score(request.query, self.rows[index].as_ref().unwrap()));
+        }
+        let get_order = |hit: &VectorHit| (-hit.score, hit.source, hit.row);
+        assert!(hits.is_sorted_by(|left, right| get_order(left) < get_order(right)), "unsorted or repeated hits");
+        let expected = self.compute_expected_hits(request);
+        let expected_count = expected.len().min(request.limit);
+        assert_eq!(hits.len().min(request.limit), expected_count);
+        let Some(last) = expected.last() else { return 1.0 };
+        hits[..expected_count].iter().filter(|hit| hit.score >= last.score).count() as f64 / expected_count as f64
+    }
+}

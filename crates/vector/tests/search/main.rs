@@ -1,0 +1,7 @@
+//! Compares searches through the public interface with brute force.
+
+mod distributions;
+mod fixture;
+mod format;
+mod recall;
+mod results;
