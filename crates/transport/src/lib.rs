@@ -1,112 +1,78 @@
 //! Framed connections between peers, in independent lanes.
-#![allow(unused, missing_docs)]
-use bytes::Bytes;
-use raftsearch_runtime::Instant;
+//!
+//! Two peers share one connection per [`Lane`], which carries one-way messages, calls and responses in both
+//! directions. Senders append to the connection's queue without blocking, and its writer sends everything that has
+//! accumulated as one frame, so batches grow with load and no timer delays an idle connection.
+//!
+//! Invariants:
+//!
+//! - A handler runs at most once per message or call. Nothing is sent again after a reconnection.
+//! - [`CallError::NotSent`] means that the handler did not run and never will.
+//! - When a connection closes, its pending calls fail at once.
+//! - Lanes connect only nodes of one cluster that were introduced by [`Transport::set_peer`]. Anybody else can reach
+//!   only the handler of [`Transport::register_address_handler`].
+//! - A peer is identified by what it says, and reached at the address given for it, never at a source address.
+//! - Every send queue is bounded.
+//!
+//! The crate knows nothing of what the messages mean.
 
+mod acceptor;
+mod channel;
+mod dialer;
+mod error;
+mod frame;
+mod handshake;
+mod io_thread;
+mod peer;
+mod request;
+mod transport;
+
+pub use error::{CallError, SendError};
+pub use request::{Request, Responder};
+pub use transport::Transport;
+
+/// A node's id.
 pub type NodeId = u64;
-/// Selects a handler. 0 belongs to `recovery`, 1 to 15 to `multiraft`, 16 and above to `node`.
+
+/// Selects the handler of a message.
 pub type ServiceId = u8;
+
+/// The largest payload of a message, call or response.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
-/// Each lane is a connection of its own. `Control` and `Replication` run on a dedicated thread.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A class of traffic with a connection of its own, so that it never queues behind another class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Lane {
+    /// Heartbeats and votes. Runs on the I/O thread, so busy workers cannot delay it.
     Control,
+    /// Log entries. Runs on the I/O thread.
     Replication,
+    /// Searches and forwarded writes. Runs on the shared workers.
     Request,
+    /// Snapshots and other large transfers. Runs on the shared workers.
     Bulk,
 }
 
-/// Why a message certainly did not reach a handler.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SendError {
-    #[error("the peer is not connected")]
-    NotConnected,
-    #[error("the send queue is full")]
-    QueueFull,
-    #[error("the message is too large")]
-    TooLarge,
-    #[error("the peer has no handler for the service")]
-    NoHandler,
+impl Lane {
+    /// Every lane.
+    pub const ALL: [Self; 4] = [Self::Control, Self::Replication, Self::Request, Self::Bulk];
+
+    /// Returns the name that metrics and logs use.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Control => "control",
+            Self::Replication => "replication",
+            Self::Request => "request",
+            Self::Bulk => "bulk",
+        }
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CallError {
-    /// The handler did not run and never will.
-    #[error(transparent)]
-    NotSent(#[from] SendError),
-    /// The connection closed, or the handler dropped its `Responder`. The handler may have run.
-    #[error("the call was lost")]
-    Lost,
-    /// The handler may have run, or may still run.
-    #[error("the deadline passed")]
-    Timeout,
-}
-
-/// `Connected`: all lanes are up. `Disconnected`: one of them closed.
+/// A change of the connections to a peer. The events of one peer alternate, starting with `Connected`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerEvent {
+    /// All lanes are connected.
     Connected(NodeId),
+    /// A lane has closed.
     Disconnected(NodeId),
-}
-
-/// An incoming message or call. `payload` shares the receive buffer: copy what is kept for long.
-pub struct Request {
-    pub sender: NodeId,
-    pub payload: Bytes,
-    pub responder: Responder,
-}
-
-/// Answers a call. For a one-way message it does nothing.
-pub struct Responder {}
-impl Responder {
-    pub fn respond(self, payload: &[u8]) {
-        todo!()
-    }
-    /// The caller's deadline on the local clock; `None` for a one-way message.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        todo!()
-    }
-}
-
-/// Cloning is cheap. A node is not its own peer.
-#[derive(Clone)]
-pub struct Transport {}
-impl Transport {
-    /// `handler` runs on the task that reads the connection: it must not block, so spawn or enqueue longer work.
-    pub fn register_service(&self, service: ServiceId, handler: impl Fn(Request) + Send + Sync + 'static) {
-        todo!()
-    }
-    /// Queues a one-way message. Never blocks.
-    pub fn send(&self, peer: NodeId, lane: Lane, service: ServiceId, payload: &[u8]) -> Result<(), SendError> {
-        todo!()
-    }
-    /// Queues the call at once, before the future is polled. Dropping the future abandons the call.
-    pub fn call(
-        &self,
-        peer: NodeId,
-        lane: Lane,
-        service: ServiceId,
-        payload: &[u8],
-        deadline: Instant,
-    ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
-        async { todo!() }
-    }
-    pub fn is_connected(&self, peer: NodeId) -> bool {
-        todo!()
-    }
-    pub fn list_connected_peers(&self) -> Vec<NodeId> {
-        todo!()
-    }
-    /// Bytes that wait to be written to the socket.
-    pub fn get_queued_bytes(&self, peer: NodeId, lane: Lane) -> usize {
-        todo!()
-    }
-    /// `listener` must not block. Events before this call are not repeated.
-    pub fn subscribe(&self, listener: impl Fn(PeerEvent) + Send + Sync + 'static) {
-        todo!()
-    }
-    pub fn get_node_id(&self) -> NodeId {
-        todo!()
-    }
 }

@@ -1,0 +1,150 @@
+//! Founding and joining a cluster.
+//!
+//! 1. The founder with the lowest id, the proposer, waits until every founder has reported that it has no cluster.
+//! 2. It proposes a genesis with the founders' disk ids, which each of them stores and reports back.
+//! 3. When all have, it confirms the genesis. Any node without a confirmed genesis takes one from any member.
+//!
+//! A confirmed genesis was on every founder's disk, so a second cluster needs all of these disks to be lost. Even then
+//! the proposer first listens for a while, because surviving members keep greeting it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raftsearch_transport::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::greeting::{ClusterDescription, ClusterStatus, Greeting};
+use crate::state::State;
+use crate::{ClusterId, DiskId};
+
+/// How long the proposer listens for an existing cluster. Longer than the interval at which members retry a peer.
+pub(crate) const FOUNDING_DELAY: Duration = Duration::from_millis(500);
+
+/// A node of the initial cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founder {
+    /// Its disk id when the cluster was founded.
+    pub disk_id: DiskId,
+    /// Its address in the proposer's settings.
+    pub address: String,
+}
+
+/// How a cluster began. It is equal on all nodes and never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The cluster's id.
+    pub cluster_id: ClusterId,
+    /// The nodes of the initial cluster.
+    pub founders: BTreeMap<NodeId, Founder>,
+}
+
+/// The progress of a node that has no confirmed genesis.
+#[derive(Default)]
+pub(crate) struct Bootstrap {
+    /// The id for a new cluster, set once [`FOUNDING_DELAY`] has passed.
+    new_cluster_id: Option<ClusterId>,
+    has_seen_member: bool,
+    /// Each other founder's disk id and the proposal that it has stored.
+    reports: BTreeMap<NodeId, (DiskId, Option<ClusterId>)>,
+}
+
+impl State {
+    pub fn get_cluster_status(&self) -> ClusterStatus {
+        match self.identity.get_confirmed_genesis() {
+            Some(genesis) => ClusterStatus::Member(genesis.cluster_id),
+            None => ClusterStatus::Forming { founders: self.list_founders(), proposal: self.identity.genesis.clone() },
+        }
+    }
+
+    /// Lets the proposer found a cluster with `cluster_id` from now on.
+    pub fn allow_founding(&mut self, cluster_id: ClusterId) {
+        self.bootstrap.new_cluster_id = Some(cluster_id);
+        self.advance_proposal();
+    }
+
+    /// Takes in the cluster status of `greeting` on a node that has no confirmed genesis.
+    pub fn advance_bootstrap(&mut self, greeting: &Greeting) -> Result<(), String> {
+        match (&greeting.status, &greeting.description) {
+            (ClusterStatus::Member(_), Some(ClusterDescription { genesis, addresses })) => {
+                self.confirm_genesis(genesis.clone(), addresses.clone());
+            }
+            (ClusterStatus::Member(_), None) => {
+                self.bootstrap.has_seen_member = true;
+                self.track_peer(greeting.sender, &greeting.address).wake.notify_one();
+            }
+            (ClusterStatus::Forming { founders, proposal }, _) => {
+                let own_founders = self.list_founders();
+                if founders.is_empty() || own_founders.is_empty() {
+                    return Ok(());
+                }
+                if *founders != own_founders {
+                    return Err(format!("its initial cluster is {founders:?}, but this node's is {own_founders:?}"));
+                }
+                let stored_id = proposal.as_ref().map(|genesis| genesis.cluster_id);
+                self.bootstrap.reports.insert(greeting.sender, (greeting.history.current.disk_id, stored_id));
+                // A proposer that lost its disk continues with its earlier proposal, which it may have confirmed.
+                let is_resumed = self.is_proposer() && self.identity.genesis.is_none();
+                let is_from_proposer = self.config.get_proposer() == Some(greeting.sender);
+                if (is_resumed || is_from_proposer) && proposal.is_some() && *proposal != self.identity.genesis {
+                    self.set_genesis(proposal.clone());
+                }
+                self.advance_proposal();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the founders that have not answered yet.
+    pub fn list_silent_founders(&self) -> Vec<NodeId> {
+        let founders = self.config.list_other_founders().map(|(node, _)| node);
+        founders.filter(|node| !self.bootstrap.reports.contains_key(node)).collect()
+    }
+
+    fn list_founders(&self) -> Vec<NodeId> {
+        let is_founding = self.config.get_proposer().is_some() && self.identity.may_found;
+        self.config.initial_cluster.keys().copied().filter(|_| is_founding).collect()
+    }
+
+    fn is_proposer(&self) -> bool {
+        self.config.get_proposer() == Some(self.config.node_id) && self.identity.may_found
+    }
+
+    fn advance_proposal(&mut self) {
+        let has_all_reports = self.list_silent_founders().is_empty();
+        if self.identity.is_confirmed || !self.is_proposer() || self.bootstrap.has_seen_member || !has_all_reports {
+            return;
+        }
+        if let (None, Some(cluster_id)) = (&self.identity.genesis, self.bootstrap.new_cluster_id) {
+            let own_disk_id = self.identity.history.current.disk_id;
+            let founders = self.config.initial_cluster.iter().map(|(&node, address)| {
+                let disk_id = self.bootstrap.reports.get(&node).map_or(own_disk_id, |&(disk_id, _)| disk_id);
+                (node, Founder { disk_id, address: address.clone() })
+            });
+            self.set_genesis(Some(Genesis { cluster_id, founders: founders.collect() }));
+        }
+        if let Some(genesis) = &self.identity.genesis
+            && self.bootstrap.reports.values().all(|&(_, stored_id)| stored_id == Some(genesis.cluster_id))
+        {
+            self.confirm_genesis(genesis.clone(), self.config.initial_cluster.clone());
+        }
+    }
+
+    fn set_genesis(&mut self, genesis: Option<Genesis>) {
+        self.identity.genesis = genesis;
+        self.revision += 1;
+        if self.is_proposer() || self.identity.is_confirmed {
+            self.peers.values().for_each(|peer| peer.wake.notify_one());
+        }
+    }
+
+    fn confirm_genesis(&mut self, genesis: Genesis, addresses: BTreeMap<NodeId, String>) {
+        tracing::info!(cluster_id = format_args!("{:016x}", genesis.cluster_id), "the node belongs to a cluster");
+        self.identity.is_confirmed = true;
+        self.set_genesis(Some(genesis));
+        // A configured founder may have left the cluster.
+        self.peers.retain(|node, _| addresses.contains_key(node));
+        for (node, address) in addresses {
+            self.set_peer_address(node, &address);
+        }
+    }
+}

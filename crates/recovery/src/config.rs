@@ -1,0 +1,52 @@
+//! What the operator says about a node.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use raftsearch_transport::NodeId;
+use raftsearch_wal::WalConfig;
+
+use crate::RecoveryError;
+
+/// A node's settings. The same settings are right for a first start, a restart, an empty directory and an old copy.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryConfig {
+    /// The node's id.
+    pub node_id: NodeId,
+    /// The directory that holds all of the node's data.
+    pub data_directory: PathBuf,
+    /// Where the node listens for peers.
+    pub listen_address: String,
+    /// Where peers reach the node. Default: its entry of `initial_cluster`, or else `listen_address`.
+    pub advertise_address: Option<String>,
+    /// The founders. This node reaches them at these addresses, whatever they advertise.
+    pub initial_cluster: BTreeMap<NodeId, String>,
+    /// Addresses of members of an existing cluster. A node that has any never founds a cluster.
+    pub join_addresses: Vec<String>,
+    /// The sizes of the log's files.
+    pub wal: WalConfig,
+}
+
+impl RecoveryConfig {
+    pub(crate) fn check(&self) -> Result<(), RecoveryError> {
+        if self.join_addresses.is_empty() && !self.initial_cluster.contains_key(&self.node_id) {
+            let founders = self.initial_cluster.keys().copied().collect();
+            return Err(RecoveryError::NotAFounder { node_id: self.node_id, founders });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_advertise_address(&self) -> &str {
+        let configured = self.advertise_address.as_ref().or_else(|| self.initial_cluster.get(&self.node_id));
+        configured.unwrap_or(&self.listen_address)
+    }
+
+    /// Returns the founder that proposes the genesis, if this node takes part in founding.
+    pub(crate) fn get_proposer(&self) -> Option<NodeId> {
+        self.initial_cluster.keys().next().copied().filter(|_| self.join_addresses.is_empty())
+    }
+
+    pub(crate) fn list_other_founders(&self) -> impl Iterator<Item = (NodeId, &String)> {
+        self.initial_cluster.iter().map(|(&node, address)| (node, address)).filter(|&(node, _)| node != self.node_id)
+    }
+}

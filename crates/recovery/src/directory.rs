@@ -1,0 +1,144 @@
+//! The data directory.
+//!
+//! ```text
+//! lock                      held by the running process
+//! identity-a, identity-b    the disk id, its boots, the genesis and the peers' watermarks
+//! data/                     everything that belongs to the disk id
+//! data/wal/                 the write-ahead log
+//! quarantine-<disk id>/     the `data` of a rejected disk, which nothing reads
+//! ```
+//!
+//! Every function here blocks.
+
+use std::any::Any;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use raftsearch_runtime::Runtime;
+use raftsearch_wal::{Record, Wal, WalError};
+
+use crate::identity::{Identity, generate_id};
+use crate::identity_file::IdentityFiles;
+use crate::{RESERVED_RECORD_KIND, RecoveryConfig, RecoveryError, log};
+
+const DATA_NAME: &str = "data";
+
+/// Keeps other processes out of the data directory until it is dropped.
+pub(crate) type DirectoryLock = Box<dyn Any + Send + Sync>;
+
+/// A data directory whose new boot is durable.
+pub(crate) struct OpenDirectory {
+    pub files: IdentityFiles,
+    pub identity: Identity,
+    pub data_path: PathBuf,
+    pub wal: Wal,
+    pub records: Vec<Record>,
+}
+
+/// Creates `directory` durably if it is missing, and locks it.
+pub(crate) fn lock_directory(runtime: &Runtime, directory: &Path) -> Result<DirectoryLock, RecoveryError> {
+    let disk = &runtime.disk;
+    let is_missing =
+        |path: &&Path| disk.list_directory(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+    let missing_count = directory.ancestors().take_while(is_missing).count();
+    disk.create_directory(directory)?;
+    for parent in directory.ancestors().skip(1).take(missing_count) {
+        disk.sync_directory(if parent.as_os_str().is_empty() { Path::new(".") } else { parent })?;
+    }
+    disk.lock_file(&directory.join("lock")).map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => RecoveryError::Locked(directory.to_owned()),
+        _ => error.into(),
+    })
+}
+
+/// Begins a boot on the locked directory, under a new disk id if the old one is rejected or damaged.
+pub(crate) fn open_directory(runtime: &Runtime, config: &RecoveryConfig) -> Result<OpenDirectory, RecoveryError> {
+    let (mut files, stored) = IdentityFiles::open(runtime, &config.data_directory)?;
+    let mut identity = match stored {
+        Some(identity) if identity.node_id != config.node_id => {
+            return Err(RecoveryError::WrongNode { stored: identity.node_id, configured: config.node_id });
+        }
+        Some(identity) => identity,
+        None => create_identity(runtime, config, &mut files)?,
+    };
+    let data_path = config.data_directory.join(DATA_NAME);
+    let (wal, mut records) = loop {
+        if identity.is_rejected {
+            quarantine_data(runtime, &config.data_directory, &identity)?;
+            identity.replace_disk(runtime);
+            files.save(&identity)?;
+        }
+        let wal_path = data_path.join("wal");
+        runtime.disk.create_directory(&wal_path)?;
+        runtime.disk.sync_directory(&data_path)?;
+        runtime.disk.sync_directory(&config.data_directory)?;
+        let damage = match Wal::open(runtime, &wal_path, config.wal.clone()) {
+            Ok((wal, records)) => match find_missing_records(&wal, &identity) {
+                None => break (wal, records),
+                Some(damage) => damage,
+            },
+            Err(error @ WalError::Corruption { .. }) => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        if identity.addresses.is_empty() {
+            return Err(RecoveryError::Unrepairable(damage));
+        }
+        tracing::error!(damage, "the write-ahead log is damaged; the node will be rebuilt from its peers");
+        identity.is_rejected = true;
+        files.save(&identity)?;
+    };
+    for record in records.extract_if(.., |record| record.kind == RESERVED_RECORD_KIND) {
+        log::replay_watermarks(&mut identity, &record.payload)?;
+    }
+    if identity.history.current.boot_number == 0 {
+        identity.file_identity = files.file_identity;
+    }
+    identity.history.begin_boot(generate_id(runtime), wal.get_synced_sequence());
+    files.save(&identity)?;
+    Ok(OpenDirectory { files, identity, data_path, wal, records })
+}
+
+/// The identity is durable before `data` is created, so `data` without an identity is damage.
+fn create_identity(
+    runtime: &Runtime,
+    config: &RecoveryConfig,
+    files: &mut IdentityFiles,
+) -> Result<Identity, RecoveryError> {
+    let mut identity = Identity::new(runtime, config.node_id, files.file_identity);
+    if has_data(runtime, &config.data_directory)? {
+        let damage = "both identity files are missing or corrupt";
+        if config.join_addresses.is_empty() && config.list_other_founders().next().is_none() {
+            return Err(RecoveryError::Unrepairable(damage.to_owned()));
+        }
+        tracing::error!("{damage}; the node will be rebuilt from its peers");
+        (identity.is_rejected, identity.may_found) = (true, false);
+    }
+    files.save(&identity)?;
+    Ok(identity)
+}
+
+/// Compares the ends of the log with what the identity recorded of them.
+fn find_missing_records(wal: &Wal, identity: &Identity) -> Option<String> {
+    let first = wal.list_segments().first().map_or(1, |segment| segment.first_sequence);
+    let last = wal.get_synced_sequence();
+    let (expected_first, expected_last) = (identity.released_below, identity.history.current.sequence);
+    (first > expected_first || last < expected_last).then(|| {
+        format!("the log holds records {first} to {last}, but must hold records {expected_first} to {expected_last}")
+    })
+}
+
+fn has_data(runtime: &Runtime, directory: &Path) -> io::Result<bool> {
+    Ok(runtime.disk.list_directory(directory)?.iter().any(|name| name == DATA_NAME))
+}
+
+fn quarantine_data(runtime: &Runtime, directory: &Path, identity: &Identity) -> io::Result<()> {
+    if has_data(runtime, directory)? {
+        // An old copy that is restored over the directory can bring a disk id back, so the name has a random part.
+        let name = format!("quarantine-{:016x}-{:04x}", identity.history.current.disk_id, generate_id(runtime) as u16);
+        let target = directory.join(name);
+        runtime.disk.rename(&directory.join(DATA_NAME), &target)?;
+        tracing::warn!(path = %target.display(), "quarantined the old data; delete it once the cluster is healthy");
+        metrics::counter!("raftsearch_recovery_quarantined_disks_total").increment(1);
+    }
+    runtime.disk.sync_directory(directory)
+}

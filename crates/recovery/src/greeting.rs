@@ -1,0 +1,54 @@
+//! The message of the handshake. The request and the response have the same form.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use raftsearch_transport::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{BootId, History, Watermark};
+use crate::{ClusterId, Genesis};
+
+/// How far a node has got in founding or joining a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ClusterStatus {
+    /// It has no final genesis. `founders` is empty on a node that can only join.
+    Forming { founders: Vec<NodeId>, proposal: Option<Genesis> },
+    /// It belongs to this cluster for good.
+    Member(ClusterId),
+}
+
+/// What a member tells a node that asks for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClusterDescription {
+    pub genesis: Genesis,
+    /// Every node that the sender knows, but itself.
+    pub addresses: BTreeMap<NodeId, String>,
+}
+
+/// What a node says about itself and about the recipient. Everything in it is durable when it is sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    pub sender: NodeId,
+    pub address: String,
+    pub history: History,
+    pub status: ClusterStatus,
+    pub needs_description: bool,
+    pub description: Option<ClusterDescription>,
+    /// `None` in a request to a seed address.
+    pub recipient: Option<NodeId>,
+    /// What the sender has stored of the recipient's disks.
+    pub recipient_watermarks: Vec<Watermark>,
+    /// The recipient's boot whose Raft frames the sender accepts.
+    pub verified_boot: Option<BootId>,
+}
+
+impl Greeting {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a greeting has no value that postcard refuses").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}

@@ -1,0 +1,206 @@
+//! Exchanging greetings with peers and seed addresses.
+//!
+//! Each peer has a task that greets it whenever the handshake is incomplete or the transport is not connected. The
+//! greetings travel on connections of their own, because the lanes open only between verified members.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raftsearch_transport::{NodeId, PeerEvent};
+use tokio::sync::Notify;
+
+use crate::boot::Boot;
+use crate::greeting::Greeting;
+use crate::history::Watermark;
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// With many peers missing, the longest interval grows by this much for each, which bounds a node's rate of attempts.
+const RETRY_INTERVAL_PER_MISSING_PEER: Duration = Duration::from_millis(20);
+/// The timeout doubles after each exchange that timed out.
+const MIN_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The timers of repeated attempts at one address.
+struct Attempts {
+    retry_interval: Duration,
+    timeout: Duration,
+    /// Each problem is logged once, not at every attempt.
+    last_problem: String,
+}
+
+impl Attempts {
+    fn new() -> Self {
+        Self { retry_interval: MIN_RETRY_INTERVAL, timeout: MIN_EXCHANGE_TIMEOUT, last_problem: String::new() }
+    }
+
+    fn record_failure(&mut self, address: &str, error: &io::Error) {
+        if error.kind() == io::ErrorKind::TimedOut {
+            self.timeout = MAX_EXCHANGE_TIMEOUT.min(self.timeout * 2);
+        }
+        let problem = error.to_string();
+        if problem != self.last_problem {
+            match error.kind() {
+                io::ErrorKind::InvalidData => tracing::warn!(address, problem, "a handshake with a peer was refused"),
+                _ => tracing::info!(address, problem, "cannot reach a peer"),
+            }
+            self.last_problem = problem;
+        }
+    }
+}
+
+impl Boot {
+    /// Starts to answer greetings and to greet the known peers and the seed addresses.
+    pub fn start_handshakes(self: &Arc<Self>) {
+        let boot = Arc::clone(self);
+        self.transport.register_address_handler(move |request| Box::pin(Arc::clone(&boot).answer_greeting(request)));
+        let boot = Arc::downgrade(self);
+        self.transport.subscribe(move |event| {
+            if let (PeerEvent::Disconnected(peer), Some(boot)) = (event, boot.upgrade()) {
+                boot.state.lock().peers.get(&peer).inspect(|peer| peer.wake.notify_one());
+            }
+        });
+        for address in &self.config.join_addresses {
+            self.runtime.spawn(Arc::clone(self).greet_seed(address.clone()));
+        }
+        self.publish_changes();
+    }
+
+    /// Acts on a change of the state: starts a task for each new peer and wakes those who wait.
+    pub fn publish_changes(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if let Some(genesis) = state.identity.get_confirmed_genesis() {
+            self.transport.set_cluster_id(genesis.cluster_id);
+        }
+        for (&node, peer) in state.peers.iter_mut().filter(|(_, peer)| !peer.has_task) {
+            peer.has_task = true;
+            self.runtime.spawn(Arc::clone(self).greet_peer(node, Arc::clone(&peer.wake)));
+        }
+        drop(state);
+        self.changed.notify(usize::MAX);
+    }
+
+    /// Runs until the boot stops or `wake` no longer belongs to a peer.
+    async fn greet_peer(self: Arc<Self>, node: NodeId, wake: Arc<Notify>) {
+        let mut attempts = Attempts::new();
+        loop {
+            let (address, is_complete) = {
+                let state = self.state.lock();
+                let is_current = state.peers.get(&node).is_some_and(|peer| Arc::ptr_eq(&peer.wake, &wake));
+                let Some(address) = state.get_dial_address(node).filter(|_| is_current && state.is_active()) else {
+                    return;
+                };
+                (address.clone(), state.is_handshake_complete(node))
+            };
+            if is_complete && self.transport.is_connected(node) {
+                attempts = Attempts::new();
+                wake.notified().await;
+                continue;
+            }
+            if let Err(error) = self.exchange_greetings(&address, Some(node), attempts.timeout).await {
+                attempts.record_failure(&address, &error);
+                let mut state = self.state.lock();
+                if state.departed_peers.contains(&node) {
+                    state.peers.remove(&node);
+                    self.transport.remove_peer(node);
+                }
+            }
+            let deadline = self.runtime.now() + attempts.retry_interval;
+            self.runtime.sleep(MIN_RETRY_INTERVAL).await;
+            attempts.retry_interval = match self.runtime.timeout_at(deadline, wake.notified()).await {
+                Ok(()) => MIN_RETRY_INTERVAL,
+                Err(_) => self.get_max_retry_interval().min(attempts.retry_interval * 2),
+            };
+        }
+    }
+
+    fn get_max_retry_interval(&self) -> Duration {
+        let missing_count = self.state.lock().peers.keys().filter(|&&node| !self.transport.is_connected(node)).count();
+        MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MISSING_PEER * missing_count as u32)
+    }
+
+    /// Runs until any member has been verified.
+    async fn greet_seed(self: Arc<Self>, address: String) {
+        let mut attempts = Attempts::new();
+        let is_needed = || {
+            let state = self.state.lock();
+            state.is_active() && state.peers.values().all(|peer| peer.verified.is_none())
+        };
+        while is_needed() {
+            if let Err(error) = self.exchange_greetings(&address, None, attempts.timeout).await {
+                attempts.record_failure(&address, &error);
+            }
+            self.runtime.sleep(MAX_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn exchange_greetings(
+        self: &Arc<Self>,
+        address: &str,
+        node: Option<NodeId>,
+        timeout: Duration,
+    ) -> io::Result<()> {
+        let needs_description =
+            node.is_some_and(|node| self.state.lock().peers.get(&node).is_some_and(|peer| peer.needs_description));
+        let request = self.create_greeting(node, needs_description).await.ok_or(io::ErrorKind::Interrupted)?;
+        let response = self.transport.call_address(address, request, self.runtime.now() + timeout).await?;
+        let greeting = Greeting::decode(&response).ok_or_else(|| io::Error::other("the peer is not ready"))?;
+        let result = match node {
+            Some(node) if node != greeting.sender => Err(format!("node {node} is expected at this address")),
+            _ => self.process_greeting(&greeting).await,
+        };
+        result
+            .map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, format!("node {}: {reason}", greeting.sender)))
+    }
+
+    /// Returns the response to `request`, which is empty if this node cannot greet.
+    async fn answer_greeting(self: Arc<Self>, request: Bytes) -> Bytes {
+        let Some(greeting) = Greeting::decode(&request) else { return Bytes::new() };
+        if let Err(reason) = self.process_greeting(&greeting).await {
+            tracing::debug!(peer = greeting.sender, address = greeting.address, reason, "refused a peer's greeting");
+        }
+        self.create_greeting(Some(greeting.sender), greeting.needs_description).await.unwrap_or_default()
+    }
+
+    /// Returns an encoded greeting once all that it says is durable.
+    async fn create_greeting(self: &Arc<Self>, recipient: Option<NodeId>, needs_description: bool) -> Option<Bytes> {
+        let greeting = self.state.lock().create_greeting(recipient, needs_description);
+        self.flush_before_handshake().await.then(|| greeting.encode())
+    }
+
+    async fn process_greeting(self: &Arc<Self>, greeting: &Greeting) -> Result<(), String> {
+        let is_connected = self.transport.is_connected(greeting.sender);
+        let result = self.state.lock().receive_greeting(greeting, is_connected);
+        self.publish_changes();
+        if let Some(peer_boot) = result?
+            && self.flush_before_handshake().await
+        {
+            self.verify_peer(greeting.sender, peer_boot);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the handshake may go on. On a full disk a running node goes on without its peers' newest boots
+    /// on disk, because it must keep serving, and its own boot and genesis are durable already.
+    async fn flush_before_handshake(self: &Arc<Self>) -> bool {
+        let is_saved = self.flush_identity().await;
+        let state = self.state.lock();
+        state.is_active() && (is_saved || state.is_running)
+    }
+
+    fn verify_peer(&self, node: NodeId, Watermark { disk_id, boot_id, .. }: Watermark) {
+        let mut state = self.state.lock();
+        let is_newest = state.identity.get_watermarks(node).last().is_some_and(|newest| newest.boot_id == boot_id);
+        let Some(address) = state.get_dial_address(node).filter(|_| is_newest) else { return };
+        self.transport.set_peer(node, address);
+        let previous = state.peers.get_mut(&node).and_then(|peer| peer.verified.replace((disk_id, boot_id)));
+        drop(state);
+        if previous != Some((disk_id, boot_id)) {
+            tracing::debug!(peer = node, disk_id = format_args!("{disk_id:016x}"), "verified a peer");
+            let listeners = self.listeners.lock().clone();
+            listeners.iter().for_each(|listener| listener(node, disk_id));
+        }
+    }
+}

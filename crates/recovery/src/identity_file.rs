@@ -1,0 +1,106 @@
+//! The two files that store the [`Identity`].
+//!
+//! ```text
+//! file := magic [8], checksum u32, version u32, generation u64, length u32, postcard value, zeros
+//! ```
+//!
+//! A save overwrites and syncs one file and then the other. A crash therefore leaves one of them intact, damage to one
+//! loses nothing, and a full disk does not prevent a save while the value fits in the padding.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, BufMut};
+use raftsearch_runtime::{File, FileIdentity, Runtime};
+
+use crate::RecoveryError;
+use crate::identity::Identity;
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"RSDISKID";
+const FILE_NAMES: [&str; 2] = ["identity-a", "identity-b"];
+const HEADER_BYTES: usize = 28;
+const PADDING_BYTES: usize = 8 << 10;
+const MAX_FILE_BYTES: u64 = 64 << 20;
+
+/// The open identity files.
+pub(crate) struct IdentityFiles {
+    runtime: Runtime,
+    files: [Box<dyn File>; 2],
+    /// The file that is written next. The other one is intact.
+    next_index: usize,
+    generation: u64,
+    pub file_identity: FileIdentity,
+}
+
+impl IdentityFiles {
+    /// Opens or creates the files in `directory`, and returns the newest intact identity.
+    pub fn open(runtime: &Runtime, directory: &Path) -> Result<(Self, Option<Identity>), RecoveryError> {
+        let disk = &runtime.disk;
+        let paths = FILE_NAMES.map(|name| directory.join(name));
+        let open_file = |path: &PathBuf| match disk.open_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(path),
+            result => result,
+        };
+        let mut files = Self {
+            runtime: runtime.clone(),
+            files: [open_file(&paths[0])?, open_file(&paths[1])?],
+            next_index: 0,
+            generation: 0,
+            file_identity: disk.get_file_identity(&paths[0])?,
+        };
+        disk.sync_directory(directory)?;
+        let mut newest = None;
+        for (index, path) in paths.iter().enumerate() {
+            let file = &files.files[index];
+            // A killed process may have left the newest generation in the page cache alone.
+            file.sync()?;
+            let mut content = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
+            file.read_exact_at(&mut content, 0)?;
+            match verify_content(&content) {
+                Some((FORMAT_VERSION, generation, value)) if generation > files.generation => {
+                    newest = Some(postcard::from_bytes(value).map_err(io::Error::other)?);
+                    (files.generation, files.next_index) = (generation, 1 - index);
+                }
+                None | Some((FORMAT_VERSION, ..)) => {}
+                Some((version, ..)) => return Err(RecoveryError::UnsupportedVersion { path: path.clone(), version }),
+            }
+        }
+        Ok((files, newest))
+    }
+
+    /// Makes `identity` durable. A failed sync aborts the process.
+    pub fn save(&mut self, identity: &Identity) -> io::Result<()> {
+        self.generation += 1;
+        let value = postcard::to_stdvec(identity).map_err(io::Error::other)?;
+        let mut body = Vec::new();
+        body.put_u32_le(FORMAT_VERSION);
+        body.put_u64_le(self.generation);
+        body.put_u32_le(value.len() as u32);
+        body.put_slice(&value);
+        let mut content = [&MAGIC[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat();
+        let unpadded_length = content.len();
+        for _ in 0..self.files.len() {
+            let file = &self.files[self.next_index];
+            let must_grow = file.get_length()? < unpadded_length as u64;
+            content.resize(unpadded_length + if must_grow { PADDING_BYTES } else { 0 }, 0);
+            file.write_all_at(&content, 0)?;
+            file.sync().inspect_err(|error| {
+                self.runtime.tasks.abort_process(&format!("cannot sync an identity file: {error}"));
+            })?;
+            self.next_index = 1 - self.next_index;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the version, the generation and the value of a file whose checksum is right.
+fn verify_content(content: &[u8]) -> Option<(u32, u64, &[u8])> {
+    let mut fields = content.get(..HEADER_BYTES)?.strip_prefix(MAGIC)?;
+    let checksum = fields.get_u32_le();
+    let body_offset = HEADER_BYTES - fields.len();
+    let (version, generation, length) = (fields.get_u32_le(), fields.get_u64_le(), fields.get_u32_le());
+    let value = content[HEADER_BYTES..].get(..length as usize)?;
+    let body = &content[body_offset..HEADER_BYTES + value.len()];
+    (crc32fast::hash(body) == checksum).then_some((version, generation, value))
+}

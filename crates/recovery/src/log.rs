@@ -1,0 +1,173 @@
+//! The node's write-ahead log, which also stores the peers' watermarks at no extra sync.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raftsearch_runtime::Pool;
+use raftsearch_transport::NodeId;
+use raftsearch_wal::{Batch, DiskFull, RecordLocation, SegmentInfo, Sequence, WalError};
+
+use crate::RESERVED_RECORD_KIND;
+use crate::boot::Boot;
+use crate::history::BootId;
+use crate::identity::Identity;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The disk counts as full below this much free space, or below a twentieth of a smaller disk. The rest is left for
+/// entries in flight, votes, and the checkpoints that release the log.
+const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
+
+/// The payload of a record of [`RESERVED_RECORD_KIND`].
+type WatermarkRecord = Vec<(NodeId, BootId, Sequence)>;
+
+/// The node's write-ahead log. Cloning is cheap.
+#[derive(Clone)]
+pub struct Log {
+    boot: Arc<Boot>,
+    /// Held while a release runs.
+    release_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Log {
+    /// Starts the task that watches the free space and saves watermarks while no batch does.
+    pub(crate) fn start(boot: Arc<Boot>) -> Self {
+        boot.runtime.spawn(run_maintenance(Arc::clone(&boot)));
+        Self { boot, release_lock: Arc::default() }
+    }
+
+    /// Starts one write and one `fdatasync` on [`Pool::Log`], and returns one location per record. The caller keeps
+    /// one append in flight. Any error but a full disk aborts the process.
+    pub fn append(&self, batch: Batch) -> impl Future<Output = Result<Vec<RecordLocation>, DiskFull>> + Send + use<> {
+        let boot = Arc::clone(&self.boot);
+        let job = self.boot.runtime.run_blocking(Pool::Log, move || append_batch(&boot, batch));
+        async move {
+            match job.await {
+                Some(result) => result,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Reads the payload of a record and verifies its checksum. It blocks, so it belongs in a job of [`Pool::Disk`].
+    pub fn read_record(&self, location: RecordLocation) -> Result<Bytes, WalError> {
+        self.boot.wal.read_record(location)
+    }
+
+    /// Starts to recycle the segments that hold only records below `sequence`, unless a release is running. It is cheap
+    /// if there is none, so the caller repeats it. Replay always yields a suffix of the log, which may begin earlier.
+    pub fn release_below(&self, sequence: Sequence) {
+        if !self.boot.wal.can_release_below(sequence) {
+            return;
+        }
+        let Ok(guard) = Arc::clone(&self.release_lock).try_lock_owned() else { return };
+        let boot = Arc::clone(&self.boot);
+        self.boot.runtime.spawn(async move {
+            // The identity takes over the watermarks in the released records.
+            let is_saved = boot
+                .update_identity(|state| state.identity.released_below = state.identity.released_below.max(sequence))
+                .await;
+            let runtime = boot.runtime.clone();
+            if is_saved
+                && let Err(error) = runtime.run_blocking(Pool::Disk, move || boot.wal.release_below(sequence)).await
+            {
+                tracing::warn!(%error, sequence, "cannot release log segments");
+            }
+            drop(guard);
+        });
+    }
+
+    /// Returns the segments, oldest first. The last one is being written.
+    pub fn list_segments(&self) -> Vec<SegmentInfo> {
+        self.boot.wal.list_segments()
+    }
+
+    /// Returns the bytes in use in all segments.
+    pub fn get_byte_count(&self) -> u64 {
+        self.boot.wal.get_byte_count()
+    }
+
+    /// Returns the position after the last durable batch.
+    pub fn get_end_position(&self) -> u64 {
+        self.boot.wal.get_end_position()
+    }
+
+    /// Returns the sequence of the last durable record, or 0.
+    pub fn get_synced_sequence(&self) -> Sequence {
+        self.boot.wal.get_synced_sequence()
+    }
+
+    /// Returns whether space is low or an append has just failed, so that proposals should be refused. Small batches,
+    /// such as votes, usually still succeed.
+    pub fn is_disk_full(&self) -> bool {
+        self.boot.is_disk_full.load(Ordering::Relaxed)
+    }
+
+    /// Waits for a running release.
+    pub(crate) async fn wait_until_released(&self) {
+        drop(self.release_lock.lock().await);
+    }
+}
+
+/// Applies a replayed record of [`RESERVED_RECORD_KIND`].
+pub(crate) fn replay_watermarks(identity: &mut Identity, payload: &[u8]) -> io::Result<()> {
+    for (peer, boot_id, sequence) in postcard::from_bytes::<WatermarkRecord>(payload).map_err(io::Error::other)? {
+        identity.advance_watermark(peer, boot_id, sequence);
+    }
+    Ok(())
+}
+
+/// Appends `batch` and the watermarks that have advanced. Returns `None` if the boot or the process has stopped.
+fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocation>, DiskFull>> {
+    let record_count = batch.get_record_count();
+    let mut state = boot.state.lock();
+    if state.is_stopped {
+        return None;
+    }
+    // A batch of watermarks alone would advance this node's watermark, and peers would answer each other forever.
+    let peers = if batch.is_empty() { Default::default() } else { std::mem::take(&mut state.unsaved_peers) };
+    let watermarks: WatermarkRecord = peers
+        .iter()
+        .filter_map(|&peer| {
+            state.identity.get_watermarks(peer).last().map(|newest| (peer, newest.boot_id, newest.sequence))
+        })
+        .collect();
+    drop(state);
+    if !watermarks.is_empty() {
+        batch.push(RESERVED_RECORD_KIND, &[&postcard::to_stdvec(&watermarks).expect("postcard encodes integers")]);
+    }
+    let mut result = boot.wal.append(batch)?;
+    match &mut result {
+        Ok(locations) => locations.truncate(record_count),
+        Err(DiskFull { batch }) => {
+            batch.truncate(record_count);
+            boot.state.lock().unsaved_peers.extend(peers);
+            boot.is_disk_full.store(true, Ordering::Relaxed);
+        }
+    }
+    Some(result)
+}
+
+async fn run_maintenance(boot: Arc<Boot>) {
+    let available_bytes = metrics::gauge!("raftsearch_disk_available_bytes");
+    let mut previous_sequence = 0;
+    while boot.state.lock().is_active() {
+        let job_boot = Arc::clone(&boot);
+        let space = boot.runtime.run_blocking(Pool::Log, move || job_boot.runtime.disk.get_space(&job_boot.data_path));
+        if let Ok(space) = space.await {
+            available_bytes.set(space.available_bytes as f64);
+            let is_full = space.available_bytes < MIN_AVAILABLE_BYTES.min(space.total_bytes / 20);
+            if boot.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
+                tracing::warn!(is_full, space.available_bytes, "the free disk space crossed the limit for writes");
+            }
+        }
+        let is_log_idle =
+            std::mem::replace(&mut previous_sequence, boot.wal.get_synced_sequence()) == previous_sequence;
+        if is_log_idle && !boot.state.lock().unsaved_peers.is_empty() {
+            boot.update_identity(|_| {}).await;
+        }
+        boot.runtime.sleep(MAINTENANCE_INTERVAL).await;
+    }
+}

@@ -1,0 +1,167 @@
+//! What a running node sees of its disk and its peers.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
+use raftsearch_transport::{NodeId, Transport};
+
+use crate::boot::Boot;
+use crate::directory::DirectoryLock;
+use crate::{DiskId, Genesis, Log, WATERMARK_BYTES};
+
+/// A member of a cluster that may take part in Raft. Its disk id and genesis never change. Cloning is cheap.
+#[derive(Clone)]
+pub struct Recovery {
+    boot: Arc<Boot>,
+    log: Log,
+    genesis: Arc<Genesis>,
+    lock: Arc<Mutex<Option<DirectoryLock>>>,
+}
+
+impl Recovery {
+    pub(crate) fn start(boot: Arc<Boot>, lock: Option<DirectoryLock>) -> Self {
+        let genesis = boot.state.lock().identity.genesis.clone().expect("start-up ends only with a genesis");
+        tracing::info!(disk_id = format_args!("{:016x}", boot.watermark.disk_id), "the data directory is in use");
+        let task_boot = Arc::clone(&boot);
+        boot.runtime.spawn(async move {
+            task_boot.wait_until(|state| !state.is_active()).await;
+            task_boot.transport.close();
+        });
+        Self { log: Log::start(Arc::clone(&boot)), boot, genesis: Arc::new(genesis), lock: Arc::new(Mutex::new(lock)) }
+    }
+
+    /// Returns the id of this node's disk.
+    pub fn get_disk_id(&self) -> DiskId {
+        self.boot.watermark.disk_id
+    }
+
+    /// Returns the cluster's genesis.
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Returns the address that this node tells its peers.
+    pub fn get_advertise_address(&self) -> &str {
+        self.boot.config.get_advertise_address()
+    }
+
+    /// Returns the existing directory that belongs to the disk id. All replicas' files belong under it.
+    pub fn get_directory(&self) -> &Path {
+        &self.boot.data_path
+    }
+
+    /// Returns the transport, which connects to every verified peer.
+    pub fn get_transport(&self) -> &Transport {
+        &self.boot.transport
+    }
+
+    /// Returns the write-ahead log.
+    pub fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Returns the disk id of `peer` at its last handshake with this process. It stays while the peer is down.
+    pub fn get_peer_disk_id(&self, peer: NodeId) -> Option<DiskId> {
+        self.boot.state.lock().peers.get(&peer)?.verified.map(|(disk_id, _)| disk_id)
+    }
+
+    /// Returns every peer that has a [`Self::get_peer_disk_id`], in ascending order.
+    pub fn list_verified_peers(&self) -> Vec<(NodeId, DiskId)> {
+        let state = self.boot.state.lock();
+        state.peers.iter().filter_map(|(&node, peer)| peer.verified.map(|(disk_id, _)| (node, disk_id))).collect()
+    }
+
+    /// Calls `listener` after each later handshake with a new process of a peer. It must not block.
+    pub fn subscribe(&self, listener: impl Fn(NodeId, DiskId) + Send + Sync + 'static) {
+        self.boot.listeners.lock().push(Arc::new(listener));
+    }
+
+    /// Returns the watermark for a Raft frame to `peer`, or `None` if no frame may be sent. It covers every append that
+    /// has completed, so it must be created after the appends that the frame acknowledges.
+    pub fn create_watermark(&self, peer: NodeId) -> Option<[u8; WATERMARK_BYTES]> {
+        let peer_boot_id = self.boot.state.lock().get_verified_boot(peer)?.boot_id;
+        let mut watermark = [0; WATERMARK_BYTES];
+        let mut fields = &mut watermark[..];
+        fields.put_u64_le(self.boot.watermark.boot_id);
+        fields.put_u64_le(self.boot.wal.get_synced_sequence());
+        fields.put_u64_le(peer_boot_id);
+        Some(watermark)
+    }
+
+    /// Records the watermark of a Raft frame from `peer` and returns its disk id, or `None` if the frame must be
+    /// dropped, because the two processes have not verified each other.
+    pub fn accept_watermark(&self, peer: NodeId, watermark: &[u8; WATERMARK_BYTES]) -> Option<DiskId> {
+        let mut fields = &watermark[..];
+        let (boot_id, sequence, recipient_boot_id) = (fields.get_u64_le(), fields.get_u64_le(), fields.get_u64_le());
+        let mut state = self.boot.state.lock();
+        let verified = state.get_verified_boot(peer).filter(|boot| boot.boot_id == boot_id);
+        let Some(disk_id) =
+            verified.filter(|_| recipient_boot_id == self.boot.watermark.boot_id).map(|boot| boot.disk_id)
+        else {
+            // One of the two may have verified a process that no longer runs.
+            let peer = state.peers.get_mut(&peer)?;
+            peer.verified_by = None;
+            peer.wake.notify_one();
+            return None;
+        };
+        if state.identity.advance_watermark(peer, boot_id, sequence) {
+            state.unsaved_peers.insert(peer);
+        }
+        Some(disk_id)
+    }
+
+    /// Introduces a member of the cluster. A connected peer keeps the address that it advertised itself.
+    pub fn add_peer(&self, peer: NodeId, address: &str) {
+        let mut state = self.boot.state.lock();
+        state.departed_peers.remove(&peer);
+        let revision = state.revision;
+        let known = state.peers.get(&peer).filter(|_| self.boot.transport.is_connected(peer));
+        let address = known.map_or(address, |known| &known.address).to_owned();
+        state.set_peer_address(peer, &address);
+        if state.revision != revision {
+            drop(state);
+            self.boot.publish_changes();
+        }
+    }
+
+    /// Forgets a node that has left the cluster, as soon as it stops answering. Until then it can learn that it has.
+    pub fn remove_peer(&self, peer: NodeId) {
+        let mut state = self.boot.state.lock();
+        state.departed_peers.insert(peer);
+        if state.identity.addresses.remove(&peer).is_some() {
+            state.revision += 1;
+        }
+    }
+
+    /// Gives up the disk, for example because a log record can no longer be read, with the effect that
+    /// [`Self::wait_until_disk_rejected`] describes. Returns false, and does nothing, on a node without peers.
+    pub fn reject_disk(&self, reason: &str) -> bool {
+        let mut state = self.boot.state.lock();
+        if state.identity.addresses.is_empty() {
+            return false;
+        }
+        tracing::error!(reason, "the disk is rejected; the node will be rebuilt from its peers");
+        state.identity.is_rejected = true;
+        state.revision += 1;
+        drop(state);
+        self.boot.publish_changes();
+        true
+    }
+
+    /// Completes when the disk has been rejected after start-up, usually because a peer that was unreachable then has
+    /// shown a rollback. All peer traffic has stopped. The process must start again, and then gets a new disk id.
+    pub async fn wait_until_disk_rejected(&self) {
+        self.boot.wait_until(|state| state.identity.is_rejected).await;
+        self.boot.flush_identity().await;
+    }
+
+    /// Closes the transport, saves the watermarks and unlocks the directory. Later appends never complete.
+    pub async fn shutdown(&self) {
+        self.boot.transport.shutdown().await;
+        self.boot.close().await;
+        self.log.wait_until_released().await;
+        self.lock.lock().take();
+    }
+}

@@ -1,0 +1,149 @@
+//! From a data directory to a member of a cluster whose disk peers have checked.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_runtime::{Pool, Runtime};
+use raftsearch_transport::Transport;
+use raftsearch_wal::Record;
+
+use crate::boot::Boot;
+use crate::bootstrap::FOUNDING_DELAY;
+use crate::directory::{DirectoryLock, OpenDirectory, lock_directory, open_directory};
+use crate::identity::generate_id;
+use crate::state::State;
+use crate::{Recovery, RecoveryConfig, RecoveryError};
+
+/// How long a restart waits for its first peer. A node that is alone in its groups must not wait forever.
+const FIRST_PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it then waits for the other peers.
+const OTHER_PEERS_TIMEOUT: Duration = Duration::from_millis(300);
+/// How often a wait without timeout is logged.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A node that listens, but may not take part in Raft yet. Dropping it closes the transport and the directory.
+pub struct Startup {
+    boot: Arc<Boot>,
+    records: Vec<Record>,
+    /// `None` once it has passed to the [`Recovery`].
+    lock: Option<DirectoryLock>,
+}
+
+impl Startup {
+    /// Locks the data directory, replays the log and listens for peers. Does not wait for them.
+    pub async fn open(runtime: Runtime, config: RecoveryConfig) -> Result<Self, RecoveryError> {
+        config.check()?;
+        let config = Arc::new(config);
+        let (job_runtime, path) = (runtime.clone(), config.data_directory.clone());
+        let lock = runtime.run_blocking(Pool::Log, move || lock_directory(&job_runtime, &path)).await?;
+        let directory = begin_boot(&runtime, &config).await?;
+        let transport = Transport::start(runtime.clone(), config.node_id, &config.listen_address)
+            .await
+            .map_err(|error| RecoveryError::Listen { address: config.listen_address.clone(), error })?;
+        let (boot, records) = Boot::new(runtime, config, transport, directory);
+        boot.start_handshakes();
+        Ok(Self { boot, records, lock: Some(lock) })
+    }
+
+    /// Returns the transport, so that services can be registered before the first request.
+    pub fn get_transport(&self) -> &Transport {
+        &self.boot.transport
+    }
+
+    /// Waits until the cluster is founded or joined and peers have checked the disk. Returns the replayed records, of
+    /// which a new disk id has none.
+    pub async fn finish(mut self) -> Result<(Recovery, Vec<Record>), RecoveryError> {
+        loop {
+            self.wait_until_member().await;
+            self.wait_until_checked().await;
+            if self.accept_disk().await? {
+                let recovery = Recovery::start(Arc::clone(&self.boot), self.lock.take());
+                return Ok((recovery, std::mem::take(&mut self.records)));
+            }
+            self.records = Vec::new();
+            check_saved(self.boot.close().await)?;
+            let Boot { runtime, config, transport, .. } = &*self.boot;
+            let directory = begin_boot(runtime, config).await?;
+            (self.boot, self.records) = Boot::new(runtime.clone(), Arc::clone(config), transport.clone(), directory);
+            self.boot.start_handshakes();
+        }
+    }
+
+    async fn wait_until_member(&self) {
+        let is_member = |state: &State| state.identity.is_confirmed;
+        if self.wait_with_timeout(FOUNDING_DELAY, is_member).await {
+            return;
+        }
+        self.boot.state.lock().allow_founding(generate_id(&self.boot.runtime));
+        self.boot.publish_changes();
+        while !self.wait_with_timeout(REPORT_INTERVAL, is_member).await {
+            let (founders, seeds) = (self.boot.state.lock().list_silent_founders(), &self.boot.config.join_addresses);
+            tracing::warn!(?founders, ?seeds, "waiting for all founders, or for any member of an existing cluster");
+        }
+    }
+
+    /// Gives peers the time to show that the disk has lost state. A copied directory is likely to have, so it waits for
+    /// every member.
+    async fn wait_until_checked(&self) {
+        let is_checked_by_all = |state: &State| state.list_unchecked_peers().is_empty();
+        if self.boot.state.lock().is_copy {
+            while !self.wait_with_timeout(REPORT_INTERVAL, is_checked_by_all).await {
+                let peers = self.boot.state.lock().list_unchecked_peers();
+                tracing::warn!(
+                    ?peers,
+                    "the data directory is a copy; waiting for these peers to confirm that it is current"
+                );
+            }
+        } else if self.boot.watermark.boot_number > 1 {
+            let is_checked_by_any =
+                |state: &State| state.peers.is_empty() || state.peers.values().any(|peer| peer.has_checked_disk);
+            self.wait_with_timeout(FIRST_PEER_TIMEOUT, is_checked_by_any).await;
+            self.wait_with_timeout(OTHER_PEERS_TIMEOUT, is_checked_by_all).await;
+        }
+    }
+
+    /// Returns true as soon as `condition` holds or the disk is rejected, and false after `timeout`.
+    async fn wait_with_timeout(&self, timeout: Duration, condition: impl Fn(&State) -> bool) -> bool {
+        let wait = self.boot.wait_until(|state| state.identity.is_rejected || condition(state));
+        self.boot.runtime.timeout_at(self.boot.runtime.now() + timeout, wait).await.is_ok()
+    }
+
+    /// Makes the genesis durable and ends start-up, unless the disk is rejected.
+    async fn accept_disk(&self) -> Result<bool, RecoveryError> {
+        {
+            let mut state = self.boot.state.lock();
+            if std::mem::take(&mut state.is_copy) {
+                state.identity.file_identity = self.boot.file_identity;
+                state.revision += 1;
+            }
+        }
+        check_saved(self.boot.flush_identity().await)?;
+        let mut state = self.boot.state.lock();
+        state.is_running = !state.identity.is_rejected;
+        Ok(state.is_running)
+    }
+}
+
+impl Drop for Startup {
+    fn drop(&mut self) {
+        if let Some(lock) = self.lock.take() {
+            let boot = Arc::clone(&self.boot);
+            boot.stop();
+            boot.transport.close();
+            self.boot.runtime.spawn(async move {
+                boot.close().await;
+                drop(lock);
+            });
+        }
+    }
+}
+
+async fn begin_boot(runtime: &Runtime, config: &Arc<RecoveryConfig>) -> Result<OpenDirectory, RecoveryError> {
+    let (job_runtime, config) = (runtime.clone(), Arc::clone(config));
+    runtime.run_blocking(Pool::Log, move || open_directory(&job_runtime, &config)).await
+}
+
+fn check_saved(is_saved: bool) -> io::Result<()> {
+    if is_saved { Ok(()) } else { Err(io::Error::other("the identity files cannot be written")) }
+}

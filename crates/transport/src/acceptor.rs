@@ -1,0 +1,76 @@
+//! Incoming connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_runtime::{Connection, Listener};
+use tokio::sync::Semaphore;
+
+use crate::handshake::{Answer, Hello, receive_handshake, send_handshake};
+use crate::transport::Shared;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Further connections wait in the listener's backlog.
+const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
+/// The pause after a failed `accept`, for example when no file descriptor is free.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Accepts connections until the I/O thread stops.
+pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+        let connection = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                shared.runtime.sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            }
+        };
+        let task_shared = Arc::clone(&shared);
+        shared.io_thread.spawn(async move {
+            let deadline = task_shared.runtime.now() + HANDSHAKE_TIMEOUT;
+            if let Ok(Err(error)) =
+                task_shared.runtime.timeout_at(deadline, answer_hello(&task_shared, connection)).await
+            {
+                tracing::debug!(%error, "an incoming peer handshake failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>) -> io::Result<()> {
+    let answer = match receive_handshake(&mut *connection).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Answer::Refused(error.to_string()),
+        Err(error) => return Err(error),
+        Ok(Hello::AddressCall(payload)) => match shared.address_handler.load_full() {
+            Some(handler) => Answer::Response(handler(payload).await),
+            None => Answer::Refused(format!("node {} is starting", shared.node_id)),
+        },
+        Ok(Hello::Lane { recipient, .. }) if recipient != shared.node_id => {
+            Answer::Refused(format!("the address belongs to node {}, not to node {recipient}", shared.node_id))
+        }
+        Ok(Hello::Lane { cluster_id, .. }) if shared.cluster_id.get() != Some(&cluster_id) => {
+            Answer::Refused(format!("node {} is not a member of cluster {cluster_id:016x}", shared.node_id))
+        }
+        Ok(Hello::Lane { sender, sender_process, lane, .. }) => {
+            let channel = shared.create_channel(sender, lane, sender_process, sender < shared.node_id);
+            let peer = shared.peers.load().get(&sender).cloned();
+            match peer {
+                Some(peer) if peer.should_install(&channel) => {
+                    send_handshake(&mut *connection, &Answer::LaneAccepted { process: shared.process }).await?;
+                    peer.install_channel(shared, channel, connection);
+                    return Ok(());
+                }
+                Some(_) => Answer::Refused(format!("the {} lane is already connected", lane.get_name())),
+                None => Answer::Refused(format!("node {sender} is unknown to node {}", shared.node_id)),
+            }
+        }
+    };
+    send_handshake(&mut *connection, &answer).await?;
+    // The dialer closes first, so that the close cannot overtake the answer.
+    while connection.receive().await.is_ok() {}
+    Ok(())
+}

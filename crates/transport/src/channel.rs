@@ -1,0 +1,287 @@
+//! One established connection: its send queue, its pending calls, and the tasks that read and write it.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+use metrics::Counter;
+use parking_lot::Mutex;
+use raftsearch_runtime::{FrameReceiver, FrameSender, HashMap};
+use tokio::sync::{Notify, oneshot};
+
+use crate::frame::{self, DuplicateFilter, FrameBuilder, MessageHeader, MessageKind};
+use crate::request::IncomingCall;
+use crate::transport::Shared;
+use crate::{CallError, Lane, MAX_MESSAGE_BYTES, NodeId, Request, Responder, SendError, ServiceId};
+
+/// A queue that holds this much accepts no further payload. One message of the largest size still fits in the frame.
+const QUEUE_LIMIT_BYTES: usize = 64 << 20;
+/// A queue that holds this much, which takes millions of replies without payload, closes its connection.
+const QUEUE_OVERFLOW_BYTES: usize = QUEUE_LIMIT_BYTES + MAX_MESSAGE_BYTES + (16 << 20);
+
+type CallResult = Result<Bytes, CallError>;
+
+/// The counters of one lane.
+#[derive(Clone)]
+pub(crate) struct LaneMetrics {
+    sent_frames: Counter,
+    sent_messages: Counter,
+    sent_bytes: Counter,
+    refused_messages: Counter,
+}
+
+impl LaneMetrics {
+    pub fn new(lane: Lane) -> Self {
+        let create_counter = |name: &'static str| metrics::counter!(name, "lane" => lane.get_name());
+        Self {
+            sent_frames: create_counter("raftsearch_transport_sent_frames_total"),
+            sent_messages: create_counter("raftsearch_transport_sent_messages_total"),
+            sent_bytes: create_counter("raftsearch_transport_sent_bytes_total"),
+            refused_messages: create_counter("raftsearch_transport_refused_messages_total"),
+        }
+    }
+}
+
+#[derive(Default)]
+struct ChannelState {
+    frame: FrameBuilder,
+    message_count: u64,
+    /// The size of the frame that the writer is sending.
+    in_flight_bytes: usize,
+    /// Set while the writer waits for a message.
+    writer: Option<Waker>,
+    calls: HashMap<u32, oneshot::Sender<CallResult>>,
+    next_call_id: u32,
+    is_closed: bool,
+}
+
+/// The state of a connection that senders share with its tasks.
+pub(crate) struct Channel {
+    pub peer: NodeId,
+    pub lane: Lane,
+    /// The random id of the peer's process.
+    pub peer_process: u64,
+    /// Whether the node with the lower id dialed.
+    pub is_preferred: bool,
+    state: Mutex<ChannelState>,
+    closed: Notify,
+    ticks_since_send: AtomicU32,
+    ticks_since_receive: AtomicU32,
+    metrics: LaneMetrics,
+}
+
+impl Channel {
+    pub fn new(peer: NodeId, lane: Lane, peer_process: u64, is_preferred: bool, metrics: LaneMetrics) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            lane,
+            peer_process,
+            is_preferred,
+            state: Mutex::default(),
+            closed: Notify::new(),
+            ticks_since_send: AtomicU32::new(0),
+            ticks_since_receive: AtomicU32::new(0),
+            metrics,
+        })
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        let state = self.state.lock();
+        state.frame.get_byte_count() + state.in_flight_bytes
+    }
+
+    pub fn send_message(&self, header: MessageHeader, payload: &[u8]) -> Result<(), SendError> {
+        self.enqueue_message(payload, |_| header)
+    }
+
+    pub fn start_call(
+        self: Arc<Self>,
+        service: ServiceId,
+        timeout_ms: u32,
+        payload: &[u8],
+    ) -> Result<PendingCall, SendError> {
+        let (sender, receiver) = oneshot::channel();
+        let mut call_id = 0;
+        self.enqueue_message(payload, |state| {
+            call_id = state.next_call_id;
+            state.next_call_id = call_id.wrapping_add(1);
+            state.calls.insert(call_id, sender);
+            MessageHeader { kind: MessageKind::Call, service, call_id, timeout_ms }
+        })?;
+        Ok(PendingCall { channel: self, call_id, receiver, is_finished: false })
+    }
+
+    /// Answers the peer's call. If `payload` cannot be queued, the caller learns at once that the response is lost.
+    pub fn send_reply(&self, kind: MessageKind, call_id: u32, payload: &[u8]) {
+        let sent = self.send_message(MessageHeader { call_id, ..MessageHeader::new(kind) }, payload);
+        match sent {
+            Ok(()) | Err(SendError::NotConnected) => {}
+            Err(_) if payload.is_empty() => self.close(),
+            Err(_) => self.send_reply(MessageKind::Dropped, call_id, &[]),
+        }
+    }
+
+    /// Fails the pending calls and stops the tasks.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        let previous = std::mem::replace(&mut *state, ChannelState { is_closed: true, ..ChannelState::default() });
+        drop(state);
+        if let Some(writer) = previous.writer {
+            writer.wake();
+        }
+        self.closed.notify_one();
+    }
+
+    /// Advances the idle timers: sends a ping after `ping_ticks` without a frame sent, and returns the number of ticks
+    /// since a frame was received. Counting ticks keeps a pause of this process from looking like a silent peer.
+    pub fn advance_tick(&self, ping_ticks: u32) -> u32 {
+        if self.ticks_since_send.fetch_add(1, Ordering::Relaxed) + 1 == ping_ticks {
+            // A connection that cannot take a ping is closed or has other frames to send.
+            self.send_message(MessageHeader::new(MessageKind::Ping), &[]).ok();
+        }
+        self.ticks_since_receive.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Sends queued messages until the channel is closed or the connection fails.
+    pub async fn write_frames(&self, sender: &mut dyn FrameSender) -> io::Result<()> {
+        while let Some(frame) = self.wait_for_frame().await {
+            self.ticks_since_send.store(0, Ordering::Relaxed);
+            sender.send(&[frame]).await?;
+        }
+        Ok(())
+    }
+
+    /// Dispatches incoming messages until the connection fails.
+    pub async fn read_frames(self: &Arc<Self>, receiver: &mut dyn FrameReceiver, shared: &Shared) -> io::Result<()> {
+        let mut duplicate_filter = DuplicateFilter::default();
+        loop {
+            let mut frame = receiver.receive().await?;
+            self.ticks_since_receive.store(0, Ordering::Relaxed);
+            if !frame::take_frame_sequence(&mut frame).is_some_and(|number| duplicate_filter.accept_sequence(number)) {
+                continue;
+            }
+            while !frame.is_empty() {
+                let (header, payload) = frame::take_message(&mut frame)
+                    .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a message is malformed"))?;
+                self.dispatch_message(header, payload, shared);
+            }
+        }
+    }
+
+    /// Completes once the channel is closed. Only one task may wait.
+    pub async fn wait_until_closed(&self) {
+        self.closed.notified().await;
+    }
+
+    fn enqueue_message(
+        &self,
+        payload: &[u8],
+        create_header: impl FnOnce(&mut ChannelState) -> MessageHeader,
+    ) -> Result<(), SendError> {
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(SendError::TooLarge);
+        }
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(SendError::NotConnected);
+        }
+        if state.frame.get_byte_count() >= if payload.is_empty() { QUEUE_OVERFLOW_BYTES } else { QUEUE_LIMIT_BYTES } {
+            self.metrics.refused_messages.increment(1);
+            return Err(SendError::QueueFull);
+        }
+        let header = create_header(&mut state);
+        state.frame.push_message(header, payload);
+        state.message_count += 1;
+        let writer = state.writer.take();
+        drop(state);
+        if let Some(writer) = writer {
+            writer.wake();
+        }
+        Ok(())
+    }
+
+    /// Returns the queued messages as one frame, or `None` once the channel is closed.
+    async fn wait_for_frame(&self) -> Option<Bytes> {
+        // On the shared workers, tasks that are ready run first and may add their messages to this frame.
+        let mut must_yield = self.lane == Lane::Request;
+        poll_fn(|context| {
+            let mut state = self.state.lock();
+            state.in_flight_bytes = 0;
+            if state.is_closed {
+                return Poll::Ready(None);
+            }
+            if state.message_count == 0 {
+                state.writer = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            if std::mem::take(&mut must_yield) {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let frame = state.frame.take_frame();
+            state.in_flight_bytes = frame.len();
+            self.metrics.sent_messages.increment(std::mem::take(&mut state.message_count));
+            self.metrics.sent_frames.increment(1);
+            self.metrics.sent_bytes.increment(frame.len() as u64);
+            Poll::Ready(Some(frame))
+        })
+        .await
+    }
+
+    fn dispatch_message(self: &Arc<Self>, header: MessageHeader, payload: Bytes, shared: &Shared) {
+        let result = match header.kind {
+            MessageKind::OneWay | MessageKind::Call => return self.dispatch_request(header, payload, shared),
+            MessageKind::Ping => return,
+            MessageKind::Response => Ok(payload),
+            MessageKind::Dropped => Err(CallError::Lost),
+            MessageKind::NoHandler => Err(SendError::NoHandler.into()),
+        };
+        let caller = self.state.lock().calls.remove(&header.call_id);
+        if let Some(caller) = caller {
+            caller.send(result).ok();
+        }
+    }
+
+    fn dispatch_request(self: &Arc<Self>, header: MessageHeader, payload: Bytes, shared: &Shared) {
+        let is_call = header.kind == MessageKind::Call;
+        match &*shared.handlers[usize::from(header.service)].load() {
+            Some(handler) => {
+                let call = is_call.then(|| IncomingCall {
+                    channel: Arc::clone(self),
+                    call_id: header.call_id,
+                    deadline: shared.runtime.now() + std::time::Duration::from_millis(header.timeout_ms.into()),
+                });
+                handler(Request { sender: self.peer, payload, responder: Responder(call) });
+            }
+            None if is_call => self.send_reply(MessageKind::NoHandler, header.call_id, &[]),
+            None => {}
+        }
+    }
+}
+
+/// A call that has been queued. Dropping it abandons the call.
+pub(crate) struct PendingCall {
+    channel: Arc<Channel>,
+    call_id: u32,
+    receiver: oneshot::Receiver<CallResult>,
+    is_finished: bool,
+}
+
+impl PendingCall {
+    pub async fn wait_for_response(mut self) -> CallResult {
+        let result = (&mut self.receiver).await.unwrap_or(Err(CallError::Lost));
+        self.is_finished = true;
+        result
+    }
+}
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        if !self.is_finished {
+            self.channel.state.lock().calls.remove(&self.call_id);
+        }
+    }
+}

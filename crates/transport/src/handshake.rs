@@ -1,0 +1,79 @@
+//! The first frame in each direction of a connection: a magic, the protocol version, and a `postcard` value.
+
+use std::io;
+
+use bytes::Bytes;
+use raftsearch_runtime::Connection;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Lane, NodeId};
+
+const MAGIC: &[u8; 4] = b"RSPR";
+const PROTOCOL_VERSION: u8 = 1;
+
+/// What the dialing side asks for.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Hello {
+    /// A connection for `lane`.
+    Lane { cluster_id: u64, sender: NodeId, sender_process: u64, recipient: NodeId, lane: Lane },
+    /// One call, whose response ends the connection.
+    AddressCall(Bytes),
+}
+
+/// The accepting side's answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    LaneAccepted { process: u64 },
+    Response(Bytes),
+    Refused(String),
+}
+
+/// Sends `value` as a handshake frame.
+pub(crate) async fn send_handshake(connection: &mut dyn Connection, value: &impl Serialize) -> io::Result<()> {
+    let frame = postcard::to_extend(value, [&MAGIC[..], &[PROTOCOL_VERSION]].concat()).map_err(io::Error::other)?;
+    connection.send(&[frame.into()]).await
+}
+
+/// Receives a handshake frame. Fails with [`io::ErrorKind::InvalidData`] if the other side has another protocol.
+pub(crate) async fn receive_handshake<T: DeserializeOwned>(connection: &mut dyn Connection) -> io::Result<T> {
+    decode_handshake(&connection.receive().await?).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))
+}
+
+fn decode_handshake<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {
+    match frame.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
+        Some((&PROTOCOL_VERSION, body)) => {
+            postcard::from_bytes(body).map_err(|error| format!("the handshake is malformed: {error}"))
+        }
+        Some((version, _)) => {
+            Err(format!("the peer protocol has version {version}, but this program speaks {PROTOCOL_VERSION}"))
+        }
+        None => Err("the first frame is not a peer handshake".to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn unknown_version_is_named() {
+        let error = decode_handshake::<Hello>(b"RSPR\x07").unwrap_err();
+        assert_eq!(error, "the peer protocol has version 7, but this program speaks 1");
+    }
+
+    proptest! {
+        #[test]
+        fn arbitrary_handshakes_yield_no_more_than_their_bytes(variant in 0..4u8, body in any::<Vec<u8>>()) {
+            let frame = [&MAGIC[..], &[PROTOCOL_VERSION, variant], &body].concat();
+            if let Ok(Hello::AddressCall(payload)) = decode_handshake(&frame) {
+                prop_assert!(payload.len() < body.len());
+            }
+            if let Ok(Answer::Refused(reason)) = decode_handshake(&frame) {
+                prop_assert!(reason.len() < body.len());
+            }
+        }
+    }
+}

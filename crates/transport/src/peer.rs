@@ -1,0 +1,166 @@
+//! The connections to one peer.
+//!
+//! Connections are installed, removed and timed out on the I/O thread only, so these changes and their events have one
+//! order. Either node may dial. If both do, both keep the connection that the node with the lower id dialed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use raftsearch_runtime::Connection;
+use tokio::sync::Notify;
+
+use crate::channel::Channel;
+use crate::transport::Shared;
+use crate::{Lane, NodeId, PeerEvent};
+
+/// The period of [`Peer::advance_tick`].
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Returns after how many idle ticks a lane sends a ping, and after how many silent ticks it is closed. The control
+/// lane detects a partition for all lanes. The others allow for a large frame on a slow network.
+fn get_idle_ticks(lane: Lane) -> (u32, u32) {
+    if lane == Lane::Control { (3, 10) } else { (20, 120) }
+}
+
+/// A node that this one keeps connections to.
+pub(crate) struct Peer {
+    pub id: NodeId,
+    /// `None` once the peer has been removed.
+    pub address: Mutex<Option<String>>,
+    pub channels: [ArcSwapOption<Channel>; Lane::ALL.len()],
+    /// Wakes the dialer after a change of the address or the loss of a connection.
+    pub changed: Notify,
+    is_connected: AtomicBool,
+}
+
+impl Peer {
+    pub fn new(id: NodeId) -> Self {
+        Self {
+            id,
+            address: Mutex::default(),
+            channels: Default::default(),
+            changed: Notify::new(),
+            is_connected: AtomicBool::new(false),
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.load(Ordering::Acquire)
+    }
+
+    pub fn has_channel(&self, lane: Lane) -> bool {
+        self.channels[lane as usize].load().is_some()
+    }
+
+    /// Returns whether `channel` wins against the lane's current connection.
+    pub fn should_install(&self, channel: &Channel) -> bool {
+        let current = self.channels[channel.lane as usize].load();
+        let loses = current.as_ref().is_some_and(|current| {
+            current.peer_process == channel.peer_process && current.is_preferred && !channel.is_preferred
+        });
+        !loses && self.address.lock().is_some()
+    }
+
+    /// Makes `connection` the connection of `channel`'s lane and starts its tasks, unless it loses to the current one.
+    pub fn install_channel(
+        self: &Arc<Self>,
+        shared: &Arc<Shared>,
+        channel: Arc<Channel>,
+        connection: Box<dyn Connection>,
+    ) {
+        if !self.should_install(&channel) {
+            return;
+        }
+        if self.list_channels().any(|other| other.peer_process != channel.peer_process) {
+            self.close_channels(shared);
+        }
+        if let Some(replaced) = self.channels[channel.lane as usize].swap(Some(Arc::clone(&channel))) {
+            replaced.close();
+        }
+        let lane = channel.lane;
+        spawn_for_lane(shared, lane, run_channel(Arc::clone(shared), Arc::clone(self), channel, connection));
+        self.report_change(shared);
+    }
+
+    /// Closes every lane.
+    pub fn close_channels(&self, shared: &Shared) {
+        self.list_channels().for_each(|channel| self.remove_channel(shared, &channel));
+    }
+
+    /// Sends pings on idle lanes, and closes all lanes if one has been silent for too long.
+    pub fn advance_tick(&self, shared: &Shared) {
+        for channel in self.list_channels() {
+            let (ping_ticks, timeout_ticks) = get_idle_ticks(channel.lane);
+            if channel.advance_tick(ping_ticks) >= timeout_ticks {
+                tracing::warn!(
+                    peer = self.id,
+                    lane = channel.lane.get_name(),
+                    "closing the connections to a silent peer"
+                );
+                return self.close_channels(shared);
+            }
+        }
+    }
+
+    fn list_channels(&self) -> impl Iterator<Item = Arc<Channel>> {
+        self.channels.iter().filter_map(ArcSwapOption::load_full)
+    }
+
+    fn remove_channel(&self, shared: &Shared, channel: &Arc<Channel>) {
+        channel.close();
+        let slot = &self.channels[channel.lane as usize];
+        if slot.load().as_ref().is_some_and(|current| Arc::ptr_eq(current, channel)) {
+            slot.store(None);
+            self.changed.notify_one();
+            self.report_change(shared);
+        }
+    }
+
+    fn report_change(&self, shared: &Shared) {
+        let is_connected = Lane::ALL.iter().all(|&lane| self.has_channel(lane));
+        if self.is_connected.swap(is_connected, Ordering::AcqRel) != is_connected {
+            shared.publish_event(if is_connected {
+                PeerEvent::Connected(self.id)
+            } else {
+                PeerEvent::Disconnected(self.id)
+            });
+        }
+    }
+}
+
+fn spawn_for_lane(shared: &Shared, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
+    match lane {
+        Lane::Control | Lane::Replication => shared.io_thread.spawn(task),
+        Lane::Request | Lane::Bulk => shared.runtime.spawn(task),
+    }
+}
+
+/// Reads `connection`, with a second task that writes it, until either fails or `channel` is closed.
+async fn run_channel(shared: Arc<Shared>, peer: Arc<Peer>, channel: Arc<Channel>, connection: Box<dyn Connection>) {
+    let result = async {
+        let (mut sender, mut receiver) = connection.split()?;
+        let (_reader_guard, reader_stopped) = tokio::sync::oneshot::channel::<()>();
+        let writer_channel = Arc::clone(&channel);
+        spawn_for_lane(&shared, channel.lane, async move {
+            tokio::select! {
+                biased;
+                _ = writer_channel.write_frames(&mut *sender) => writer_channel.close(),
+                _ = reader_stopped => {}
+            }
+        });
+        tokio::select! {
+            biased;
+            () = channel.wait_until_closed() => Ok(()),
+            result = channel.read_frames(&mut *receiver, &shared) => result,
+        }
+    };
+    if let Err(error) = result.await {
+        tracing::debug!(peer = peer.id, lane = channel.lane.get_name(), %error, "a peer connection closed");
+    }
+    channel.close();
+    let task_shared = Arc::clone(&shared);
+    shared.io_thread.spawn(async move { peer.remove_channel(&task_shared, &channel) });
+}

@@ -1,0 +1,51 @@
+//! What a handler receives.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_runtime::Instant;
+
+use crate::NodeId;
+use crate::channel::Channel;
+use crate::frame::MessageKind;
+
+/// An incoming message or call.
+pub struct Request {
+    /// The node that sent it.
+    pub sender: NodeId,
+    /// The payload. It shares the connection's receive buffer, so copy what is kept for long.
+    pub payload: Bytes,
+    /// The way back to the caller.
+    pub responder: Responder,
+}
+
+/// Answers a call, and does nothing for a one-way message. Dropping it fails the call with [`crate::CallError::Lost`].
+pub struct Responder(pub(crate) Option<IncomingCall>);
+
+pub(crate) struct IncomingCall {
+    pub channel: Arc<Channel>,
+    pub call_id: u32,
+    pub deadline: Instant,
+}
+
+impl Responder {
+    /// Queues the response. Does not block.
+    pub fn respond(mut self, payload: &[u8]) {
+        if let Some(call) = self.0.take() {
+            call.channel.send_reply(MessageKind::Response, call.call_id, payload);
+        }
+    }
+
+    /// Returns the caller's deadline on the local clock, later by the time in transit, or `None` for a one-way message.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.0.as_ref().map(|call| call.deadline)
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if let Some(call) = self.0.take() {
+            call.channel.send_reply(MessageKind::Dropped, call.call_id, &[]);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The transport's public operations.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use bytes::Bytes;
+use metrics::{Counter, Gauge};
+use parking_lot::Mutex;
+use raftsearch_runtime::{BoxFuture, HashMap, Instant, Runtime};
+use tokio::sync::oneshot;
+
+use crate::channel::{Channel, LaneMetrics};
+use crate::frame::{MessageHeader, MessageKind};
+use crate::handshake::{Answer, Hello};
+use crate::io_thread::IoThread;
+use crate::peer::{Peer, TICK_INTERVAL};
+use crate::{CallError, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
+
+type Handler = Box<dyn Fn(Request) + Send + Sync>;
+type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+type EventListener = Arc<dyn Fn(PeerEvent) + Send + Sync>;
+
+/// What the handles and the tasks of a transport share.
+pub(crate) struct Shared {
+    pub runtime: Runtime,
+    pub node_id: NodeId,
+    /// A random id that tells this process from other processes of the same node.
+    pub process: u64,
+    pub cluster_id: OnceLock<u64>,
+    pub io_thread: IoThread,
+    pub peers: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
+    /// Indexed by service id.
+    pub handlers: Vec<ArcSwapOption<Handler>>,
+    pub address_handler: ArcSwapOption<AddressHandler>,
+    /// Serializes changes of `peers`.
+    peers_lock: Mutex<()>,
+    listeners: Mutex<Vec<EventListener>>,
+    lane_metrics: [LaneMetrics; Lane::ALL.len()],
+    connected_peers: Gauge,
+    disconnections: Counter,
+}
+
+impl Shared {
+    pub fn create_channel(&self, peer: NodeId, lane: Lane, peer_process: u64, is_preferred: bool) -> Arc<Channel> {
+        Channel::new(peer, lane, peer_process, is_preferred, self.lane_metrics[lane as usize].clone())
+    }
+
+    pub fn publish_event(&self, event: PeerEvent) {
+        match event {
+            PeerEvent::Connected(peer) => {
+                tracing::debug!(peer, "connected to a peer");
+                self.connected_peers.increment(1);
+            }
+            PeerEvent::Disconnected(peer) => {
+                tracing::info!(peer, "disconnected from a peer");
+                self.connected_peers.decrement(1);
+                self.disconnections.increment(1);
+            }
+        }
+        let listeners = self.listeners.lock().clone();
+        listeners.iter().for_each(|listener| listener(event));
+    }
+}
+
+/// A node's connections to its peers. It runs until [`Transport::close`]. Cloning is cheap.
+///
+/// A node is not its own peer.
+#[derive(Clone)]
+pub struct Transport {
+    shared: Arc<Shared>,
+}
+
+impl Transport {
+    /// Starts the I/O thread and listens on `listen_address`.
+    pub async fn start(runtime: Runtime, node_id: NodeId, listen_address: &str) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            node_id,
+            process: runtime.random.generate_u64(),
+            cluster_id: OnceLock::new(),
+            io_thread: IoThread::start(&runtime),
+            peers: ArcSwap::default(),
+            handlers: (0..=ServiceId::MAX).map(|_| ArcSwapOption::empty()).collect(),
+            address_handler: ArcSwapOption::empty(),
+            peers_lock: Mutex::default(),
+            listeners: Mutex::default(),
+            lane_metrics: Lane::ALL.map(LaneMetrics::new),
+            connected_peers: metrics::gauge!("raftsearch_transport_connected_peers"),
+            disconnections: metrics::counter!("raftsearch_transport_disconnections_total"),
+            runtime,
+        });
+        let (result_sender, result_receiver) = oneshot::channel();
+        let (task_shared, address) = (Arc::clone(&shared), listen_address.to_owned());
+        shared.io_thread.spawn(async move {
+            match task_shared.runtime.network.listen(&address).await {
+                Ok(listener) if !result_sender.is_closed() => {
+                    result_sender.send(Ok(())).ok();
+                    let accept = acceptor::accept_connections(Arc::clone(&task_shared), listener);
+                    futures::future::join(accept, advance_ticks(&task_shared)).await;
+                }
+                result => drop(result_sender.send(result.map(drop))),
+            }
+        });
+        result_receiver.await.map_err(io::Error::other)??;
+        Ok(Self { shared })
+    }
+
+    /// Returns this node's id.
+    pub fn get_node_id(&self) -> NodeId {
+        self.shared.node_id
+    }
+
+    /// Names the cluster whose nodes may connect lanes. Only the first call has an effect.
+    pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.shared.cluster_id.get_or_init(|| cluster_id);
+    }
+
+    /// Accepts connections from `peer`, and keeps all lanes to it connected by dialing `address`. Calling it again
+    /// changes the address and ends a wait between two attempts.
+    pub fn set_peer(&self, peer: NodeId, address: &str) {
+        let _guard = self.shared.peers_lock.lock();
+        let existing = self.shared.peers.load().get(&peer).cloned();
+        let is_new = existing.is_none();
+        let entry = existing.unwrap_or_else(|| Arc::new(Peer::new(peer)));
+        *entry.address.lock() = Some(address.to_owned());
+        entry.changed.notify_one();
+        if is_new {
+            let mut peers = HashMap::clone(&self.shared.peers.load());
+            peers.insert(peer, Arc::clone(&entry));
+            self.shared.peers.store(Arc::new(peers));
+            self.shared.io_thread.spawn(dialer::maintain_connections(Arc::clone(&self.shared), entry));
+        }
+    }
+
+    /// Closes the connections to `peer`, and neither dials it nor accepts it any more.
+    pub fn remove_peer(&self, peer: NodeId) {
+        let _guard = self.shared.peers_lock.lock();
+        let mut peers = HashMap::clone(&self.shared.peers.load());
+        let Some(entry) = peers.remove(&peer) else { return };
+        self.shared.peers.store(Arc::new(peers));
+        *entry.address.lock() = None;
+        entry.changed.notify_one();
+        let shared = Arc::clone(&self.shared);
+        self.shared.io_thread.spawn(async move { entry.close_channels(&shared) });
+    }
+
+    /// Sets the handler of `service`. It runs on the task that reads the connection, so it must not block: it spawns or
+    /// enqueues longer work.
+    pub fn register_service(&self, service: ServiceId, handler: impl Fn(Request) + Send + Sync + 'static) {
+        self.shared.handlers[usize::from(service)].store(Some(Arc::new(Box::new(handler))));
+    }
+
+    /// Sets the handler of [`Self::call_address`]. Its future runs on the I/O thread and may be dropped at any point.
+    pub fn register_address_handler(
+        &self,
+        handler: impl Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync + 'static,
+    ) {
+        self.shared.address_handler.store(Some(Arc::new(Box::new(handler))));
+    }
+
+    /// Calls `listener` on the I/O thread for every later event. It must not block.
+    pub fn subscribe(&self, listener: impl Fn(PeerEvent) + Send + Sync + 'static) {
+        self.shared.listeners.lock().push(Arc::new(listener));
+    }
+
+    /// Runs `task` on the thread that serves [`Lane::Control`] and [`Lane::Replication`], until the transport closes.
+    /// Messages then pass between the task and these lanes without waking another thread. It must not block.
+    pub fn spawn_on_io_thread(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.shared.io_thread.spawn(task);
+    }
+
+    /// Queues a one-way message. Does not block.
+    pub fn send(&self, peer: NodeId, lane: Lane, service: ServiceId, payload: &[u8]) -> Result<(), SendError> {
+        let header = MessageHeader { service, ..MessageHeader::new(MessageKind::OneWay) };
+        self.get_channel(peer, lane)?.send_message(header, payload)
+    }
+
+    /// Queues a call at once, before the future of its response is polled. Dropping the future abandons the call.
+    pub fn call(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        service: ServiceId,
+        payload: &[u8],
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
+        let timeout_ms = (deadline - self.shared.runtime.now()).as_micros().div_ceil(1000);
+        let call = self
+            .get_channel(peer, lane)
+            .and_then(|channel| channel.start_call(service, timeout_ms.try_into().unwrap_or(u32::MAX), payload));
+        let shared = Arc::clone(&self.shared);
+        async move {
+            shared.runtime.timeout_at(deadline, call?.wait_for_response()).await.unwrap_or(Err(CallError::Timeout))
+        }
+    }
+
+    /// Makes one call over a connection of its own to whichever node listens on `address`, in any cluster or none.
+    /// A refusal has the kind [`io::ErrorKind::PermissionDenied`].
+    pub async fn call_address(&self, address: &str, payload: Bytes, deadline: Instant) -> io::Result<Bytes> {
+        match dialer::dial_address(&self.shared.runtime, address, &Hello::AddressCall(payload), deadline).await? {
+            (_, Answer::Response(response)) => Ok(response),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+
+    /// Returns whether all lanes to `peer` are connected.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.shared.peers.load().get(&peer).is_some_and(|peer| peer.is_connected())
+    }
+
+    /// Returns the peers to which all lanes are connected, in ascending order.
+    pub fn list_connected_peers(&self) -> Vec<NodeId> {
+        let peers = self.shared.peers.load();
+        let mut connected: Vec<_> = peers.values().filter(|peer| peer.is_connected()).map(|peer| peer.id).collect();
+        connected.sort_unstable();
+        connected
+    }
+
+    /// Returns the bytes of a lane that the socket has not taken yet.
+    pub fn get_queued_bytes(&self, peer: NodeId, lane: Lane) -> usize {
+        self.get_channel(peer, lane).map_or(0, |channel| channel.get_queued_bytes())
+    }
+
+    /// Starts to close the listener and all connections, and to drop all handlers, listeners and tasks.
+    pub fn close(&self) {
+        let shared = Arc::clone(&self.shared);
+        self.shared.io_thread.spawn(async move {
+            shared.listeners.lock().clear();
+            shared.handlers.iter().for_each(|handler| handler.store(None));
+            shared.address_handler.store(None);
+            for peer in shared.peers.swap(Arc::default()).values() {
+                *peer.address.lock() = None;
+                peer.close_channels(&shared);
+            }
+            shared.io_thread.stop();
+        });
+    }
+
+    /// Closes the transport and waits until its address is free.
+    pub async fn shutdown(&self) {
+        self.close();
+        self.shared.io_thread.wait_until_stopped().await;
+    }
+
+    fn get_channel(&self, peer: NodeId, lane: Lane) -> Result<Arc<Channel>, SendError> {
+        let peers = self.shared.peers.load();
+        peers.get(&peer).and_then(|peer| peer.channels[lane as usize].load_full()).ok_or(SendError::NotConnected)
+    }
+}
+
+async fn advance_ticks(shared: &Shared) {
+    loop {
+        shared.runtime.sleep(TICK_INTERVAL).await;
+        shared.peers.load().values().for_each(|peer| peer.advance_tick(shared));
+    }
+}

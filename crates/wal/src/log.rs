@@ -1,0 +1,176 @@
+//! The log's public operations.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use metrics::{Counter, Gauge, Histogram};
+use parking_lot::Mutex;
+use raftsearch_runtime::Runtime;
+
+use crate::format::{self, RECORD_HEADER_BYTES, SECTOR_BYTES};
+use crate::replay::ReplayedSegment;
+use crate::segments::{SEGMENT_SUFFIX, SPARE_SUFFIX, Segments};
+use crate::writer::{Writer, is_out_of_space};
+use crate::{Batch, DiskFull, Record, RecordLocation, SegmentInfo, Sequence, WalConfig, WalError};
+
+/// An open log. Appends, reads and releases may run on different threads at once.
+pub struct Wal {
+    runtime: Runtime,
+    segments: Segments,
+    /// `None` after a fatal error.
+    writer: Mutex<Option<Writer>>,
+    /// Serializes releases.
+    release_lock: Mutex<()>,
+    synced_sequence: AtomicU64,
+    end_position: AtomicU64,
+    sync_seconds: Histogram,
+    written_bytes: Counter,
+    written_records: Counter,
+    size_bytes: Gauge,
+}
+
+impl Wal {
+    /// Opens or creates the log in `directory`, and returns it with its records, all of which are durable.
+    /// The caller makes the name of `directory` durable.
+    pub fn open(runtime: &Runtime, directory: &Path, config: WalConfig) -> Result<(Self, Vec<Record>), WalError> {
+        let disk = &*runtime.disk;
+        let segment_bytes = u64::from(config.segment_bytes);
+        let segments = Segments::new(runtime.clone(), directory, config);
+        disk.create_directory(directory)?;
+        // The previous process may have been killed between a rename and its sync.
+        disk.sync_directory(directory)?;
+
+        let mut records = Vec::new();
+        let mut replayed: Vec<ReplayedSegment> = Vec::new();
+        for name in disk.list_directory(directory)? {
+            if name.ends_with(SEGMENT_SUFFIX) {
+                replayed.push(ReplayedSegment::read(disk, directory.join(name), replayed.last(), &mut records)?);
+            } else if name.ends_with(SPARE_SUFFIX) {
+                segments.spares.lock().push(directory.join(name));
+            }
+        }
+        let (end_offset, next_sequence) = match replayed.last() {
+            Some(last) => {
+                last.check_tail()?;
+                // The last batch may be complete in the page cache alone.
+                last.segment.file.sync()?;
+                (last.end_offset, last.next_sequence)
+            }
+            None => (SECTOR_BYTES as u64, 1),
+        };
+        segments.live.lock().extend(replayed.into_iter().map(|replayed| Arc::new(replayed.segment)));
+        let last_segment = match segments.find_segment(u64::MAX) {
+            Some(segment) => segment,
+            None => segments.create_segment(next_sequence, 0)?,
+        };
+        let writer = Writer::new(last_segment, segment_bytes, end_offset, next_sequence)?;
+        let wal = Self {
+            runtime: runtime.clone(),
+            segments,
+            synced_sequence: writer.get_synced_sequence().into(),
+            end_position: writer.get_end_position().into(),
+            writer: Mutex::new(Some(writer)),
+            release_lock: Mutex::default(),
+            sync_seconds: metrics::histogram!("raftsearch_wal_sync_seconds"),
+            written_bytes: metrics::counter!("raftsearch_wal_written_bytes_total"),
+            written_records: metrics::counter!("raftsearch_wal_written_records_total"),
+            size_bytes: metrics::gauge!("raftsearch_wal_size_bytes"),
+        };
+        Ok((wal, records))
+    }
+
+    /// Makes `batch` durable with one write and one `fdatasync`, and returns one location per record.
+    ///
+    /// Any error other than a full disk aborts the process, because the state of the file is then unknown. Where the
+    /// runtime's abort returns, the result is `None`, for this batch and all later ones.
+    pub fn append(&self, mut batch: Batch) -> Option<Result<Vec<RecordLocation>, DiskFull>> {
+        let mut guard = self.writer.lock();
+        let writer = guard.as_mut()?;
+        if batch.is_empty() {
+            return Some(Ok(Vec::new()));
+        }
+        let start = self.runtime.now();
+        match writer.append(&self.segments, &mut batch) {
+            Ok(locations) => {
+                self.synced_sequence.store(writer.get_synced_sequence(), Ordering::Release);
+                self.end_position.store(writer.get_end_position(), Ordering::Release);
+                self.sync_seconds.record(self.runtime.now() - start);
+                self.written_bytes.increment(batch.get_padded_byte_count() as u64);
+                self.written_records.increment(locations.len() as u64);
+                self.size_bytes.set(self.get_byte_count() as f64);
+                Some(Ok(locations))
+            }
+            Err(error) if is_out_of_space(&error) => Some(Err(DiskFull { batch })),
+            Err(error) => {
+                *guard = None;
+                self.runtime.tasks.abort_process(&format!("cannot append to the write-ahead log: {error}"));
+                None
+            }
+        }
+    }
+
+    /// Reads the payload of a record and verifies its checksum.
+    pub fn read_record(&self, location: RecordLocation) -> Result<Bytes, WalError> {
+        let find_segment =
+            || self.segments.find_segment(location.position).ok_or(WalError::Released { sequence: location.sequence });
+        let segment = find_segment()?;
+        let offset = location.position - segment.base_position;
+        let mut record = vec![0; RECORD_HEADER_BYTES + location.length as usize];
+        match segment.file.read_exact_at(&mut record, offset) {
+            Ok(()) if format::verify_record(segment.header.salt, location.sequence, &record).is_some() => {
+                Ok(Bytes::from(record).slice(RECORD_HEADER_BYTES..))
+            }
+            Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => Err(error.into()),
+            _ => {
+                // The segment may have been recycled during the read.
+                find_segment()?;
+                let reason = "a record does not match its checksum";
+                Err(WalError::Corruption { path: segment.path.clone(), offset, reason })
+            }
+        }
+    }
+
+    /// Returns whether [`Self::release_below`] would release a segment. Does not block.
+    pub fn can_release_below(&self, sequence: Sequence) -> bool {
+        self.segments.live.lock().get(1).is_some_and(|next| next.header.first_sequence <= sequence)
+    }
+
+    /// Recycles or removes the segments that hold only records below `sequence`, except for the last segment.
+    pub fn release_below(&self, sequence: Sequence) -> Result<(), WalError> {
+        let _guard = self.release_lock.lock();
+        while self.segments.release_oldest_segment(sequence)? {}
+        self.size_bytes.set(self.get_byte_count() as f64);
+        Ok(())
+    }
+
+    /// Returns the segments, oldest first. The last one is being written. Does not block.
+    pub fn list_segments(&self) -> Vec<SegmentInfo> {
+        let live = self.segments.live.lock();
+        let end_positions = live.iter().skip(1).map(|next| next.base_position).chain([self.get_end_position()]);
+        live.iter()
+            .zip(end_positions)
+            .map(|(segment, end_position)| SegmentInfo {
+                first_sequence: segment.header.first_sequence,
+                byte_count: end_position.saturating_sub(segment.base_position),
+            })
+            .collect()
+    }
+
+    /// Returns the bytes in use in all segments. Does not block.
+    pub fn get_byte_count(&self) -> u64 {
+        let start_position = self.segments.live.lock().front().map_or(0, |segment| segment.base_position);
+        self.get_end_position().saturating_sub(start_position)
+    }
+
+    /// Returns the position after the last durable batch. Does not block.
+    pub fn get_end_position(&self) -> u64 {
+        self.end_position.load(Ordering::Acquire)
+    }
+
+    /// Returns the sequence of the last durable record, or 0. Does not block.
+    pub fn get_synced_sequence(&self) -> Sequence {
+        self.synced_sequence.load(Ordering::Acquire)
+    }
+}

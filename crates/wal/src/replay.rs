@@ -1,0 +1,118 @@
+//! Reading the segments when the log is opened.
+
+use std::io;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use raftsearch_runtime::Disk;
+
+use crate::format::{
+    self, BATCH_HEADER_BYTES, BatchHeader, FORMAT_VERSION, RECORD_HEADER_BYTES, SECTOR_BYTES, SegmentHeader,
+};
+use crate::segments::Segment;
+use crate::{Record, RecordLocation, Sequence, WalError};
+
+/// The size of one read in the search for a batch after the end of the log.
+const SCAN_BYTES: usize = 1 << 20;
+
+/// A segment and the end of its valid batches.
+pub(crate) struct ReplayedSegment {
+    pub segment: Segment,
+    pub end_offset: u64,
+    pub next_sequence: Sequence,
+    file_length: u64,
+}
+
+impl ReplayedSegment {
+    /// Opens the segment at `path`, which follows `previous`, and adds its records to `records`.
+    pub fn read(
+        disk: &dyn Disk,
+        path: PathBuf,
+        previous: Option<&Self>,
+        records: &mut Vec<Record>,
+    ) -> Result<Self, WalError> {
+        let file = disk.open_file(&path)?;
+        let file_length = file.get_length()?;
+        let mut sector = [0; SECTOR_BYTES];
+        if file_length >= SECTOR_BYTES as u64 {
+            file.read_exact_at(&mut sector, 0)?;
+        }
+        let header = match SegmentHeader::decode(&sector) {
+            Some((_, version)) if version != FORMAT_VERSION => {
+                return Err(WalError::UnsupportedVersion { path, version });
+            }
+            Some((header, _)) if (1..=u64::MAX / 2).contains(&header.first_sequence) => header,
+            _ => return Err(WalError::Corruption { path, offset: 0, reason: "the segment header is invalid" }),
+        };
+        let base_position = match previous {
+            Some(previous) if previous.next_sequence != header.first_sequence => {
+                return Err(previous.create_corruption("the segment does not end where the next one begins"));
+            }
+            Some(previous) => previous.segment.base_position + previous.end_offset,
+            None => 0,
+        };
+        let mut replayed = Self {
+            segment: Segment { header, base_position, path, file },
+            end_offset: SECTOR_BYTES as u64,
+            next_sequence: header.first_sequence,
+            file_length,
+        };
+        while replayed.read_batch(records)? {}
+        Ok(replayed)
+    }
+
+    /// Fails if a later batch follows the last valid one, which proves that the invalid bytes had been synced.
+    pub fn check_tail(&self) -> Result<(), WalError> {
+        let mut buffer = vec![0; self.file_length.min(SCAN_BYTES as u64) as usize];
+        for offset in (self.end_offset..self.file_length).step_by(SCAN_BYTES) {
+            let chunk = &mut buffer[..(self.file_length - offset).min(SCAN_BYTES as u64) as usize];
+            self.segment.file.read_exact_at(chunk, offset)?;
+            let mut headers =
+                chunk.chunks(SECTOR_BYTES).filter_map(|sector| BatchHeader::decode(self.segment.header.salt, sector));
+            if headers.any(|header| header.first_sequence > self.next_sequence) {
+                return Err(self.create_corruption("an invalid batch is followed by a later one"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the batch at `end_offset`, and returns whether it is valid.
+    fn read_batch(&mut self, records: &mut Vec<Record>) -> io::Result<bool> {
+        let body_offset = self.end_offset + BATCH_HEADER_BYTES as u64;
+        let Some(remaining_length) = self.file_length.checked_sub(body_offset) else { return Ok(false) };
+        let mut encoded_header = [0; BATCH_HEADER_BYTES];
+        self.segment.file.read_exact_at(&mut encoded_header, self.end_offset)?;
+        let Some(header) = BatchHeader::decode(self.segment.header.salt, &encoded_header)
+            .filter(|header| header.first_sequence == self.next_sequence && header.body_length <= remaining_length)
+        else {
+            return Ok(false);
+        };
+        let mut body = vec![0; header.body_length as usize];
+        self.segment.file.read_exact_at(&mut body, body_offset)?;
+        let Some(batch) = self.decode_body(&header, body.into(), body_offset) else { return Ok(false) };
+        self.next_sequence += batch.len() as u64;
+        self.end_offset = (body_offset + header.body_length).next_multiple_of(SECTOR_BYTES as u64);
+        records.extend(batch);
+        Ok(true)
+    }
+
+    fn decode_body(&self, header: &BatchHeader, mut body: Bytes, body_offset: u64) -> Option<Vec<Record>> {
+        let mut records = Vec::new();
+        let mut body_hasher = crc32fast::Hasher::new();
+        let mut position = self.segment.base_position + body_offset;
+        while !body.is_empty() {
+            let record = body.split_to(format::get_record_length(&body)?);
+            let sequence = header.first_sequence + records.len() as u64;
+            body_hasher.update(&format::verify_record(self.segment.header.salt, sequence, &record)?.to_le_bytes());
+            let payload = record.slice(RECORD_HEADER_BYTES..);
+            let location = RecordLocation { sequence, position, length: payload.len() as u32 };
+            records.push(Record { location, kind: format::get_record_kind(&record), payload });
+            position += record.len() as u64;
+        }
+        (body_hasher.finalize() == header.body_checksum).then_some(records)
+    }
+
+    fn create_corruption(&self, reason: &'static str) -> WalError {
+        WalError::Corruption { path: self.segment.path.clone(), offset: self.end_offset, reason }
+    }
+}

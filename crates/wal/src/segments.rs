@@ -1,0 +1,112 @@
+//! The segment files of a log: their names, their creation and their recycling.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use raftsearch_runtime::{File, Runtime};
+
+use crate::format::SegmentHeader;
+use crate::{Sequence, WalConfig};
+
+pub(crate) const SEGMENT_SUFFIX: &str = ".wal";
+pub(crate) const SPARE_SUFFIX: &str = ".spare";
+
+/// An open segment.
+pub(crate) struct Segment {
+    pub header: SegmentHeader,
+    /// The log position of the file's offset 0.
+    pub base_position: u64,
+    pub path: PathBuf,
+    pub file: Box<dyn File>,
+}
+
+/// The segments in use and the spare files. No lock is held during I/O.
+pub(crate) struct Segments {
+    runtime: Runtime,
+    directory: PathBuf,
+    config: WalConfig,
+    /// Oldest first. Empty only before the first segment is created.
+    pub live: Mutex<VecDeque<Arc<Segment>>>,
+    pub spares: Mutex<Vec<PathBuf>>,
+}
+
+impl Segments {
+    pub fn new(runtime: Runtime, directory: &Path, config: WalConfig) -> Self {
+        Self { runtime, directory: directory.to_owned(), config, live: Mutex::default(), spares: Mutex::default() }
+    }
+
+    /// Returns the segment that contains `position`, unless it has been released.
+    pub fn find_segment(&self, position: u64) -> Option<Arc<Segment>> {
+        let live = self.live.lock();
+        let index = live.partition_point(|segment| segment.base_position <= position).checked_sub(1)?;
+        Some(Arc::clone(&live[index]))
+    }
+
+    /// Starts a segment, in a spare file if there is one. If the disk is full, the log is unchanged.
+    pub fn create_segment(&self, first_sequence: Sequence, base_position: u64) -> io::Result<Arc<Segment>> {
+        let disk = &self.runtime.disk;
+        let header = SegmentHeader { first_sequence, salt: self.runtime.random.generate_u64() };
+        let spare = self.spares.lock().pop();
+        let (spare_path, file) = match spare {
+            Some(path) => disk.open_file(&path).map(|file| (path, file))?,
+            None => {
+                let path = self.create_spare_path();
+                disk.create_file(&path).map(|file| (path, file))?
+            }
+        };
+        let path = self.directory.join(format!("{first_sequence:020}{SEGMENT_SUFFIX}"));
+        let renamed = file
+            .write_all_at(&header.encode(), 0)
+            .and_then(|()| file.sync().map_err(create_sync_error))
+            .and_then(|()| disk.rename(&spare_path, &path));
+        if let Err(error) = renamed {
+            self.spares.lock().push(spare_path);
+            return Err(error);
+        }
+        disk.sync_directory(&self.directory).map_err(create_sync_error)?;
+        let segment = Arc::new(Segment { header, base_position, path, file });
+        self.live.lock().push_back(Arc::clone(&segment));
+        Ok(segment)
+    }
+
+    /// Recycles or removes the oldest segment if all its records are below `sequence`, and returns whether it did.
+    pub fn release_oldest_segment(&self, sequence: Sequence) -> io::Result<bool> {
+        let disk = &self.runtime.disk;
+        let segment = {
+            let live = self.live.lock();
+            match live.get(1) {
+                Some(next) if next.header.first_sequence <= sequence => Arc::clone(&live[0]),
+                _ => return Ok(false),
+            }
+        };
+        let is_oversized = segment.file.get_length()? > 2 * u64::from(self.config.segment_bytes);
+        let spare_path = self.create_spare_path();
+        let is_reusable = !is_oversized && self.spares.lock().len() < self.config.spare_segment_count;
+        let is_recycled = is_reusable && disk.rename(&segment.path, &spare_path).is_ok();
+        if !is_recycled {
+            disk.remove_file(&segment.path)?;
+        }
+        self.live.lock().pop_front();
+        // One release is durable before the next begins, so that a crash leaves no gap between segments.
+        if let Err(error) = disk.sync_directory(&self.directory) {
+            self.runtime.tasks.abort_process(&format!("cannot sync {}: {error}", self.directory.display()));
+            return Err(error);
+        }
+        if is_recycled {
+            self.spares.lock().push(spare_path);
+        }
+        Ok(true)
+    }
+
+    fn create_spare_path(&self) -> PathBuf {
+        self.directory.join(format!("{:016x}{SPARE_SUFFIX}", self.runtime.random.generate_u64()))
+    }
+}
+
+/// A failed sync may have discarded dirty pages, so it never counts as a full disk, which the caller would retry.
+pub(crate) fn create_sync_error(error: io::Error) -> io::Error {
+    io::Error::other(format!("fdatasync failed: {error}"))
+}

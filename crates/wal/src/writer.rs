@@ -1,0 +1,99 @@
+//! Appending batches to the last segment.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::format::SECTOR_BYTES;
+use crate::segments::{Segment, Segments, create_sync_error};
+use crate::{Batch, RecordLocation, Sequence};
+
+/// How many zeros one extension writes past the end of the log. Half as many are always kept in reserve.
+const EXTENSION_BYTES: usize = 256 << 10;
+/// A batch of this size or more grows the file by itself: its transfer outweighs the metadata commit.
+const LARGE_BATCH_BYTES: u64 = 64 << 10;
+
+static ZEROS: [u8; EXTENSION_BYTES] = [0; EXTENSION_BYTES];
+
+/// The end of the log.
+pub(crate) struct Writer {
+    segment: Arc<Segment>,
+    segment_bytes: u64,
+    /// Where the next batch goes. A multiple of the sector size.
+    offset: u64,
+    file_length: u64,
+    next_sequence: Sequence,
+}
+
+impl Writer {
+    pub fn new(segment: Arc<Segment>, segment_bytes: u64, offset: u64, next_sequence: Sequence) -> io::Result<Self> {
+        let file_length = segment.file.get_length()?;
+        Ok(Self { segment, segment_bytes, offset, file_length, next_sequence })
+    }
+
+    pub fn get_end_position(&self) -> u64 {
+        self.segment.base_position + self.offset
+    }
+
+    pub fn get_synced_sequence(&self) -> Sequence {
+        self.next_sequence - 1
+    }
+
+    /// Writes and syncs `batch`. After [`io::ErrorKind::StorageFull`] the log is unchanged; other errors are fatal.
+    pub fn append(&mut self, segments: &Segments, batch: &mut Batch) -> io::Result<Vec<RecordLocation>> {
+        let length = batch.get_padded_byte_count() as u64;
+        if self.offset + length > self.segment_bytes && self.offset > SECTOR_BYTES as u64 {
+            let segment = segments.create_segment(self.next_sequence, self.get_end_position())?;
+            *self = Self::new(segment, self.segment_bytes, SECTOR_BYTES as u64, self.next_sequence)?;
+        }
+        let end_offset = self.offset + length;
+        let (bytes, locations) = batch.seal(self.segment.header.salt, self.next_sequence, self.get_end_position());
+        if let Err(error) = self.segment.file.write_all_at(bytes, self.offset) {
+            self.erase_batch_header()?;
+            return Err(error);
+        }
+        self.file_length = self.file_length.max(end_offset);
+        if length < LARGE_BATCH_BYTES {
+            self.extend_file(end_offset)?;
+        }
+        self.segment.file.sync().map_err(create_sync_error)?;
+        self.offset = end_offset;
+        self.next_sequence += locations.len() as u64;
+        Ok(locations)
+    }
+
+    /// Writes zeros past the end of the file if little room is left after `end_offset`. A full disk is no error here:
+    /// the remaining room is the reserve for that case.
+    fn extend_file(&mut self, end_offset: u64) -> io::Result<()> {
+        if self.file_length >= self.segment_bytes.min(end_offset + EXTENSION_BYTES as u64 / 2) {
+            return Ok(());
+        }
+        let length = (self.segment_bytes - self.file_length).min(EXTENSION_BYTES as u64);
+        match self.segment.file.write_all_at(&ZEROS[..length as usize], self.file_length) {
+            Ok(()) => self.file_length += length,
+            Err(error) if is_out_of_space(&error) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Invalidates a partly written batch, whose missing part may have been nothing but padding.
+    fn erase_batch_header(&self) -> io::Result<()> {
+        let file = &self.segment.file;
+        let erased = if self.offset < self.file_length {
+            file.write_all_at(&ZEROS[..SECTOR_BYTES], self.offset)
+        } else {
+            file.set_length(self.file_length)
+        };
+        match erased {
+            Ok(()) => file.sync().map_err(create_sync_error),
+            // A file system that has no space to overwrite the header had none to write it.
+            Err(error) if is_out_of_space(&error) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Returns whether `error` reports a full disk or an exhausted quota.
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
