@@ -166,3 +166,26 @@ fn nesting_is_limited() {
     let embedded = r#"{"k": {"\u0024serde_json::private::RawValue": "[[1]]"}}"#;
     assert_error(decode_metadata(embedded), ErrorCode::InvalidRequest, &["metadata", "must not start"]);
 }
+
+proptest::proptest! {
+    #[test]
+    fn any_text_and_vector_round_trip(
+        text in r#"([a-z ]{0,70}[\x00-\x20"\\\x7f-\u{10ffff}]?){0,5}"#,
+        bits: Vec<u32>,
+    ) {
+        let vector = bits.into_iter().map(f32::from_bits).filter(|component| component.is_finite()).collect();
+        let content = Content { text: Some(Text::Plain(text)), vector: Some(vector), ..Content::default() };
+        assert_eq!(decode_content(&encode_content(&content)).unwrap(), content);
+    }
+}
+
+#[test]
+fn each_escape_is_found_at_each_offset() {
+    for (offset, character) in
+        (0..70).flat_map(|offset| ['\0', '\n', '\u{1f}', '"', '\\'].map(|character| (offset, character)))
+    {
+        let text = format!("{}{character}{}", "a".repeat(offset), "é".repeat(40));
+        let content = Content { text: Some(Text::Plain(text.clone())), ..Content::default() };
+        assert_eq!(decode::<Value>(&encode_content(&content)).unwrap()["text"], text);
+    }
+}

@@ -10,7 +10,9 @@ mod error;
 mod filter;
 mod parse;
 mod search;
+mod text;
 mod value;
+mod vector;
 mod write;
 
 pub use cluster::*;
@@ -19,4 +21,5 @@ pub use error::*;
 pub use filter::*;
 pub use parse::*;
 pub use search::*;
+pub use text::TextSchema;
 pub use write::*;

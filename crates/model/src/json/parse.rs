@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::text::TextFormatter;
 use crate::limits::{MAX_TIMEOUT_MS, check_limit};
 use crate::{Error, Result};
 
@@ -48,7 +49,8 @@ pub(super) fn format_tenant(tenant: &str) -> Option<Cow<'_, str>> {
 }
 
 pub(super) fn append(value: &impl Serialize, output: &mut Vec<u8>) {
-    serde_json::to_writer(output, value).expect("the JSON forms have only string and integer keys");
+    let mut serializer = serde_json::Serializer::with_formatter(output, TextFormatter);
+    value.serialize(&mut serializer).expect("the JSON forms have only string and integer keys");
 }
 
 pub(super) fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {

@@ -10,9 +10,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use super::document::{ContentJson, TextJson, TextSchema};
+use super::document::ContentJson;
 use super::filter::{decode_filter, format_filter};
 use super::parse::{append, decode, encode, format_tenant, parse_tenant, parse_timeout};
+use super::text::{TextJson, TextSchema};
+use super::vector::VectorJson;
 use crate::limits::{MAX_TOKENS, check_limit};
 use crate::{Consistency, Document, DocumentKey, Fusion, Hit, Result, SearchRequest, SearchResponse};
 
@@ -35,7 +37,7 @@ pub struct SearchRequestJson<'a> {
     /// The vector query.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
-    vector: Option<Cow<'a, [f32]>>,
+    vector: Option<VectorJson<'a>>,
     /// A MongoDB-style condition on metadata, applied before ranking.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -153,7 +155,7 @@ struct HitJson<'a> {
     /// The embedding, if the search has `include_vector`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
-    vector: Option<Cow<'a, [f32]>>,
+    vector: Option<VectorJson<'a>>,
     #[serde(borrow)]
     #[schema(value_type = Object)]
     metadata: Option<&'a RawValue>,
@@ -213,7 +215,7 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
     encode(&SearchRequestJson {
         tenant: format_tenant(&request.tenant),
         text: request.text.as_deref().map(|text| QueryText(text.into())),
-        vector: request.vector.as_deref().map(Cow::Borrowed),
+        vector: request.vector.as_deref().map(|vector| VectorJson(vector.into())),
         filter: filter.as_deref(),
         limit: omit_default(request.limit, defaults.limit),
         offset: omit_default(request.offset, defaults.offset),
@@ -240,7 +242,7 @@ pub fn decode_search_request(body: &[u8]) -> Result<SearchRequest> {
     Ok(SearchRequest {
         tenant: parse_tenant(json.tenant)?,
         text: json.text.map(|text| text.0.into_owned()),
-        vector: json.vector.map(Cow::into_owned),
+        vector: json.vector.map(|vector| vector.0.into_owned()),
         filter: json.filter.map(|filter| decode_filter(filter.get())).transpose()?,
         limit,
         offset: json.offset.unwrap_or(defaults.offset),

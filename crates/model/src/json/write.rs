@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::document::{ContentJson, TextJson, TextSchema};
+use super::document::ContentJson;
 use super::error::ErrorResponseJson;
 use super::parse::{append, decode, encode, format_tenant, parse_tenant, strip_byte_order_mark};
+use super::text::{TextJson, TextSchema};
+use super::vector::VectorJson;
 use crate::limits::{MAX_BULK_LINES, check_limit};
 use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult};
 
@@ -42,7 +44,7 @@ pub struct BulkLineJson<'a> {
     text: Option<TextJson<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
-    vector: Option<Cow<'a, [f32]>>,
+    vector: Option<VectorJson<'a>>,
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     metadata: Option<&'a RawValue>,

@@ -1,0 +1,103 @@
+//! The JSON form of a document's text, with a string encoder that scans a block of bytes at a time.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::{fmt, io};
+
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::ser::Formatter;
+use utoipa::ToSchema;
+
+use crate::Text;
+
+const BLOCK_BYTES: usize = 32;
+
+/// A string, or an object of named strings such as `{"subject": "…", "body": "…"}`.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[schema(as = Text)]
+pub enum TextSchema {
+    /// One unnamed string.
+    Plain(String),
+    /// Named strings.
+    Fields(BTreeMap<String, String>),
+}
+
+/// A [`Text`] in the form that [`TextSchema`] describes. It must be serialized with a [`TextFormatter`].
+#[derive(Debug)]
+pub(super) struct TextJson<'a>(pub Cow<'a, Text>);
+
+impl Serialize for TextJson<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &*self.0 {
+            Text::Plain(text) => LongString(text).serialize(serializer),
+            Text::Fields(fields) => serializer.collect_map(fields.iter().map(|(name, text)| (name, LongString(text)))),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TextJson<'_> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(TextVisitor).map(|text| Self(Cow::Owned(text)))
+    }
+}
+
+struct TextVisitor;
+
+impl<'de> Visitor<'de> for TextVisitor {
+    type Value = Text;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string or an object of strings")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Text, E> {
+        Ok(Text::Plain(text.to_owned()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Text, A::Error> {
+        let fields = BTreeMap::<String, String>::deserialize(de::value::MapAccessDeserializer::new(map))?;
+        Ok(Text::Fields(fields.into_iter().collect()))
+    }
+}
+
+/// A string that is serialized as bytes, the only form that reaches a [`Formatter`] without a scan of each byte.
+struct LongString<'a>(&'a str);
+
+impl Serialize for LongString<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0.as_bytes())
+    }
+}
+
+/// Writes compact JSON, and the bytes of a [`LongString`] as a string.
+pub(super) struct TextFormatter;
+
+impl Formatter for TextFormatter {
+    fn write_byte_array<W: ?Sized + io::Write>(&mut self, writer: &mut W, mut text: &[u8]) -> io::Result<()> {
+        writer.write_all(b"\"")?;
+        while let Some(index) = find_escape(text) {
+            writer.write_all(&text[..index])?;
+            match text[index] {
+                b'\n' => writer.write_all(b"\\n")?,
+                b'\r' => writer.write_all(b"\\r")?,
+                b'\t' => writer.write_all(b"\\t")?,
+                byte @ (b'"' | b'\\') => writer.write_all(&[b'\\', byte])?,
+                byte => write!(writer, "\\u{byte:04x}")?,
+            }
+            text = &text[index + 1..];
+        }
+        writer.write_all(text)?;
+        writer.write_all(b"\"")
+    }
+}
+
+/// Returns the index of the first byte that a JSON string must escape.
+fn find_escape(text: &[u8]) -> Option<usize> {
+    let needs_escape = |byte: &u8| (*byte < b' ') | (*byte == b'"') | (*byte == b'\\');
+    // The fold has no early exit, so the compiler turns it into SIMD instructions.
+    let is_plain = |block: &&[u8; BLOCK_BYTES]| !block.iter().fold(false, |found, byte| found | needs_escape(byte));
+    let start = text.as_chunks().0.iter().take_while(is_plain).count() * BLOCK_BYTES;
+    text[start..].iter().position(needs_escape).map(|offset| start + offset)
+}
