@@ -1,0 +1,121 @@
+//! The entries of the metadata log, and their encoding.
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use raftsearch_model::{CollectionId, CollectionRequest, LogIndex, NodeId, Result};
+use raftsearch_multiraft::{DiskId, GroupId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The version of entries, outputs, checkpoints and the descriptor.
+const FORMAT_VERSION: u8 = 1;
+
+/// A new target for one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The shard's group.
+    pub group: GroupId,
+    /// The version of the target that this one replaces. The move is ignored if that has changed.
+    pub base_version: u64,
+    /// The new voters.
+    pub voters: Vec<NodeId>,
+    /// The new preferred leader.
+    pub preferred_leader: NodeId,
+}
+
+/// A configuration that a shard's leader has applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigurationReport {
+    /// The shard's group.
+    pub group: GroupId,
+    /// The configuration's index in the shard's log.
+    pub index: LogIndex,
+    /// The nodes of its voters and learners.
+    pub nodes: Vec<NodeId>,
+}
+
+/// A change to the [`crate::ClusterState`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds a node, or updates its record.
+    RegisterNode {
+        /// The node.
+        node: NodeId,
+        /// The address that peers dial.
+        address: String,
+        /// The node's zone.
+        zone: Option<String>,
+        /// The node's disk.
+        disk: DiskId,
+    },
+    /// Starts moving a node's replicas away.
+    DrainNode(NodeId),
+    /// Removes a draining node, unless it is still needed.
+    RemoveNode(NodeId),
+    /// Creates a collection, unless one with this name and these settings exists.
+    CreateCollection {
+        /// The unique id.
+        id: CollectionId,
+        /// The name.
+        name: String,
+        /// The settings, with defaults unresolved.
+        request: CollectionRequest,
+        /// The proposer's version of the analyzer.
+        analyzer_version: u32,
+        /// Nodes that receive replicas only if there are too few others.
+        down_nodes: Vec<NodeId>,
+        /// The proposer's applied index. A late duplicate must not create the collection again after a drop.
+        base_index: LogIndex,
+    },
+    /// Marks a collection as dropping.
+    BeginDrop(CollectionId),
+    /// Removes a collection whose shards have all committed their final entry.
+    FinishDrop(CollectionId),
+    /// Records where shards' replicas are.
+    ReportConfigurations(Vec<ConfigurationReport>),
+    /// Changes where shards' replicas should be.
+    ApplyMoves(Vec<Move>),
+    /// Changes the voters of the metadata group.
+    SetMetadataVoters {
+        /// The version of the target that this one replaces.
+        base_version: u64,
+        /// The new voters.
+        voters: Vec<NodeId>,
+    },
+}
+
+/// The output of a command that was not an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The state now reflects the command.
+    Done,
+    /// A drop came in between. The proposer catches up and proposes again.
+    Outdated,
+    /// The node that tried to register has left the cluster.
+    NodeRemoved,
+}
+
+impl Command {
+    /// Returns the log entry.
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self)
+    }
+}
+
+/// Decodes the output of a [`Command`].
+pub fn decode_outcome(output: &[u8]) -> anyhow::Result<Result<Outcome>> {
+    decode_versioned(output)
+}
+
+pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("metadata types serialize").into()
+}
+
+pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let (&version, body) = bytes.split_first().context("the metadata record is empty")?;
+    ensure!(
+        version == FORMAT_VERSION,
+        "the metadata record has format version {version}, but this release reads version {FORMAT_VERSION}"
+    );
+    postcard::from_bytes(body).context("the metadata record is malformed")
+}

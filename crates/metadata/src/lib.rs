@@ -1,0 +1,25 @@
+//! The metadata state machine, with placement and rebalancing as pure functions.
+//!
+//! The metadata says where replicas should be. Each Raft group's own configuration says where they are, and its leader
+//! reports that back. No read or write of a document waits for this group.
+//!
+//! Invariants:
+//! - Group ids are never reused, and a collection's shards have consecutive ones.
+//! - Applying a command twice has no further effect, so a proposer may always retry.
+//! - A target has exactly the collection's replica count, on distinct nodes.
+
+mod apply;
+mod command;
+mod placement;
+mod rebalance;
+mod state;
+mod state_machine;
+mod topology;
+mod voters;
+
+pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
+pub use rebalance::{Liveness, plan_moves};
+pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
+pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
+pub use topology::Topology;
+pub use voters::plan_metadata_voters;

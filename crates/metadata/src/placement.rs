@@ -1,0 +1,111 @@
+//! The initial placement of a collection, and the load figures that rebalancing shares with it.
+
+use std::collections::BTreeMap;
+
+use raftsearch_model::{CollectionSettings, NodeId};
+use raftsearch_multiraft::Target;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{ClusterState, ShardPlacement, Topology};
+
+/// With equal zones, a node shares its shards with at most this many nodes of each other zone. Fewer make a double
+/// failure less likely to cost a majority; more spread a dead node's load. See `journal/placement.md`.
+const SCATTER_WIDTH: usize = 4;
+
+/// How many replicas or leaderships each node has, of one collection and of all.
+#[derive(Default)]
+pub(crate) struct Loads {
+    collection: BTreeMap<NodeId, usize>,
+    total: BTreeMap<NodeId, usize>,
+}
+
+impl Loads {
+    /// Counts the nodes that `get_nodes` returns for each shard of every collection.
+    pub fn count_totals(state: &ClusterState, get_nodes: fn(&Target) -> &[NodeId]) -> Self {
+        let mut loads = Self::default();
+        let placements = state.collections.values().flat_map(|collection| &collection.shards);
+        for &node in placements.flat_map(|placement| get_nodes(&placement.target)) {
+            *loads.total.entry(node).or_default() += 1;
+        }
+        loads
+    }
+
+    /// Makes `nodes` the counts of the current collection.
+    pub fn select_collection(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.collection.clear();
+        nodes.for_each(|node| *self.collection.entry(node).or_default() += 1);
+    }
+
+    /// Returns the node's count for the current collection, then for all.
+    pub fn get_load(&self, node: NodeId) -> (usize, usize) {
+        let get_count = |counts: &BTreeMap<NodeId, usize>| counts.get(&node).copied().unwrap_or_default();
+        (get_count(&self.collection), get_count(&self.total))
+    }
+
+    pub fn add(&mut self, node: NodeId, change: isize) {
+        for counts in [&mut self.collection, &mut self.total] {
+            let count = counts.entry(node).or_default();
+            *count = count.saturating_add_signed(change);
+        }
+    }
+
+    /// Returns whether a transfer from `source` to `destination` evens out the collection, or evens out the totals and
+    /// leaves the collection as even. Such transfers never cycle.
+    pub fn is_improvement(&self, source: NodeId, destination: NodeId) -> bool {
+        let (source, destination) = (self.get_load(source), self.get_load(destination));
+        source > (destination.0 + 1, destination.1 + 1)
+    }
+
+    /// Returns the least loaded of `nodes`. Ties follow one of a few fixed permutations, which bounds a node's peers.
+    pub fn find_least_loaded(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        nodes.min_by_key(|&node| {
+            let load = self.get_load(node);
+            (load, xxh3_64_with_seed(&node.to_le_bytes(), (load.0 % SCATTER_WIDTH) as u64))
+        })
+    }
+}
+
+pub(crate) fn get_voters(target: &Target) -> &[NodeId] {
+    &target.voters
+}
+
+pub(crate) fn get_leaders(target: &Target) -> &[NodeId] {
+    target.preferred_leader.as_slice()
+}
+
+/// Places every shard of a new collection. The cluster must have at least `settings.replicas` active nodes.
+pub(crate) fn place_shards(
+    state: &ClusterState,
+    settings: &CollectionSettings,
+    down_nodes: &[NodeId],
+) -> Vec<ShardPlacement> {
+    let replica_count = settings.replicas as usize;
+    let topology = Topology::new(state, |_| false);
+    let domain_limit = topology.compute_domain_limit(replica_count);
+    let mut replica_loads = Loads::count_totals(state, get_voters);
+    let mut leader_loads = Loads::count_totals(state, get_leaders);
+    let is_up = |node: &NodeId| !down_nodes.contains(node);
+    let place_shard = |_| {
+        let mut voters = Vec::with_capacity(replica_count);
+        while voters.len() < replica_count {
+            let allowed = || topology.iter_nodes().filter(|&node| topology.is_allowed(node, &voters, domain_limit));
+            let node = replica_loads
+                .find_least_loaded(allowed().filter(is_up))
+                .or_else(|| replica_loads.find_least_loaded(allowed()))
+                .expect("the domain limit admits `replicas` nodes");
+            replica_loads.add(node, 1);
+            voters.push(node);
+        }
+        // The nodes that are up come first, and there is always a first voter.
+        let leader = leader_loads.find_least_loaded(voters.iter().copied().filter(is_up)).unwrap_or(voters[0]);
+        leader_loads.add(leader, 1);
+        voters.sort_unstable();
+        ShardPlacement {
+            initial_members: voters.iter().map(|node| (*node, state.nodes[node].disk)).collect(),
+            current_nodes: voters.clone(),
+            configuration_index: 0,
+            target: Target { voters, preferred_leader: Some(leader), ..Target::default() },
+        }
+    };
+    (0..settings.shards).map(place_shard).collect()
+}

@@ -1,0 +1,162 @@
+//! The replicated description of a cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use raftsearch_model::{CollectionId, CollectionSettings, LogIndex, NodeId, get_epoch};
+use raftsearch_multiraft::{DiskId, GroupId, Target};
+use serde::{Deserialize, Serialize};
+
+/// The number of placement groups that nodes without a zone are divided into.
+pub(crate) const PLACEMENT_GROUP_COUNT: u8 = 3;
+
+/// A member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// The address that peers dial.
+    pub address: String,
+    /// The zone that the operator gave.
+    pub zone: Option<String>,
+    /// The node's disk when it last registered.
+    pub disk: DiskId,
+    /// Stands in for a missing zone.
+    pub placement_group: u8,
+    /// False for a founder that has not reported its zone yet.
+    pub is_registered: bool,
+    /// Whether the node's replicas are moving away so that it can leave.
+    pub is_draining: bool,
+}
+
+/// Where one shard's replicas should be, and where they are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlacement {
+    /// The replicas that founded the group.
+    pub initial_members: Vec<(NodeId, DiskId)>,
+    /// The membership that the group's leader moves to.
+    pub target: Target,
+    /// The nodes of the last reported configuration, learners included.
+    pub current_nodes: Vec<NodeId>,
+    /// The log index of that configuration in the shard's log.
+    pub configuration_index: LogIndex,
+}
+
+impl ShardPlacement {
+    /// Returns the target's voters, then the nodes that still have to leave.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let leaving_nodes = self.current_nodes.iter().filter(|node| !self.target.voters.contains(node));
+        self.target.voters.iter().chain(leaving_nodes).copied()
+    }
+
+    /// Returns whether the group has not yet reported that it reached its target.
+    pub fn is_moving(&self) -> bool {
+        self.current_nodes.len() != self.target.voters.len()
+            || self.target.voters.iter().any(|node| !self.current_nodes.contains(node))
+    }
+
+    /// Returns the shard's recovery epoch.
+    pub fn get_epoch(&self) -> u64 {
+        get_epoch(self.configuration_index)
+    }
+}
+
+/// A collection and its shards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Collection {
+    /// The unique id that tokens name.
+    pub id: CollectionId,
+    /// The name.
+    pub name: String,
+    /// The settings.
+    pub settings: CollectionSettings,
+    /// The group of shard 0.
+    pub first_group: u64,
+    /// Whether the shards are receiving their final entries.
+    pub is_dropping: bool,
+    /// The placements, by shard.
+    pub shards: Vec<ShardPlacement>,
+}
+
+impl Collection {
+    /// Returns each shard's group and placement.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ShardPlacement)> {
+        (self.first_group..).map(GroupId).zip(&self.shards)
+    }
+
+    fn get_shard_index(&self, group: GroupId) -> Option<usize> {
+        group.0.checked_sub(self.first_group).map(|shard| shard as usize).filter(|&shard| shard < self.shards.len())
+    }
+}
+
+/// The state of the metadata group at one log index.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// The last applied log index.
+    pub index: LogIndex,
+    /// The members.
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The disk of each node that has left. The node may join again only with another disk.
+    pub removed_nodes: BTreeMap<NodeId, DiskId>,
+    /// The collections, by name.
+    pub collections: BTreeMap<String, Arc<Collection>>,
+    /// The id of the next group to be created.
+    pub next_group: u64,
+    /// The log index at which a collection was last dropped.
+    pub last_drop_index: LogIndex,
+    /// The membership of the metadata group. Every node that does not vote is a learner.
+    pub metadata_target: Target,
+}
+
+impl ClusterState {
+    /// Returns the state before the first entry, from each founder's id, address and disk.
+    pub fn create_initial(founders: impl IntoIterator<Item = (NodeId, String, DiskId)>) -> Self {
+        let mut state = Self { next_group: GroupId::METADATA.0 + 1, ..Self::default() };
+        for (node, address, disk) in founders {
+            state.add_node(node, address, disk);
+        }
+        let voters = crate::plan_metadata_voters(&state, &crate::Liveness::default());
+        state.set_metadata_voters(voters);
+        state
+    }
+
+    /// Returns the placement of the shard whose group is `group`.
+    pub fn find_placement(&self, group: GroupId) -> Option<&ShardPlacement> {
+        self.collections.values().find_map(|collection| Some(&collection.shards[collection.get_shard_index(group)?]))
+    }
+
+    /// Returns whether `group` belonged to a collection that is gone.
+    pub fn is_group_dropped(&self, group: GroupId) -> bool {
+        group != GroupId::METADATA && group.0 < self.next_group && self.find_placement(group).is_none()
+    }
+
+    /// Returns whether `node` has, or is about to receive, a shard's replica or a vote in the metadata group.
+    pub fn is_node_needed(&self, node: NodeId) -> bool {
+        let mut placements = self.collections.values().flat_map(|collection| &collection.shards);
+        self.metadata_target.voters.contains(&node)
+            || placements.any(|placement| placement.iter_nodes().any(|other| other == node))
+    }
+
+    pub(crate) fn find_placement_mut(&mut self, group: GroupId) -> Option<&mut ShardPlacement> {
+        self.collections.values_mut().find_map(|collection| {
+            let shard = collection.get_shard_index(group)?;
+            Some(&mut Arc::make_mut(collection).shards[shard])
+        })
+    }
+
+    /// Adds an unregistered node to the smallest placement group.
+    pub(crate) fn add_node(&mut self, node: NodeId, address: String, disk: DiskId) {
+        let count_members = |group: &u8| {
+            self.nodes.values().filter(|record| record.placement_group == *group && !record.is_draining).count()
+        };
+        let placement_group = (0..PLACEMENT_GROUP_COUNT).min_by_key(count_members).unwrap_or_default();
+        let record =
+            NodeRecord { address, zone: None, disk, placement_group, is_registered: false, is_draining: false };
+        self.nodes.insert(node, record);
+    }
+
+    /// Makes every node outside `voters` a learner, under a new target version.
+    pub(crate) fn set_metadata_voters(&mut self, voters: Vec<NodeId>) {
+        let learners = self.nodes.keys().copied().filter(|node| !voters.contains(node)).collect();
+        let version = self.metadata_target.version + 1;
+        self.metadata_target = Target { version, voters, learners, preferred_leader: None };
+    }
+}

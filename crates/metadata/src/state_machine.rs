@@ -1,0 +1,61 @@
+//! Connects [`ClusterState`] to its Raft group.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use raftsearch_model::LogIndex;
+use raftsearch_multiraft::{Checkpoint, Reader, StateMachine};
+use raftsearch_runtime::BoxFuture;
+
+use crate::ClusterState;
+use crate::command::{decode_versioned, encode_versioned};
+
+/// Returns the metadata group's descriptor, which is its initial state.
+pub fn encode_descriptor(initial_state: &ClusterState) -> Bytes {
+    encode_versioned(initial_state)
+}
+
+/// The read side of a metadata replica.
+pub struct MetadataReader(ArcSwap<ClusterState>);
+
+impl MetadataReader {
+    /// Returns the last published state.
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        self.0.load_full()
+    }
+}
+
+/// One replica of the metadata group.
+pub struct MetadataStateMachine {
+    state: ClusterState,
+    reader: Arc<MetadataReader>,
+}
+
+impl MetadataStateMachine {
+    /// Opens the state of `checkpoint`, or else the initial state in `descriptor`.
+    pub fn open(descriptor: &Bytes, checkpoint: Option<&Checkpoint>) -> anyhow::Result<Self> {
+        let state: ClusterState = decode_versioned(checkpoint.map_or(descriptor, |checkpoint| &checkpoint.data))?;
+        Ok(Self { reader: Arc::new(MetadataReader(ArcSwap::from_pointee(state.clone()))), state })
+    }
+}
+
+impl StateMachine for MetadataStateMachine {
+    fn apply(&mut self, index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes> {
+        Ok(encode_versioned(&self.state.apply_command(index, decode_versioned(data)?)))
+    }
+
+    fn publish(&mut self, applied_index: LogIndex) {
+        self.state.index = applied_index;
+        self.reader.0.store(Arc::new(self.state.clone()));
+    }
+
+    fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>> {
+        let state = self.reader.get_state();
+        Box::pin(async move { Ok(Checkpoint { data: encode_versioned(&state), files: Vec::new() }) })
+    }
+
+    fn get_reader(&self) -> Reader {
+        self.reader.clone()
+    }
+}

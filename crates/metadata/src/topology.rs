@@ -1,0 +1,74 @@
+//! The failure domains over which a group's replicas are spread.
+
+use std::collections::BTreeMap;
+
+use raftsearch_model::NodeId;
+
+use crate::ClusterState;
+use crate::state::PLACEMENT_GROUP_COUNT;
+
+/// Placement groups count as zones only if each has this many nodes. A lone node would have to hold every shard.
+const MIN_PLACEMENT_GROUP_SIZE: usize = 2;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Domain<'a> {
+    Zone(&'a str),
+    PlacementGroup(u8),
+    Node(NodeId),
+}
+
+/// The nodes that may receive replicas, each with its failure domain: its zone, else its placement group, else itself.
+pub struct Topology {
+    domains: BTreeMap<NodeId, usize>,
+    domain_sizes: Vec<usize>,
+}
+
+impl Topology {
+    /// Describes the nodes of `state` that are neither draining nor excluded.
+    pub fn new(state: &ClusterState, is_excluded: impl Fn(NodeId) -> bool) -> Self {
+        let nodes: Vec<_> =
+            state.nodes.iter().filter(|&(&node, record)| !record.is_draining && !is_excluded(node)).collect();
+        let uses_groups = (0..PLACEMENT_GROUP_COUNT).all(|group| {
+            let members = nodes.iter().filter(|(_, record)| record.zone.is_none() && record.placement_group == group);
+            members.count() >= MIN_PLACEMENT_GROUP_SIZE
+        });
+        let mut indexes = BTreeMap::new();
+        let mut topology = Self { domains: BTreeMap::new(), domain_sizes: Vec::new() };
+        for (&node, record) in nodes {
+            let domain = match &record.zone {
+                Some(zone) => Domain::Zone(zone),
+                None if uses_groups => Domain::PlacementGroup(record.placement_group),
+                None => Domain::Node(node),
+            };
+            let next_index = indexes.len();
+            let index = *indexes.entry(domain).or_insert(next_index);
+            topology.domain_sizes.resize(indexes.len(), 0);
+            topology.domain_sizes[index] += 1;
+            topology.domains.insert(node, index);
+        }
+        topology
+    }
+
+    /// Returns a number that is equal for the nodes of one domain, or `None` if `node` may not receive replicas.
+    pub fn get_domain(&self, node: NodeId) -> Option<usize> {
+        self.domains.get(&node).copied()
+    }
+
+    pub(crate) fn iter_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.domains.keys().copied()
+    }
+
+    /// Returns the fewest replicas per domain with which `replica_count` replicas fit.
+    pub(crate) fn compute_domain_limit(&self, replica_count: usize) -> usize {
+        let fits = |limit: &usize| self.domain_sizes.iter().map(|size| size.min(limit)).sum::<usize>() >= replica_count;
+        (1..replica_count).find(fits).unwrap_or(replica_count)
+    }
+
+    /// Returns whether `node` may hold a replica beside `others`, with at most `domain_limit` in its domain.
+    pub(crate) fn is_allowed(&self, node: NodeId, others: &[NodeId], domain_limit: usize) -> bool {
+        let domain = self.get_domain(node);
+        domain.is_some()
+            && !others.contains(&node)
+            && others.iter().filter(|&&other| self.get_domain(other) == domain).count() < domain_limit
+    }
+}

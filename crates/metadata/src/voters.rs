@@ -1,0 +1,32 @@
+//! Chooses the voters of the metadata group.
+
+use raftsearch_model::NodeId;
+
+use crate::{ClusterState, Liveness, Topology};
+
+const SMALL_VOTER_COUNT: usize = 3;
+const LARGE_VOTER_COUNT: usize = 5;
+
+/// Returns, in ascending order, five voters if there are that many nodes and else up to three, spread over the failure
+/// domains. Current voters stay where they can. A voter is never dropped for being dead without a replacement.
+pub fn plan_metadata_voters(state: &ClusterState, liveness: &Liveness) -> Vec<NodeId> {
+    let topology = Topology::new(state, |_| false);
+    let node_count = topology.iter_nodes().len();
+    let voter_count =
+        if node_count >= LARGE_VOTER_COUNT { LARGE_VOTER_COUNT } else { node_count.min(SMALL_VOTER_COUNT) };
+    let domain_limit = topology.compute_domain_limit(voter_count);
+    let mut candidates: Vec<_> = topology.iter_nodes().collect();
+    candidates.sort_by_key(|node| {
+        let is_voter = state.metadata_target.voters.contains(node);
+        let is_unfit = if is_voter { &liveness.dead_nodes } else { &liveness.down_nodes }.contains(node);
+        (is_unfit, !is_voter)
+    });
+    let mut voters = Vec::new();
+    for node in candidates {
+        if voters.len() < voter_count && topology.is_allowed(node, &voters, domain_limit) {
+            voters.push(node);
+        }
+    }
+    voters.sort_unstable();
+    voters
+}

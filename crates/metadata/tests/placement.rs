@@ -1,0 +1,185 @@
+//! Placement and rebalancing, driven through the commands that a cluster would commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::prelude::*;
+use raftsearch_metadata::*;
+use raftsearch_model::{CollectionRequest, ErrorCode, NodeId, Result};
+
+const MAX_INCOMING_COUNT: usize = 8;
+
+fn apply(state: &mut ClusterState, command: Command) -> Result<Outcome> {
+    state.index += 1;
+    state.apply_command(state.index, command)
+}
+
+fn register_node(state: &mut ClusterState, node: NodeId, zone: Option<String>) -> Outcome {
+    apply(state, Command::RegisterNode { node, address: format!("host{node}:1"), zone, disk: node }).unwrap()
+}
+
+fn get_zone(node: NodeId, zone_count: u64) -> Option<String> {
+    node.checked_rem(zone_count).map(|zone| format!("zone-{zone}"))
+}
+
+fn create_cluster(node_count: u64, zone_count: u64) -> ClusterState {
+    let mut state = ClusterState::create_initial((1..=node_count).map(|node| (node, String::new(), node)));
+    for node in 1..=node_count {
+        register_node(&mut state, node, get_zone(node, zone_count));
+    }
+    state
+}
+
+fn build_creation(state: &ClusterState, shards: Option<u32>, replicas: Option<u32>) -> Command {
+    let request = CollectionRequest { shards, replicas, ..CollectionRequest::new(8) };
+    let (id, name) = (state.index, "tickets".to_owned());
+    Command::CreateCollection { id, name, request, analyzer_version: 1, down_nodes: vec![], base_index: state.index }
+}
+
+fn create_collection(state: &mut ClusterState, shards: Option<u32>, replicas: Option<u32>) -> Result<Outcome> {
+    apply(state, build_creation(state, shards, replicas))
+}
+
+/// Plans and completes moves until none is left, and returns how many replicas moved.
+fn settle(state: &mut ClusterState, liveness: &Liveness) -> usize {
+    let mut moved_count = 0;
+    for _ in 0..10_000 {
+        let moves = plan_moves(state, liveness, MAX_INCOMING_COUNT);
+        if moves.is_empty() {
+            return moved_count;
+        }
+        let mut incoming_counts = BTreeMap::<NodeId, usize>::new();
+        let mut reports = Vec::new();
+        for change in &moves {
+            let old_voters = &state.find_placement(change.group).unwrap().target.voters;
+            let arrivals: Vec<_> = change.voters.iter().filter(|node| !old_voters.contains(node)).collect();
+            assert!(arrivals.len() <= 1);
+            assert_eq!(BTreeSet::from_iter(&change.voters).len(), old_voters.len());
+            assert!(change.voters.contains(&change.preferred_leader));
+            arrivals.iter().for_each(|&&node| *incoming_counts.entry(node).or_default() += 1);
+            reports.push(ConfigurationReport { group: change.group, index: state.index, nodes: change.voters.clone() });
+        }
+        assert!(incoming_counts.values().all(|&count| count <= MAX_INCOMING_COUNT));
+        moved_count += incoming_counts.values().sum::<usize>();
+        apply(state, Command::ApplyMoves(moves)).unwrap();
+        apply(state, Command::ReportConfigurations(reports)).unwrap();
+    }
+    panic!("the moves did not converge");
+}
+
+fn get_shards(state: &ClusterState) -> &[ShardPlacement] {
+    &state.collections["tickets"].shards
+}
+
+fn compute_spread(state: &ClusterState, is_counted: impl Fn(&ShardPlacement, NodeId) -> bool) -> usize {
+    let count_shards = |&node: &NodeId| get_shards(state).iter().filter(|shard| is_counted(shard, node)).count();
+    let counts: Vec<_> = state.nodes.keys().map(count_shards).collect();
+    counts.iter().max().unwrap() - counts.iter().min().unwrap()
+}
+
+fn assert_domains_apart(state: &ClusterState) {
+    let topology = Topology::new(state, |_| false);
+    for shard in get_shards(state) {
+        let domains: BTreeSet<_> = shard.target.voters.iter().filter_map(|&node| topology.get_domain(node)).collect();
+        assert_eq!(domains.len(), 3, "{shard:?}");
+    }
+}
+
+fn assert_even(state: &ClusterState) {
+    assert!(compute_spread(state, |shard, node| shard.target.voters.contains(&node)) <= 1);
+    assert!(compute_spread(state, |shard, node| shard.target.preferred_leader == Some(node)) <= 3);
+}
+
+#[test]
+fn each_third_of_a_large_cluster_holds_one_even_copy() {
+    for (node_count, zone_count, shard_count) in [(3, 0, 512), (90, 0, 512), (90, 3, 512), (300, 3, 4096)] {
+        let mut state = create_cluster(node_count, zone_count);
+        create_collection(&mut state, Some(shard_count), None).unwrap();
+        assert_eq!(settle(&mut state, &Liveness::default()), 0);
+        assert_domains_apart(&state);
+        assert_even(&state);
+        let shared_shards = get_shards(&state).iter().filter(|shard| shard.target.voters.contains(&1));
+        let peers: BTreeSet<_> = shared_shards.flat_map(|shard| &shard.target.voters).collect();
+        assert!(peers.len() <= 9, "node 1 shares shards with {peers:?}");
+    }
+}
+
+#[test]
+fn growing_from_three_to_nine_nodes_moves_only_the_surplus() {
+    let mut state = create_cluster(3, 0);
+    create_collection(&mut state, Some(510), None).unwrap();
+    for node in 4..=9 {
+        register_node(&mut state, node, None);
+    }
+    assert_eq!(settle(&mut state, &Liveness::default()), 1020);
+    assert_domains_apart(&state);
+    assert_even(&state);
+}
+
+#[test]
+fn down_node_keeps_its_replicas_until_it_is_dead() {
+    let mut state = create_cluster(6, 3);
+    create_collection(&mut state, Some(24), None).unwrap();
+    let mut liveness = Liveness { down_nodes: [1].into(), ..Liveness::default() };
+    assert_eq!(settle(&mut state, &liveness), 0);
+    liveness.dead_nodes.insert(1);
+    assert_eq!(settle(&mut state, &liveness), 12);
+    assert_domains_apart(&state);
+    assert!(!plan_metadata_voters(&state, &liveness).contains(&1));
+}
+
+#[test]
+fn drain_is_refused_without_a_node_for_the_replicas() {
+    let mut state = create_cluster(3, 0);
+    create_collection(&mut state, None, None).unwrap();
+    assert_eq!(apply(&mut state, Command::DrainNode(1)).unwrap_err().code, ErrorCode::InvalidRequest);
+    assert_eq!(apply(&mut state, Command::DrainNode(7)).unwrap_err().code, ErrorCode::NotFound);
+}
+
+#[test]
+fn repeated_creation_needs_equal_settings() {
+    let mut state = create_cluster(2, 0);
+    create_collection(&mut state, None, None).unwrap();
+    let settings = &state.collections["tickets"].settings;
+    assert_eq!((settings.shards, settings.replicas), (8, 2));
+    register_node(&mut state, 3, None);
+    assert_eq!(create_collection(&mut state, None, None), Ok(Outcome::Done));
+    assert_eq!(create_collection(&mut state, Some(9), None).unwrap_err().code, ErrorCode::AlreadyExists);
+}
+
+#[test]
+fn late_duplicate_does_not_revive_a_dropped_collection() {
+    let mut state = create_cluster(3, 0);
+    let creation = build_creation(&state, None, None);
+    apply(&mut state, creation.clone()).unwrap();
+    let id = state.collections["tickets"].id;
+    apply(&mut state, Command::FinishDrop(id)).unwrap();
+    assert_eq!(apply(&mut state, creation), Ok(Outcome::Outdated));
+    assert!(state.collections.is_empty());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn drained_node_leaves_with_domains_apart(
+        node_count in 6..14u64,
+        has_zones: bool,
+        shard_count in 1..60u32,
+        drained_node in 1..=6u64,
+    ) {
+        let zone_count = if has_zones { 3 } else { 0 };
+        let mut state = create_cluster(node_count, zone_count);
+        create_collection(&mut state, Some(shard_count), None).unwrap();
+        apply(&mut state, Command::DrainNode(drained_node)).unwrap();
+        settle(&mut state, &Liveness::default());
+        let voters = plan_metadata_voters(&state, &Liveness::default());
+        let base_version = state.metadata_target.version;
+        apply(&mut state, Command::SetMetadataVoters { base_version, voters }).unwrap();
+        apply(&mut state, Command::RemoveNode(drained_node)).unwrap();
+
+        prop_assert!(!state.nodes.contains_key(&drained_node));
+        prop_assert_eq!(state.metadata_target.voters.len(), 5);
+        assert_domains_apart(&state);
+        prop_assert_eq!(register_node(&mut state, drained_node, None), Outcome::NodeRemoved);
+    }
+}
