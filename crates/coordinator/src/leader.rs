@@ -1,0 +1,166 @@
+//! Finds a group's leader and calls it, across elections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::Mutex;
+use raftsearch_model::NodeId;
+use raftsearch_runtime::Instant;
+use smallvec::SmallVec;
+
+use crate::protocol::{LeaderAction, LeaderReply, Refusal, Request, Response};
+use crate::routes::Placement;
+use crate::{CallError, Coordinator};
+
+/// The first and the longest wait after every replica was asked in vain.
+const MIN_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_BACKOFF: Duration = Duration::from_millis(20);
+/// How often a pending call checks whether its node is still alive and still leads.
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
+/// How long the first attempt waits for a live node. Each further attempt waits twice as long.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How to reach one Raft group.
+pub struct GroupRoute {
+    group: u64,
+    placement: ArcSwap<Placement>,
+    /// The node that last answered as the leader.
+    last_leader: Mutex<Option<NodeId>>,
+}
+
+impl GroupRoute {
+    /// Creates a route without nodes.
+    pub fn new(group: u64) -> Self {
+        Self { group, placement: ArcSwap::default(), last_leader: Mutex::new(None) }
+    }
+
+    /// Replaces the group's nodes.
+    pub fn set_placement(&self, placement: Placement) {
+        if **self.placement.load() != placement {
+            self.placement.store(Arc::new(placement));
+        }
+    }
+
+    pub(crate) fn get_placement(&self) -> Guard<Arc<Placement>> {
+        self.placement.load()
+    }
+}
+
+/// Why a [`LeaderAction`] failed. Only after `Unknown` may a proposal still commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaderFailure {
+    /// No leader with a majority was found.
+    NoQuorum,
+    /// The leader is overloaded.
+    Overloaded,
+    /// A disk is full.
+    DiskFull,
+    /// The group's collection was dropped.
+    Dropped,
+    /// An attempt to propose has no known outcome.
+    Unknown,
+}
+
+impl Coordinator {
+    /// Performs `action` on the leader of `route`. It waits for an election until `deadline`, but fails at once if no
+    /// replica has contact with a majority. A proposal with an unresolved attempt is retried until `deadline`.
+    pub async fn call_leader(
+        &self,
+        route: &GroupRoute,
+        action: LeaderAction,
+        deadline: Instant,
+    ) -> Result<LeaderReply, LeaderFailure> {
+        let is_proposal = matches!(action, LeaderAction::Propose(_));
+        let mut is_unresolved = false;
+        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
+        let mut backoff = MIN_BACKOFF;
+        let mut asked = SmallVec::<[NodeId; 6]>::new();
+        let mut may_have_leader = false;
+        let mut hint = None;
+        let failure = loop {
+            if self.runtime.now() >= deadline {
+                break LeaderFailure::NoQuorum;
+            }
+            let Some(node) = self.choose_leader(route, hint.take(), &asked) else {
+                if !may_have_leader && !is_unresolved {
+                    break LeaderFailure::NoQuorum;
+                }
+                self.runtime.clock.sleep_until(deadline.min(self.runtime.now() + backoff)).await;
+                backoff = MAX_BACKOFF.min(backoff * 2);
+                asked.clear();
+                may_have_leader = false;
+                continue;
+            };
+            asked.push(node);
+            let attempt_deadline = deadline.min(self.runtime.now() + attempt_timeout);
+            let refusal = match self.attempt_call(route.group, node, action.clone(), attempt_deadline).await {
+                Ok(Response::Leader(Ok(reply))) => {
+                    *route.last_leader.lock() = Some(node);
+                    return Ok(reply);
+                }
+                Ok(Response::Leader(Err(refusal))) => refusal,
+                Ok(Response::Dropped) => break LeaderFailure::Dropped,
+                Ok(Response::Overloaded) => Refusal::Overloaded,
+                Err(CallError::NotSent) => Refusal::NoQuorum,
+                Ok(_) | Err(CallError::NoResponse) => Refusal::Unknown,
+            };
+            match refusal {
+                Refusal::NotLeader(leader) => (hint, may_have_leader) = (leader, true),
+                Refusal::Overloaded if !is_unresolved => break LeaderFailure::Overloaded,
+                Refusal::DiskFull if !is_unresolved => break LeaderFailure::DiskFull,
+                Refusal::NoQuorum | Refusal::Overloaded | Refusal::DiskFull => {}
+                Refusal::Unknown => {
+                    is_unresolved |= is_proposal;
+                    may_have_leader = true;
+                    attempt_timeout = attempt_timeout.saturating_mul(2);
+                }
+            }
+        };
+        Err(if is_unresolved { LeaderFailure::Unknown } else { failure })
+    }
+
+    /// Returns the live node that is most likely to lead, among those not yet `asked`.
+    pub(crate) fn choose_leader(&self, route: &GroupRoute, hint: Option<NodeId>, asked: &[NodeId]) -> Option<NodeId> {
+        let is_candidate = |node: &NodeId| !asked.contains(node) && self.cluster.is_node_alive(*node);
+        hint.filter(is_candidate)
+            .or_else(|| self.cluster.get_known_leader(route.group).filter(is_candidate))
+            .or_else(|| route.last_leader.lock().filter(is_candidate))
+            .or_else(|| route.get_placement().nodes.iter().copied().find(is_candidate))
+    }
+
+    /// Calls `node`, and stops waiting if another node takes over `group`.
+    async fn attempt_call(
+        &self,
+        group: u64,
+        node: NodeId,
+        action: LeaderAction,
+        deadline: Instant,
+    ) -> Result<Response, CallError> {
+        let first_leader = self.cluster.get_known_leader(group);
+        let is_replaced = || {
+            let leader = self.cluster.get_known_leader(group);
+            leader != first_leader && leader.is_some_and(|leader| leader != node)
+        };
+        self.supervise_call(node, Request::Leader { group, action }, deadline, is_replaced).await
+    }
+
+    /// Calls `node`, and stops waiting if it dies or `is_obsolete` returns true.
+    pub(crate) async fn supervise_call(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: Instant,
+        is_obsolete: impl Fn() -> bool,
+    ) -> Result<Response, CallError> {
+        let mut call = self.cluster.call(node, request, deadline);
+        loop {
+            if let Ok(result) = self.runtime.timeout_at(self.runtime.now() + SUPERVISION_INTERVAL, &mut call).await {
+                return result;
+            }
+            if is_obsolete() || !self.cluster.is_node_alive(node) {
+                return Err(CallError::NoResponse);
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Routes writes and reads; scatters, hedges, merges, fuses, fetches and validates searches.
+//!
+//! The coordinator keeps no durable state and reaches every replica, local ones included, through [`Cluster`].
+//!
+//! Invariants:
+//! - A write is reported as refused only if no attempt of it can have reached a log.
+//! - A search takes each shard from exactly one view, and names every shard that it does not cover.
+//! - Routes, leader hints and node health only decide whom to ask. No answer depends on their being right.
+
+mod attempts;
+mod health;
+mod leader;
+pub mod protocol;
+mod read;
+mod routes;
+mod search;
+mod status;
+mod write;
+
+use std::sync::Arc;
+
+use raftsearch_model::NodeId;
+use raftsearch_runtime::{BoxFuture, Instant, Runtime};
+
+pub use leader::{GroupRoute, LeaderFailure};
+pub use routes::{CollectionRoutes, Placement};
+
+use crate::health::NodeHealth;
+use crate::protocol::{Request, Response};
+
+/// Why a call has no response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallError {
+    /// The request certainly did not reach the node.
+    NotSent,
+    /// The request may have reached the node.
+    NoResponse,
+}
+
+/// The coordinator's access to the nodes of its cluster.
+pub trait Cluster: Send + Sync {
+    /// Sends `request` to `node`, which may be this node, and waits for the response until `deadline`.
+    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>>;
+
+    /// Returns whether the failure detector considers `node` alive.
+    fn is_node_alive(&self, node: NodeId) -> bool;
+
+    /// Returns the leader of `group` according to this node's replica, if it has one.
+    fn get_known_leader(&self, group: u64) -> Option<NodeId>;
+}
+
+/// One node's coordinator.
+pub struct Coordinator {
+    runtime: Runtime,
+    cluster: Arc<dyn Cluster>,
+    node_id: NodeId,
+    /// Tells this process's write attempts apart from those of the node's earlier processes.
+    session: u64,
+    attempt_sequence: attempts::Sequence,
+    health: NodeHealth,
+    search_metrics: search::SearchMetrics,
+}
+
+impl Coordinator {
+    /// Creates the coordinator of node `node_id`.
+    pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId) -> Self {
+        Self {
+            session: runtime.random.generate_u64(),
+            runtime,
+            cluster,
+            node_id,
+            attempt_sequence: attempts::Sequence::default(),
+            health: NodeHealth::default(),
+            search_metrics: search::SearchMetrics::new(),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The requests that a coordinator sends to a node, and their responses.
+//!
+//! A collection is named by the Raft group of its shard 0. Its shards have consecutive group ids, which are never reused.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_index::{Candidates, Query, RowAddress, View};
+use raftsearch_model::{Document, DocumentKey, LogIndex, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A request to a node.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// Searches some of the node's replicas.
+    Search(SearchCall),
+    /// Fetches and validates the hits of a search.
+    Confirm(ConfirmCall),
+    /// Asks the leader of a group.
+    Leader {
+        /// The Raft group.
+        group: u64,
+        /// What the leader does.
+        action: LeaderAction,
+    },
+    /// Reports the state of the node's replicas of a collection.
+    Describe {
+        /// The collection's first group.
+        collection: u64,
+        /// Whether each replica computes its digest.
+        with_digest: bool,
+    },
+}
+
+/// A node's response. Its variant matches the request's, or is one of the last two.
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    /// The response to [`Request::Search`].
+    Search(SearchReply),
+    /// The response to [`Request::Confirm`].
+    Confirm(ConfirmReply),
+    /// The response to [`Request::Leader`].
+    Leader(Result<LeaderReply, Refusal>),
+    /// The response to [`Request::Describe`].
+    Describe(Vec<ReplicaReport>),
+    /// The collection was dropped. The request had no effect.
+    Dropped,
+    /// The node has no capacity for the request. The request had no effect.
+    Overloaded,
+}
+
+/// The views that one search uses on one node, in the order of the searched shards.
+pub type PinnedViews = Arc<[Arc<View>]>;
+
+/// A reference to the views of an earlier [`SearchCall`].
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Pin {
+    /// The views stay on the searched node until the search's deadline.
+    Remote {
+        /// That deadline on the searched node's clock.
+        expiry: u64,
+        /// A number that the node never uses again.
+        id: u64,
+    },
+    /// The searched node is the coordinator, which holds the views itself.
+    #[serde(skip)]
+    Local(PinnedViews),
+}
+
+/// One node's part of a search.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SearchCall {
+    /// The collection's first group.
+    pub collection: u64,
+    /// The shards to search, in ascending order.
+    pub shards: Arc<[ShardId]>,
+    /// The log indexes that some of `shards` must have reached, in ascending shard order.
+    pub minimum_indexes: Vec<(ShardId, LogIndex)>,
+    /// How long the node may wait for `minimum_indexes`.
+    pub wait_ms: u32,
+    /// Whether a replica must have heard from a majority lately.
+    pub requires_quorum: bool,
+    /// The views to search again. If they have expired, the node takes new ones.
+    pub pin: Option<Pin>,
+    /// The query.
+    pub query: Arc<Query>,
+}
+
+/// Why a node left a shard out of a search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Omission {
+    /// The node has no replica, or its replica is recovering or has no contact with a majority.
+    Unavailable,
+    /// The replica did not reach its minimum index in time.
+    Lagging,
+}
+
+/// One node's candidates.
+#[derive(Serialize, Deserialize)]
+pub struct SearchReply {
+    /// The requested shards that were not searched, in ascending order.
+    pub omissions: Vec<(ShardId, Omission)>,
+    /// The log index of each searched shard's view. A candidate's `view` indexes this list.
+    pub positions: Vec<LogIndex>,
+    /// The searched views.
+    pub pin: Pin,
+    /// The candidates of both rankings.
+    pub candidates: Candidates,
+}
+
+/// Documents to read from pinned views.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fetch {
+    /// The views.
+    pub pin: Pin,
+    /// The shard, the index of its view and the row of each document.
+    pub rows: Vec<(ShardId, u32, RowAddress)>,
+}
+
+/// Asks a voter whether some documents were written after a view.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Check {
+    /// The shard.
+    pub shard: ShardId,
+    /// The log index of the view in which the documents are live.
+    pub position: LogIndex,
+    /// The documents. With none, the check only shows that the collection was not dropped.
+    pub keys: SmallVec<[DocumentKey; 1]>,
+}
+
+/// One node's part of fetching and validating a search's hits.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ConfirmCall {
+    /// The collection's first group.
+    pub collection: u64,
+    /// The documents to return.
+    pub fetches: Vec<Fetch>,
+    /// Whether the documents carry their vectors.
+    pub include_vector: bool,
+    /// The validations.
+    pub checks: Vec<Check>,
+}
+
+/// A replica's answer to a [`Check`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// Neither the state nor the log of this voter has a later write to the documents, or a later configuration.
+    Current {
+        /// The log index of the voter's configuration, which is not joint.
+        configuration_index: LogIndex,
+        /// The number of voters in that configuration.
+        voter_count: u32,
+    },
+    /// A later write to one of the documents is committed, at or before `applied_index`.
+    Stale {
+        /// The voter's applied index.
+        applied_index: LogIndex,
+    },
+    /// The log has a later write or a configuration change whose fate only a leader knows.
+    Undecided,
+    /// The node has no replica that may vote.
+    Abstain,
+}
+
+/// The response to a [`ConfirmCall`].
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmReply {
+    /// The documents of each fetch, or `None` if its views have expired or cannot be read.
+    pub documents: Vec<Option<Vec<Document>>>,
+    /// The vote on each check.
+    pub votes: Vec<Vote>,
+}
+
+/// What only a group's leader can do.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum LeaderAction {
+    /// Appends a command to the log and returns its output. Applying the command twice must be harmless.
+    Propose(Bytes),
+    /// Returns a log index that covers every write acknowledged so far.
+    ReadIndex,
+    /// Reads a document linearizably.
+    Get(DocumentKey),
+}
+
+/// The result of a [`LeaderAction`].
+#[derive(Serialize, Deserialize)]
+pub struct LeaderReply {
+    /// The index of the proposed entry, or the read index.
+    pub index: LogIndex,
+    /// The state machine's output for a proposal.
+    pub output: Bytes,
+    /// The document that a get found.
+    pub document: Option<Box<Document>>,
+}
+
+/// Why a [`LeaderAction`] has no result. Only after `Unknown` may a proposal still commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The replica is not the leader, but its group may have or elect one.
+    NotLeader(Option<NodeId>),
+    /// The node has no replica of the group, or its replica has no contact with a majority.
+    NoQuorum,
+    /// The leader has too much uncommitted or unindexed data.
+    Overloaded,
+    /// A disk is full.
+    DiskFull,
+    /// The proposal was appended, and its fate is not known.
+    Unknown,
+}
+
+/// The state of one replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The shard.
+    pub shard: ShardId,
+    /// Whether the replica leads its group.
+    pub is_leader: bool,
+    /// Whether the replica serves searches.
+    pub is_ready: bool,
+    /// The log index of the replica's view.
+    pub applied_index: LogIndex,
+    /// The live documents of the view.
+    pub document_count: u64,
+    /// The view's digest, on request.
+    pub digest: Option<String>,
+}

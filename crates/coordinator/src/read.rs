@@ -1,0 +1,48 @@
+//! Linearizable reads through a shard's leader.
+
+use futures::future::join_all;
+use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, LogIndex, Result, ShardId};
+use raftsearch_runtime::Instant;
+
+use crate::protocol::LeaderAction;
+use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+impl Coordinator {
+    /// Returns the current version of a document.
+    pub async fn get_document(
+        &self,
+        routes: &CollectionRoutes,
+        key: &DocumentKey,
+        deadline: Instant,
+    ) -> Result<Document> {
+        let shard = key.compute_shard(routes.settings.shards);
+        match self.call_leader(routes.get_group(shard), LeaderAction::Get(key.clone()), deadline).await {
+            Ok(reply) => reply
+                .document
+                .map(|document| *document)
+                .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("document `id` \"{}\" does not exist", key.id))),
+            Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
+            Err(LeaderFailure::Overloaded) => {
+                Err(Error::new(ErrorCode::Overloaded, format!("the leader of shard {shard} is overloaded")))
+            }
+            Err(_) => Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard])),
+        }
+    }
+
+    /// Returns, for each of `shards`, a log index that covers every write acknowledged before this call, or `None` if
+    /// the shard has no leader with a majority.
+    pub(crate) async fn get_read_indexes(
+        &self,
+        routes: &CollectionRoutes,
+        shards: &[ShardId],
+        deadline: Instant,
+    ) -> Result<Vec<Option<LogIndex>>> {
+        let calls =
+            shards.iter().map(|&shard| self.call_leader(routes.get_group(shard), LeaderAction::ReadIndex, deadline));
+        let results = join_all(calls).await.into_iter().map(|result| match result {
+            Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
+            result => Ok(result.ok().map(|reply| reply.index)),
+        });
+        results.collect()
+    }
+}

@@ -1,0 +1,304 @@
+//! Asks nodes for candidates until every shard is in a part or abandoned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use raftsearch_index::Query;
+use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Result, ShardId};
+use raftsearch_runtime::{BoxFuture, Instant};
+
+use super::{Part, Search};
+use crate::CallError;
+use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
+
+/// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
+const FIRST_INDEX_WAIT: Duration = Duration::from_millis(8);
+/// The wait before the replicas of a shard are asked again after all have failed. It doubles with each retry.
+const FIRST_BACKOFF: Duration = Duration::from_millis(4);
+const MAX_DOUBLINGS: u32 = 4;
+/// The retries after which a partial search leaves out a shard whose replicas all refuse.
+const PARTIAL_RETRY_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CallState {
+    /// The call is expected to answer before this instant.
+    Active(Instant),
+    /// The call's shards went to other replicas, but its response is still welcome.
+    Hedged,
+    Finished,
+}
+
+struct Call {
+    node: NodeId,
+    shards: Arc<[ShardId]>,
+    query: Arc<Query>,
+    sent_at: Instant,
+    state: CallState,
+}
+
+/// The requests of one gathering step.
+struct Gathering<'s, 'a> {
+    search: &'s mut Search<'a>,
+    calls: Vec<Call>,
+    responses: FuturesUnordered<BoxFuture<'a, (usize, Result<Response, CallError>)>>,
+    /// Whether some shard may be neither in a part nor in an active call.
+    has_unassigned_shards: bool,
+    /// When the shards whose replicas have all failed are tried again.
+    retry_at: Option<Instant>,
+    retry_count: u32,
+    has_hedged: bool,
+}
+
+impl Search<'_> {
+    /// Completes `self.parts`. Each of `repeated_parts` is first searched again on its views, with its query.
+    pub(super) async fn gather_parts(&mut self, repeated_parts: Vec<Part>) -> Result<()> {
+        let runtime = &self.coordinator.runtime;
+        let mut step_deadline = self.compute_step_deadline();
+        let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
+        let mut gathering = Gathering {
+            search: self,
+            calls: Vec::new(),
+            responses: FuturesUnordered::new(),
+            has_unassigned_shards: true,
+            retry_at: None,
+            retry_count: 0,
+            has_hedged: false,
+        };
+        if is_first_step {
+            gathering.send_usual_requests();
+        }
+        for part in repeated_parts {
+            gathering.send_request(part.node, part.shards, part.query, Some(part.pin));
+        }
+        while !gathering.is_complete() {
+            let now = runtime.now();
+            if now >= step_deadline {
+                // Until the search's own deadline, the shards of tokens are still waited for.
+                let is_final = now >= gathering.search.deadline;
+                let mut shards = gathering.list_missing_shards(|_| false);
+                shards.retain(|&shard| is_final || gathering.search.is_optional(shard));
+                gathering.abandon_shards(shards)?;
+                step_deadline = gathering.search.deadline;
+                continue;
+            }
+            if std::mem::take(&mut gathering.has_unassigned_shards) {
+                gathering.assign_missing_shards(now)?;
+                continue;
+            }
+            let wake_at = gathering.get_next_timer().map_or(step_deadline, |timer| timer.min(step_deadline));
+            let response = async {
+                match gathering.responses.next().await {
+                    Some(response) => response,
+                    None => std::future::pending().await,
+                }
+            };
+            match runtime.timeout_at(wake_at, response).await {
+                Ok((call_index, response)) => gathering.handle_response(call_index, response)?,
+                Err(_) => gathering.handle_timers(runtime.now()),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Gathering<'_, '_> {
+    fn is_complete(&self) -> bool {
+        let covered_count: usize = self.search.parts.iter().map(|part| part.shards.len()).sum();
+        covered_count + self.search.abandoned_shards.len() == self.search.routes.shards.len()
+    }
+
+    /// Sends the precomputed requests, except to nodes that are dead or penalized.
+    fn send_usual_requests(&mut self) {
+        let coordinator = self.search.coordinator;
+        let now = coordinator.runtime.now();
+        let cover = self.search.routes.cover.load();
+        // A local request runs as soon as it is polled, so it goes last.
+        let is_remote = |node: NodeId| node != coordinator.node_id;
+        let remote = cover.assignments.iter().filter(|(node, _)| is_remote(*node));
+        let local = cover.assignments.iter().filter(|(node, _)| !is_remote(*node));
+        let mut assigned_count = 0;
+        for (node, shards) in remote.chain(local) {
+            if coordinator.is_responsive(*node, now) {
+                assigned_count += shards.len();
+                let query = self.search.queries.build_query(shards.len());
+                self.send_request(*node, shards.clone(), query, None);
+            }
+        }
+        self.has_unassigned_shards = assigned_count < self.search.routes.shards.len();
+    }
+
+    fn send_request(&mut self, node: NodeId, shards: Arc<[ShardId]>, query: Arc<Query>, pin: Option<Pin>) {
+        let Search { coordinator, routes, request, deadline, ref minimum_indexes, .. } = *self.search;
+        let minimum_indexes: Vec<_> = minimum_indexes
+            .iter()
+            .filter(|(shard, _)| shards.binary_search(shard).is_ok())
+            .map(|(&shard, &index)| (shard, index))
+            .collect();
+        let sent_at = coordinator.runtime.now();
+        let wait = if minimum_indexes.is_empty() { Duration::ZERO } else { self.scale_by_retries(FIRST_INDEX_WAIT) };
+        let wait = wait.min((deadline - sent_at) / 2);
+        let late_at =
+            if node == coordinator.node_id { deadline } else { sent_at + wait + coordinator.health.get_hedge_delay() };
+        let call = SearchCall {
+            collection: routes.first_group,
+            shards: shards.clone(),
+            minimum_indexes,
+            wait_ms: wait.as_millis() as u32,
+            requires_quorum: request.consistency == Consistency::Validated,
+            pin,
+            query: query.clone(),
+        };
+        let call_index = self.calls.len();
+        self.calls.push(Call { node, shards, query, sent_at, state: CallState::Active(late_at) });
+        self.responses.push(Box::pin(async move {
+            (call_index, coordinator.cluster.call(node, Request::Search(call), deadline).await)
+        }));
+    }
+
+    fn scale_by_retries(&self, duration: Duration) -> Duration {
+        duration * (1 << self.retry_count.min(MAX_DOUBLINGS))
+    }
+
+    /// Returns the shards that are in no part, are not abandoned, and are in no call that `is_awaited`.
+    fn list_missing_shards(&self, is_awaited: impl Fn(&Call) -> bool) -> Vec<ShardId> {
+        let mut is_missing = vec![true; self.search.routes.shards.len()];
+        let covered = self.search.parts.iter().flat_map(|part| part.shards.iter());
+        let awaited = self.calls.iter().filter(|call| is_awaited(call)).flat_map(|call| call.shards.iter());
+        for &shard in covered.chain(awaited).chain(&self.search.abandoned_shards) {
+            is_missing[shard as usize] = false;
+        }
+        (0..).zip(is_missing).filter_map(|(shard, is_missing)| is_missing.then_some(shard)).collect()
+    }
+
+    fn is_hedged(&self, shard: ShardId, is_match: impl Fn(NodeId) -> bool) -> bool {
+        let mut calls = self.calls.iter().filter(|call| call.state == CallState::Hedged && is_match(call.node));
+        calls.any(|call| call.shards.binary_search(&shard).is_ok())
+    }
+
+    fn assign_missing_shards(&mut self, now: Instant) -> Result<()> {
+        let Search { coordinator, routes, ref failures, .. } = *self.search;
+        let shards = self.list_missing_shards(|call| matches!(call.state, CallState::Active(_)));
+        let (assignments, mut exhausted_shards) = routes.assign_shards(&shards, |shard, node| {
+            let failures = failures.get(&shard);
+            let has_failed = failures.is_some_and(|failures| failures.nodes.contains(&node));
+            if has_failed || !coordinator.cluster.is_node_alive(node) || self.is_hedged(shard, |other| other == node) {
+                return None;
+            }
+            // A leader never lags behind an acknowledged write.
+            let preferred_node = match failures {
+                Some(failures) if failures.is_lagging => coordinator.choose_leader(routes.get_group(shard), None, &[]),
+                _ => Some(coordinator.node_id),
+            };
+            Some(2 * u32::from(coordinator.health.is_penalized(node, now)) + u32::from(preferred_node != Some(node)))
+        });
+        for (node, shards) in assignments {
+            let query = self.search.queries.build_query(shards.len());
+            self.send_request(node, shards, query, None);
+        }
+        if !exhausted_shards.is_empty() {
+            self.retry_at = self.retry_at.or(Some(now + self.scale_by_retries(FIRST_BACKOFF)));
+        }
+        if self.retry_count >= PARTIAL_RETRY_COUNT {
+            exhausted_shards.retain(|&shard| self.search.is_optional(shard) && !self.is_hedged(shard, |_| true));
+            self.search.abandon_shards(exhausted_shards)?;
+        }
+        Ok(())
+    }
+
+    fn abandon_shards(&mut self, shards: Vec<ShardId>) -> Result<()> {
+        self.has_unassigned_shards = true;
+        self.search.abandon_shards(shards)
+    }
+
+    fn get_next_timer(&self) -> Option<Instant> {
+        let late_times = self.calls.iter().filter_map(|call| match call.state {
+            CallState::Active(late_at) => Some(late_at),
+            _ => None,
+        });
+        late_times.chain(self.retry_at).min()
+    }
+
+    fn handle_timers(&mut self, now: Instant) {
+        let coordinator = self.search.coordinator;
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            self.retry_count += 1;
+            self.search.failures.values_mut().for_each(|failures| failures.nodes.clear());
+            self.has_unassigned_shards = true;
+        }
+        for call in &mut self.calls {
+            if !matches!(call.state, CallState::Active(late_at) if late_at <= now) {
+                continue;
+            }
+            if coordinator.try_hedge(call.node, now) {
+                call.state = CallState::Hedged;
+                self.has_hedged = true;
+                self.has_unassigned_shards = true;
+            } else {
+                call.state = CallState::Active(now + coordinator.health.get_hedge_delay());
+            }
+        }
+    }
+
+    fn handle_response(&mut self, call_index: usize, response: Result<Response, CallError>) -> Result<()> {
+        let coordinator = self.search.coordinator;
+        let now = coordinator.runtime.now();
+        let call = &mut self.calls[call_index];
+        call.state = CallState::Finished;
+        let node = call.node;
+        if response.is_ok() && node != coordinator.node_id {
+            coordinator.health.record_response(now - call.sent_at);
+        }
+        match response {
+            Ok(Response::Search(reply)) => self.accept_reply(call_index, reply, now),
+            Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
+            Ok(Response::Overloaded) if !coordinator.health.try_acquire_hedge() || node == coordinator.node_id => {
+                return Err(Error::new(ErrorCode::Overloaded, format!("node {node} is overloaded")));
+            }
+            _ => {
+                coordinator.health.penalize(node, now);
+                for &shard in call.shards.iter() {
+                    self.search.record_failure(shard, node, Omission::Unavailable);
+                }
+                self.has_unassigned_shards = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns `reply` into a part, unless it overlaps a part that it cannot replace.
+    fn accept_reply(&mut self, call_index: usize, reply: SearchReply, now: Instant) {
+        let Call { node, ref shards, ref query, .. } = self.calls[call_index];
+        let mut shards = shards.clone();
+        if !reply.omissions.is_empty() {
+            for &(shard, omission) in &reply.omissions {
+                self.search.record_failure(shard, node, omission);
+            }
+            if reply.positions.is_empty() && reply.omissions.iter().all(|&(_, cause)| cause == Omission::Unavailable) {
+                self.search.coordinator.health.penalize(node, now);
+            }
+            let is_searched = |shard: &ShardId| reply.omissions.binary_search_by_key(shard, |&(id, _)| id).is_err();
+            shards = shards.iter().copied().filter(is_searched).collect();
+            self.has_unassigned_shards = true;
+        }
+        let contains = |shard: &ShardId| shards.binary_search(shard).is_ok();
+        let mut is_acceptable = !shards.is_empty()
+            && shards.len() == reply.positions.len()
+            && !self.search.abandoned_shards.iter().any(contains);
+        // Two calls share a shard only after a hedge.
+        if self.has_hedged {
+            let parts = &mut self.search.parts;
+            is_acceptable &=
+                parts.iter().all(|part| part.shards.iter().all(contains) || !part.shards.iter().any(contains));
+            if is_acceptable {
+                parts.retain(|part| !contains(&part.shards[0]));
+            }
+        }
+        if is_acceptable {
+            let SearchReply { positions, pin, candidates, .. } = reply;
+            self.search.parts.push(Part { node, shards, positions, pin, query: query.clone(), candidates });
+        } else {
+            self.has_unassigned_shards = true;
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! A distributed search: gather candidates, prove their ranking exact, fuse, then fetch and validate the hits.
+//!
+//! The candidates of one node request form a [`Part`]. Its shards shared one pruning threshold, so a part is kept or
+//! replaced as a whole. Every step may discard parts, after which the search repeats from the first step.
+
+mod confirm;
+mod fusion;
+mod gather;
+mod query;
+mod ranking;
+mod tally;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use metrics::{Counter, counter};
+use raftsearch_index::{Candidates, Query};
+use raftsearch_model::{
+    Consistency, EPOCH_SHIFT, Error, ErrorCode, Hit, LogIndex, NodeId, Result, SearchRequest, SearchResponse, ShardId,
+    get_epoch,
+};
+use raftsearch_runtime::Instant;
+use smallvec::SmallVec;
+
+use self::query::QueryBuilder;
+use self::ranking::Merge;
+use crate::protocol::{Omission, Pin};
+use crate::{CollectionRoutes, Coordinator};
+
+/// Counts the steps beyond a search's usual two round trips.
+pub(crate) struct SearchMetrics {
+    pub hedges: Counter,
+    inexact_parts: Counter,
+    stale_shards: Counter,
+    leader_validations: Counter,
+}
+
+impl SearchMetrics {
+    pub fn new() -> Self {
+        Self {
+            hedges: counter!("raftsearch_search_hedges_total"),
+            inexact_parts: counter!("raftsearch_search_repeated_requests_total", "cause" => "bound"),
+            stale_shards: counter!("raftsearch_search_repeated_requests_total", "cause" => "stale_hit"),
+            leader_validations: counter!("raftsearch_search_leader_validations_total"),
+        }
+    }
+}
+
+/// The response of one node for some shards.
+struct Part {
+    node: NodeId,
+    /// The searched shards, in ascending order. A candidate's `view` indexes this list and `positions`.
+    shards: Arc<[ShardId]>,
+    positions: Vec<LogIndex>,
+    pin: Pin,
+    query: Arc<Query>,
+    candidates: Candidates,
+}
+
+/// The attempts on one shard that failed during this search.
+#[derive(Default)]
+struct ShardFailures {
+    /// The replicas to skip until all have failed.
+    nodes: SmallVec<[NodeId; 4]>,
+    /// Whether a replica answered, but was behind a minimum index.
+    is_lagging: bool,
+}
+
+/// The state of one search.
+struct Search<'a> {
+    coordinator: &'a Coordinator,
+    routes: &'a CollectionRoutes,
+    request: &'a SearchRequest,
+    deadline: Instant,
+    queries: QueryBuilder,
+    /// The accepted parts. No shard is in two of them.
+    parts: Vec<Part>,
+    /// The lowest log index that a shard's view may have.
+    minimum_indexes: BTreeMap<ShardId, LogIndex>,
+    /// Shards whose minimum index is a read index of this search, so that their hits need no validation.
+    current_shards: BTreeSet<ShardId>,
+    /// The shards that a partial search leaves out.
+    abandoned_shards: BTreeSet<ShardId>,
+    failures: BTreeMap<ShardId, ShardFailures>,
+    /// How often fetching or validating has made the search repeat.
+    repeat_count: u32,
+}
+
+impl Coordinator {
+    /// Searches every shard of a collection. `request` must fit the collection's settings.
+    pub async fn search(
+        &self,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<SearchResponse> {
+        let mut search = Search {
+            coordinator: self,
+            routes,
+            request,
+            deadline,
+            queries: QueryBuilder::new(routes, request)?,
+            parts: Vec::new(),
+            minimum_indexes: collect_minimum_indexes(routes, request)?,
+            current_shards: BTreeSet::new(),
+            abandoned_shards: BTreeSet::new(),
+            failures: BTreeMap::new(),
+            repeat_count: 0,
+        };
+        let hits = search.find_hits().await?;
+        Ok(search.into_response(hits))
+    }
+}
+
+/// Returns the log indexes that the request's tokens and the shards' recovery epochs demand.
+fn collect_minimum_indexes(routes: &CollectionRoutes, request: &SearchRequest) -> Result<BTreeMap<ShardId, LogIndex>> {
+    let epochs = &routes.cover.load().epochs;
+    let mut indexes: BTreeMap<_, _> = epochs.iter().map(|&(shard, epoch)| (shard, epoch << EPOCH_SHIFT)).collect();
+    for token in &request.tokens {
+        if token.collection != routes.id || token.shard >= routes.settings.shards {
+            let message = format!("`tokens` contains \"{token}\", which is not from collection \"{}\"", routes.name);
+            return Err(Error::new(ErrorCode::InvalidToken, message));
+        }
+        let index = indexes.entry(token.shard).or_default();
+        *index = token.index.max(*index);
+    }
+    Ok(indexes)
+}
+
+impl Search<'_> {
+    async fn find_hits(&mut self) -> Result<Vec<Hit>> {
+        if self.request.consistency == Consistency::Linearizable {
+            let shards: Vec<_> = (0..self.routes.settings.shards).collect();
+            let leaderless_shards = self.require_read_indexes(&shards).await?;
+            self.abandon_shards(leaderless_shards)?;
+        }
+        let mut inexact_parts = Vec::new();
+        loop {
+            self.gather_parts(std::mem::take(&mut inexact_parts)).await?;
+            self.check_token_epochs()?;
+            match ranking::merge_parts(&self.parts, self.queries.window) {
+                Merge::Inexact { part_indexes, statistics } => {
+                    self.coordinator.search_metrics.inexact_parts.increment(part_indexes.len() as u64);
+                    let query = self.queries.build_exact_query(statistics);
+                    for &index in part_indexes.iter().rev() {
+                        inexact_parts.push(Part { query: query.clone(), ..self.parts.swap_remove(index) });
+                    }
+                }
+                Merge::Exact(rankings) => {
+                    let page = fusion::select_page(&self.parts, &rankings, self.request);
+                    if let Some(hits) = self.confirm_page(&page).await? {
+                        return Ok(hits);
+                    }
+                    self.repeat_count += 1;
+                }
+            }
+        }
+    }
+
+    /// Returns the instant at which the current step gives up on the shards that have not answered. A partial search
+    /// keeps some time for finishing without them.
+    fn compute_step_deadline(&self) -> Instant {
+        if !self.request.allow_partial {
+            return self.deadline;
+        }
+        let now = self.coordinator.runtime.now();
+        now + (self.deadline - now) * 2 / 3
+    }
+
+    /// Raises the minimum index of `shards` to their read index. Returns those that have no leader with a majority.
+    async fn require_read_indexes(&mut self, shards: &[ShardId]) -> Result<Vec<ShardId>> {
+        let indexes = self.coordinator.get_read_indexes(self.routes, shards, self.compute_step_deadline()).await?;
+        let mut leaderless_shards = Vec::new();
+        for (&shard, index) in shards.iter().zip(indexes) {
+            match index {
+                Some(index) => {
+                    self.require_index(shard, index);
+                    self.current_shards.insert(shard);
+                }
+                None => leaderless_shards.push(shard),
+            }
+        }
+        Ok(leaderless_shards)
+    }
+
+    /// Raises a shard's minimum index, and discards its part if the view is older.
+    fn require_index(&mut self, shard: ShardId, index: LogIndex) {
+        let minimum = self.minimum_indexes.entry(shard).or_default();
+        *minimum = index.max(*minimum);
+        self.parts.retain(|part| part.get_position(shard).is_none_or(|position| position >= index));
+    }
+
+    fn record_failure(&mut self, shard: ShardId, node: NodeId, omission: Omission) {
+        let failures = self.failures.entry(shard).or_default();
+        failures.nodes.push(node);
+        failures.is_lagging |= omission == Omission::Lagging;
+    }
+
+    fn has_token(&self, shard: ShardId) -> bool {
+        self.request.tokens.iter().any(|token| token.shard == shard)
+    }
+
+    /// Whether the search may succeed without `shard`.
+    fn is_optional(&self, shard: ShardId) -> bool {
+        self.request.allow_partial && !self.has_token(shard)
+    }
+
+    /// Leaves `shards` out of the search, or fails it if one of them is not optional.
+    fn abandon_shards(&mut self, shards: Vec<ShardId>) -> Result<()> {
+        let required: Vec<_> = shards.iter().copied().filter(|&shard| !self.is_optional(shard)).collect();
+        self.parts.retain(|part| shards.iter().all(|&shard| part.get_position(shard).is_none()));
+        self.abandoned_shards.extend(shards);
+        if required.is_empty() {
+            return Ok(());
+        }
+        let is_behind_token =
+            |&shard: &ShardId| self.has_token(shard) && self.failures.get(&shard).is_some_and(|found| found.is_lagging);
+        Err(if required.iter().all(is_behind_token) {
+            self.routes.create_shard_error(ErrorCode::TokenNotReached, required)
+        } else {
+            let shards = self.abandoned_shards.iter().copied().collect();
+            self.routes.create_shard_error(ErrorCode::ShardsUnreachable, shards)
+        })
+    }
+
+    /// Refuses a token from before a forced recovery, whose write may be lost although the log is past its index.
+    fn check_token_epochs(&self) -> Result<()> {
+        for token in &self.request.tokens {
+            let position = self.parts.iter().find_map(|part| part.get_position(token.shard));
+            if position.is_some_and(|position| get_epoch(position) != get_epoch(token.index)) {
+                let message = format!(
+                    "`tokens` contains \"{token}\", which is from before a forced recovery of shard {}",
+                    token.shard
+                );
+                return Err(Error::new(ErrorCode::InvalidToken, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn into_response(self, hits: Vec<Hit>) -> SearchResponse {
+        let positions = self.request.include_positions.then(|| {
+            let parts = self.parts.iter();
+            let mut positions: Vec<_> =
+                parts.flat_map(|part| part.shards.iter().copied().zip(part.positions.iter().copied())).collect();
+            positions.sort_unstable();
+            positions
+        });
+        SearchResponse {
+            hits,
+            total_shards: self.routes.settings.shards,
+            unreachable_shards: self.abandoned_shards.into_iter().collect(),
+            positions,
+        }
+    }
+}
+
+impl Part {
+    /// Returns the log index of the view of `shard`, if this part has one.
+    fn get_position(&self, shard: ShardId) -> Option<LogIndex> {
+        self.shards.binary_search(&shard).ok().map(|index| self.positions[index])
+    }
+}

@@ -1,0 +1,119 @@
+//! Merges the parts' candidates into cluster-wide rankings, and proves them exact.
+
+use std::cmp::Ordering;
+
+use raftsearch_index::{Bm25, Candidate, Statistics};
+
+use super::Part;
+
+/// Covers the rounding errors of the score bound.
+const BOUND_MARGIN: f64 = 1.0 + 1e-9;
+
+/// A candidate with its cluster-wide score.
+#[derive(Clone, Copy)]
+pub(super) struct Ranked<'a> {
+    pub part_index: usize,
+    pub candidate: &'a Candidate,
+    pub score: f64,
+}
+
+impl Ranked<'_> {
+    /// Orders by descending score, then by ascending id.
+    pub fn compare(&self, other: &Self) -> Ordering {
+        // Adding zero turns -0.0 into 0.0, which `total_cmp` would tell apart.
+        (other.score + 0.0).total_cmp(&(self.score + 0.0)).then_with(|| self.candidate.id.cmp(&other.candidate.id))
+    }
+}
+
+/// The window of each ranking, best first.
+pub(super) struct Rankings<'a> {
+    pub keyword: Vec<Ranked<'a>>,
+    pub vector: Vec<Ranked<'a>>,
+}
+
+pub(super) enum Merge<'a> {
+    Exact(Rankings<'a>),
+    /// These parts, in ascending order, may have cut off a hit. `statistics` are the cluster-wide ones.
+    Inexact {
+        part_indexes: Vec<usize>,
+        statistics: Statistics,
+    },
+}
+
+pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
+    let mut statistics = Statistics::default();
+    parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
+    let bm25 = Bm25::new(&statistics);
+    let mut rankings = Rankings { keyword: Vec::new(), vector: Vec::new() };
+    for (part_index, part) in parts.iter().enumerate() {
+        let is_scored_globally = *get_provisional_statistics(part) == statistics;
+        rankings.keyword.extend(part.candidates.keyword.iter().map(|found| {
+            let candidate = &found.candidate;
+            let score =
+                if is_scored_globally { candidate.score } else { bm25.score(&found.term_frequencies, found.length) };
+            Ranked { part_index, candidate, score }
+        }));
+        let vector_candidates = part.candidates.vector.iter();
+        rankings.vector.extend(vector_candidates.map(|candidate| Ranked {
+            part_index,
+            candidate,
+            score: candidate.score,
+        }));
+    }
+    for ranking in [&mut rankings.keyword, &mut rankings.vector] {
+        if ranking.len() > window {
+            ranking.select_nth_unstable_by(window, Ranked::compare);
+            ranking.truncate(window);
+        }
+        ranking.sort_unstable_by(Ranked::compare);
+    }
+    let last_index = window.wrapping_sub(1);
+    let is_inexact = |&index: &usize| {
+        !is_keyword_exact(&parts[index], &statistics, &bm25, rankings.keyword.get(last_index))
+            || !is_vector_exact(&parts[index], rankings.vector.get(last_index))
+    };
+    let part_indexes: Vec<_> = (0..parts.len()).filter(is_inexact).collect();
+    if part_indexes.is_empty() { Merge::Exact(rankings) } else { Merge::Inexact { part_indexes, statistics } }
+}
+
+/// Returns the statistics that the part's node scored with.
+fn get_provisional_statistics(part: &Part) -> &Statistics {
+    part.query.keyword.as_ref().and_then(|query| query.statistics.as_ref()).unwrap_or(&part.candidates.statistics)
+}
+
+/// Whether every document after `cutoff` in its node's list also ranks after `last_hit`, the end of the full window.
+fn is_outside_window(cutoff: &Candidate, last_hit: Option<&Ranked>) -> bool {
+    last_hit.is_some_and(|last_hit| {
+        Ranked { candidate: cutoff, score: cutoff.score, ..*last_hit }.compare(last_hit).is_ge()
+    })
+}
+
+fn is_vector_exact(part: &Part, last_hit: Option<&Ranked>) -> bool {
+    let candidates = &part.candidates.vector;
+    let is_truncated = part.query.vector.as_ref().is_some_and(|query| candidates.len() >= query.limit);
+    candidates.last().filter(|_| is_truncated).is_none_or(|cutoff| is_outside_window(cutoff, last_hit))
+}
+
+/// Whether no document that the part left out belongs in the window.
+///
+/// Such a document scored at most the part's cutoff under the provisional statistics. The cluster-wide statistics
+/// raise a term's score by at most the ratio of the two IDFs, times the ratio of the average lengths if it exceeds 1.
+fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit: Option<&Ranked>) -> bool {
+    let candidates = &part.candidates.keyword;
+    let is_truncated = part.query.keyword.as_ref().is_some_and(|query| candidates.len() >= query.limit);
+    let Some(cutoff) = candidates.last().filter(|_| is_truncated).map(|found| &found.candidate) else {
+        return true;
+    };
+    let provisional_statistics = get_provisional_statistics(part);
+    if provisional_statistics == statistics {
+        return is_outside_window(cutoff, last_hit);
+    }
+    let provisional = Bm25::new(provisional_statistics);
+    let local_frequencies = part.candidates.statistics.document_frequencies.iter().enumerate();
+    let idf_ratio = local_frequencies
+        .filter(|&(_, &frequency)| frequency > 0)
+        .map(|(term, _)| bm25.get_idf(term) / provisional.get_idf(term))
+        .fold(0.0, f64::max);
+    let length_ratio = (bm25.get_average_length() / provisional.get_average_length()).max(1.0);
+    last_hit.is_some_and(|last_hit| cutoff.score * idf_ratio * length_ratio * BOUND_MARGIN < last_hit.score)
+}

@@ -1,0 +1,92 @@
+//! The state of a collection's replicas.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use raftsearch_model::{ErrorCode, NodeId, ReplicaState, ReplicaStatus, Result, ShardId, ShardStatus};
+use raftsearch_runtime::Instant;
+
+use crate::protocol::{ReplicaReport, Request, Response};
+use crate::{CollectionRoutes, Coordinator};
+
+impl Coordinator {
+    /// Returns each shard's leader and replicas. The replicas of a node that does not answer by `deadline` are down.
+    pub async fn get_shards(
+        &self,
+        routes: &CollectionRoutes,
+        with_digest: bool,
+        deadline: Instant,
+    ) -> Result<Vec<ShardStatus>> {
+        let (responders, reports) = self.collect_reports(routes, with_digest, deadline).await?;
+        let shards = (0..).zip(reports).map(|(shard, reports)| {
+            let leaders = reports.iter().filter(|(_, report)| report.is_leader);
+            let leader = leaders.max_by_key(|(_, report)| report.applied_index).map(|&(node, _)| node);
+            let mut nodes = routes.get_group(shard).get_placement().nodes.clone();
+            nodes.sort_unstable();
+            let replicas = nodes.into_iter().map(|node| {
+                let report = reports.iter().find(|(source, _)| *source == node).map(|(_, report)| report);
+                let state = match report {
+                    Some(report) if report.is_ready => ReplicaState::Ready,
+                    _ if responders.contains(&node) => ReplicaState::Recovering,
+                    _ => ReplicaState::Down,
+                };
+                let applied_index = report.map_or(0, |report| report.applied_index);
+                ReplicaStatus { node, state, applied_index, digest: report.and_then(|report| report.digest.clone()) }
+            });
+            ShardStatus { shard, leader, replicas: replicas.collect() }
+        });
+        Ok(shards.collect())
+    }
+
+    /// Counts the documents of each shard's most advanced replica, among a majority.
+    pub async fn count_documents(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<u64> {
+        let (_, reports) = self.collect_reports(routes, false, deadline).await?;
+        let mut document_count = 0;
+        let mut unreachable_shards: Vec<ShardId> = Vec::new();
+        for (shard, reports) in (0..).zip(&reports) {
+            let has_majority = reports.len() * 2 > routes.settings.replicas as usize
+                || reports.iter().any(|(_, report)| report.is_leader);
+            match reports.iter().map(|(_, report)| report).max_by_key(|report| report.applied_index) {
+                Some(report) if has_majority => document_count += report.document_count,
+                _ => unreachable_shards.push(shard),
+            }
+        }
+        if unreachable_shards.is_empty() {
+            Ok(document_count)
+        } else {
+            Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, unreachable_shards))
+        }
+    }
+
+    /// Returns the nodes that answered, and their reports by shard.
+    async fn collect_reports(
+        &self,
+        routes: &CollectionRoutes,
+        with_digest: bool,
+        deadline: Instant,
+    ) -> Result<(BTreeSet<NodeId>, Vec<Vec<(NodeId, ReplicaReport)>>)> {
+        let nodes: BTreeSet<_> =
+            routes.shards.iter().flat_map(|route| route.group.get_placement().nodes.clone()).collect();
+        let calls = nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)).map(|node| async move {
+            let request = Request::Describe { collection: routes.first_group, with_digest };
+            (node, self.supervise_call(node, request, deadline, || false).await)
+        });
+        let mut responders = BTreeSet::new();
+        let mut reports_by_shard = vec![Vec::new(); routes.shards.len()];
+        for (node, response) in join_all(calls).await {
+            match response {
+                Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
+                Ok(Response::Describe(reports)) => {
+                    responders.insert(node);
+                    for report in reports {
+                        if let Some(reports) = reports_by_shard.get_mut(report.shard as usize) {
+                            reports.push((node, report));
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok((responders, reports_by_shard))
+    }
+}
