@@ -1,0 +1,31 @@
+//! Lists and drains nodes.
+
+use raftsearch_metadata::Command;
+use raftsearch_model::{NodeId, NodeState, NodeStatus, Result};
+
+use super::{ADMINISTRATION_TIMEOUT, Access};
+use crate::Node;
+
+impl Node {
+    /// Returns the members of the cluster, with their liveness as this node sees it.
+    pub async fn get_nodes(&self) -> Result<Vec<NodeStatus>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.try_sync_catalog().await;
+        let state = context.member.catalog.get_state();
+        let nodes = state.nodes.iter().map(|(&id, record)| {
+            let state = match (record.is_draining, context.member.multiraft.is_node_alive(id)) {
+                (true, _) => NodeState::Draining,
+                (false, true) => NodeState::Up,
+                (false, false) => NodeState::Down,
+            };
+            NodeStatus { id, zone: record.zone.clone(), state }
+        });
+        Ok(nodes.collect())
+    }
+
+    /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it has none.
+    pub async fn drain_node(&self, id: NodeId) -> Result<()> {
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.member.propose_command(Command::DrainNode(id), context.deadline).await.map(drop)
+    }
+}

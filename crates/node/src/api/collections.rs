@@ -1,0 +1,128 @@
+//! Creates, describes and drops collections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_metadata::{Command, Outcome};
+use raftsearch_model::{
+    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
+    check_collection_name,
+};
+
+use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
+use crate::Node;
+use crate::catalog::CollectionEntry;
+
+/// A digest reads all of a replica's data.
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a creation waits for the followers after every shard has a leader.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// Creates a collection, and returns once every shard accepts writes.
+    pub async fn create_collection(&self, name: &str, request: CollectionRequest) -> Result<CollectionSettings> {
+        check_collection_name(name)?;
+        request.check()?;
+        Analyzer::new(&request.analyzer, Analyzer::CURRENT_VERSION)?;
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.commit_creation(name, request).await?;
+        let entry = context.member.catalog.find_by_name(name).ok_or_else(|| create_not_found_error(name))?;
+        context.wait_for_leaders(&entry).await?;
+        Ok(entry.routes.settings.clone())
+    }
+
+    /// Returns a collection's settings and document count.
+    pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let count = |entry: Arc<CollectionEntry>| async move {
+            let document_count = member.coordinator.count_documents(&entry.routes, deadline).await?;
+            Ok(CollectionInfo { settings: entry.routes.settings.clone(), document_count })
+        };
+        context.try_sync_catalog().await;
+        context.run_on_collection(name, |_| false, count).await
+    }
+
+    /// Returns the names of all collections, in ascending order.
+    pub async fn list_collections(&self) -> Result<Vec<String>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        let state = context.member.catalog.get_state();
+        let collections = state.collections.values().filter(|collection| !collection.is_dropping);
+        Ok(collections.map(|collection| collection.name.clone()).collect())
+    }
+
+    /// Drops a collection, and returns once no node can serve it.
+    pub async fn drop_collection(&self, name: &str) -> Result<()> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        let id = member.catalog.get_state().collections.get(name).ok_or_else(|| create_not_found_error(name))?.id;
+        member.propose_command(Command::BeginDrop(id), deadline).await?;
+        member.finish_drop(id, deadline).await.map_err(|error| Error {
+            code: ErrorCode::OutcomeUnknown,
+            message: format!("the drop has begun and continues in the background, but {error}"),
+            ..error
+        })
+    }
+
+    /// Returns the leader and the replicas of each shard.
+    pub async fn get_shards(&self, name: &str, with_digest: bool) -> Result<Vec<ShardStatus>> {
+        let timeout = if with_digest { DIGEST_TIMEOUT } else { ADMINISTRATION_TIMEOUT };
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
+        let describe = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.get_shards(&entry.routes, with_digest, deadline).await
+        };
+        context.run_on_collection(name, |_| false, describe).await
+    }
+}
+
+impl Context<'_> {
+    async fn commit_creation(&self, name: &str, request: CollectionRequest) -> Result<()> {
+        let Self { member, deadline, .. } = *self;
+        let id = member.runtime.random.generate_u64();
+        self.sync_catalog().await?;
+        loop {
+            let state = member.catalog.get_state();
+            if let Some(old) = state.collections.get(name).filter(|collection| collection.is_dropping) {
+                member.finish_drop(old.id, deadline).await?;
+                continue;
+            }
+            let command = Command::CreateCollection {
+                id,
+                name: name.to_owned(),
+                request: request.clone(),
+                analyzer_version: Analyzer::CURRENT_VERSION,
+                down_nodes: state.nodes.keys().copied().filter(|&node| !member.multiraft.is_node_alive(node)).collect(),
+                base_index: state.index,
+            };
+            if member.propose_command(command, deadline).await? == Outcome::Done {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn wait_for_leaders(&self, entry: &CollectionEntry) -> Result<()> {
+        let Self { member, deadline, .. } = *self;
+        let mut follower_deadline = None;
+        loop {
+            let shards = member.coordinator.get_shards(&entry.routes, false, deadline).await?;
+            let now = member.runtime.now();
+            let leaderless_count = shards.iter().filter(|shard| shard.leader.is_none()).count();
+            if leaderless_count == 0 {
+                let mut replicas = shards.iter().flat_map(|shard| &shard.replicas);
+                let has_waited = now >= *follower_deadline.get_or_insert(now + FOLLOWER_TIMEOUT);
+                if has_waited || replicas.all(|replica| replica.state != ReplicaState::Recovering) {
+                    return Ok(());
+                }
+            } else if now + POLL_INTERVAL >= deadline {
+                let name = &entry.routes.name;
+                let message = format!("collection \"{name}\" exists, but {leaderless_count} shards have no leader yet");
+                return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+            }
+            member.runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Writes, reads and searches.
+
+use std::time::Duration;
+
+use raftsearch_model::{
+    Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteOptions, WriteResult,
+};
+
+use super::{Access, Context, depends_on_collection};
+use crate::Node;
+use crate::catalog::CollectionEntry;
+
+type Entry = std::sync::Arc<CollectionEntry>;
+
+impl Node {
+    /// Commits one write.
+    pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
+        let _permit = member.admission.writes.admit()?;
+        let (operation, key) = (&operation, options.idempotency_key.as_deref());
+        let write = |entry: Entry| async move {
+            entry.routes.settings.check_operation(operation)?;
+            member.coordinator.write(&entry.routes, operation.clone(), key, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, write).await
+    }
+
+    /// Commits many writes, and returns the result of each in order.
+    pub async fn write_bulk(
+        &self,
+        collection: &str,
+        operations: Vec<Operation>,
+        options: WriteOptions,
+    ) -> Result<Vec<Result<WriteResult>>> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
+        let _permit = member.admission.bulk_writes.admit()?;
+        let (operations, key) = (&operations, options.idempotency_key.as_deref());
+        let write = |entry: Entry| async move {
+            let check =
+                |operation: &Operation| entry.routes.settings.check_operation(operation).map(|()| operation.clone());
+            Ok(member
+                .coordinator
+                .write_bulk(&entry.routes, operations.iter().map(check).collect(), key, deadline)
+                .await)
+        };
+        let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
+            results.iter().all(|result| result.as_ref().is_err_and(depends_on_collection))
+        };
+        context.run_on_collection(collection, may_be_outdated, write).await
+    }
+
+    /// Reads a document linearizably.
+    pub async fn get_document(&self, collection: &str, key: DocumentKey, timeout: Duration) -> Result<Document> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
+        let _permit = member.admission.reads.admit()?;
+        let key = &key;
+        let read = |entry: Entry| async move {
+            entry.routes.settings.check_key(key)?;
+            member.coordinator.get_document(&entry.routes, key, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, read).await
+    }
+
+    /// Searches a collection.
+    pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
+        let _permit = member.admission.reads.admit()?;
+        let request = &request;
+        let search = |entry: Entry| async move {
+            entry.routes.settings.check_search(request)?;
+            member.coordinator.search(&entry.routes, request, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, search).await
+    }
+}

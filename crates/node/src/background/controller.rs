@@ -1,0 +1,84 @@
+//! The metadata leader's duties: rebalancing, replacing and removing nodes, and finishing drops.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use raftsearch_metadata::{ClusterState, Command, Liveness, plan_metadata_voters, plan_moves};
+use raftsearch_model::NodeId;
+use raftsearch_multiraft::{Configuration, GroupId};
+use raftsearch_runtime::Instant;
+
+use super::PROPOSAL_TIMEOUT;
+use crate::member::Member;
+
+const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) async fn control_cluster(member: &Member) -> Infallible {
+    let mut down_since = BTreeMap::<NodeId, Instant>::new();
+    // The inputs of the last plan that was empty. Planning is skipped until one of them changes.
+    let mut idle_inputs = None;
+    loop {
+        member.runtime.sleep(CONTROL_INTERVAL).await;
+        let Some(handle) = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| handle.is_leader()) else {
+            down_since.clear();
+            continue;
+        };
+        let state = member.catalog.get_state();
+        let liveness = observe_liveness(member, &state, &mut down_since);
+        if idle_inputs.as_ref() != Some(&(state.index, liveness.clone())) {
+            let commands = plan_commands(member, &state, &liveness, &handle.get_configuration());
+            idle_inputs = commands.is_empty().then_some((state.index, liveness));
+            for command in commands {
+                tracing::debug!(?command, "changing the cluster");
+                // A failed proposal is planned again from the state that follows it.
+                member.propose_command(command, member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
+            }
+        }
+        for collection in state.collections.values().filter(|collection| collection.is_dropping) {
+            member.finish_drop(collection.id, member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
+        }
+    }
+}
+
+fn observe_liveness(member: &Member, state: &ClusterState, down_since: &mut BTreeMap<NodeId, Instant>) -> Liveness {
+    let now = member.runtime.now();
+    let mut liveness = Liveness::default();
+    for (&node, record) in &state.nodes {
+        if record.is_registered && member.multiraft.is_node_alive(node) {
+            down_since.remove(&node);
+            continue;
+        }
+        liveness.down_nodes.insert(node);
+        if now - *down_since.entry(node).or_insert(now) >= member.config.tuning.replacement_delay {
+            liveness.dead_nodes.insert(node);
+        }
+    }
+    liveness
+}
+
+fn plan_commands(
+    member: &Member,
+    state: &ClusterState,
+    liveness: &Liveness,
+    configuration: &Configuration,
+) -> Vec<Command> {
+    let mut commands = Vec::new();
+    let moves = plan_moves(state, liveness, member.config.tuning.max_incoming_replicas);
+    if !moves.is_empty() {
+        commands.push(Command::ApplyMoves(moves));
+    }
+    let voters = plan_metadata_voters(state, liveness);
+    if voters != state.metadata_target.voters {
+        commands.push(Command::SetMetadataVoters { base_version: state.metadata_target.version, voters });
+    }
+    for (&node, record) in &state.nodes {
+        if record.is_draining
+            && !state.is_node_needed(node)
+            && configuration.iter_voters().all(|voter| voter.node != node)
+        {
+            commands.push(Command::RemoveNode(node));
+        }
+    }
+    commands
+}

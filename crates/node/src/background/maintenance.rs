@@ -1,0 +1,71 @@
+//! The periodic duties of a node toward its shards.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_metadata::{Command, ConfigurationReport};
+use raftsearch_model::LogIndex;
+use raftsearch_multiraft::GroupId;
+use raftsearch_runtime::HashMap;
+
+use super::PROPOSAL_TIMEOUT;
+use crate::member::Member;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A shard that applies nothing for this long is idle.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Tells the metadata group of each newer configuration of the shards that this node leads.
+pub(super) async fn report_configurations(member: &Member) -> Infallible {
+    loop {
+        member.runtime.sleep(REPORT_INTERVAL).await;
+        let reports = collect_reports(member);
+        if !reports.is_empty() {
+            let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
+            member.propose_command(Command::ReportConfigurations(reports), deadline).await.ok();
+        }
+    }
+}
+
+fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
+    let snapshot = member.catalog.snapshot.load();
+    let mut reports = Vec::new();
+    for collection in snapshot.state.collections.values() {
+        let Some(entry) = snapshot.entries.get(&collection.first_group) else { continue };
+        for ((group, placement), replica) in collection.iter_groups().zip(entry.replicas.load().iter()) {
+            let Some(replica) = replica.as_ref().filter(|replica| replica.handle.is_leader()) else { continue };
+            let configuration = replica.handle.get_configuration();
+            if configuration.index > placement.configuration_index {
+                let nodes: BTreeSet<_> = configuration.iter_members().map(|member| member.node).collect();
+                reports.push(ConfigurationReport { group, index: configuration.index, nodes: Vec::from_iter(nodes) });
+            }
+        }
+    }
+    reports
+}
+
+/// Releases expired pins, and compacts the idle shards that this node leads. Replicas seal and merge by the log alone,
+/// so the decision that depends on time is made here and travels as an entry.
+pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
+    let mut applied_indexes = HashMap::<GroupId, LogIndex>::default();
+    loop {
+        member.runtime.sleep(MAINTENANCE_INTERVAL).await;
+        member.service.pins.remove_expired(member.runtime.now());
+        let previous_indexes = std::mem::take(&mut applied_indexes);
+        let mut idle_handles = Vec::new();
+        for entry in member.catalog.snapshot.load().entries.values() {
+            for replica in entry.replicas.load().iter().flatten().filter(|replica| replica.handle.is_leader()) {
+                let (group, index) = (replica.handle.get_group(), replica.handle.get_applied_index());
+                applied_indexes.insert(group, index);
+                if previous_indexes.get(&group) == Some(&index) && replica.reader.get_view().needs_compaction() {
+                    idle_handles.push(replica.handle.clone());
+                }
+            }
+        }
+        let entry = raftsearch_shard::Command::Compact.encode();
+        let proposals = idle_handles.iter().map(|handle| member.service.propose_entry(handle, entry.clone()));
+        member.runtime.timeout_at(member.runtime.now() + PROPOSAL_TIMEOUT, join_all(proposals)).await.ok();
+    }
+}

@@ -1,0 +1,173 @@
+//! Makes the catalog and the local replicas follow the metadata.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use raftsearch_coordinator::{CollectionRoutes, Placement};
+use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
+use raftsearch_model::NodeId;
+use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
+use raftsearch_shard::ShardDescriptor;
+
+use crate::catalog::{CollectionEntry, LocalReplica, Snapshot};
+use crate::member::Member;
+
+/// How long a removed node stays a peer, so that it can learn of its removal.
+const PEER_REMOVAL_DELAY: Duration = Duration::from_secs(30);
+
+pub(super) async fn follow_changes(member: &Member) -> Infallible {
+    let mut subscription = member.multiraft.subscribe();
+    publish_state(member, member.initial_state.clone());
+    let mut changed_groups = BTreeSet::new();
+    loop {
+        let handle = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| !handle.is_closed());
+        let reader = handle.as_ref().and_then(|handle| handle.get_reader()?.downcast_ref::<MetadataReader>());
+        // A replica that is rebuilt starts at an older index, which the catalog never returns to.
+        let is_newer = |state: &Arc<ClusterState>| state.index > member.catalog.get_state().index;
+        if let Some(state) = reader.map(MetadataReader::get_state).filter(is_newer) {
+            publish_state(member, state);
+        }
+        let snapshot = member.catalog.snapshot.load_full();
+        follow_groups(member, &snapshot, &changed_groups);
+        if let Some(handle) = &handle {
+            follow_metadata_group(member, handle, &snapshot.state.metadata_target);
+        }
+        let next_state = async {
+            match &handle {
+                Some(handle) if handle.wait_until_applied(snapshot.state.index + 1).await.is_ok() => {}
+                _ => std::future::pending().await,
+            }
+        };
+        changed_groups = tokio::select! {
+            biased;
+            changes = subscription.wait_for_changes() => changes.groups,
+            () = next_state => BTreeSet::new(),
+        };
+    }
+}
+
+fn publish_state(member: &Member, state: Arc<ClusterState>) {
+    let previous = member.catalog.snapshot.load_full();
+    let have_nodes_changed = state.nodes != previous.state.nodes;
+    if have_nodes_changed {
+        follow_nodes(member, &previous.state, &state);
+    }
+    if previous.state.nodes.is_empty() {
+        member.metadata_route.set_placement(Placement { nodes: state.metadata_target.voters.clone().into(), epoch: 0 });
+    }
+    let topology = Topology::new(&state, |_| false);
+    let mut entries = BTreeMap::new();
+    for collection in state.collections.values() {
+        let Some(entry) = previous.entries.get(&collection.first_group).cloned().or_else(|| create_entry(collection))
+        else {
+            continue;
+        };
+        let old_collection = previous.state.collections.get(&collection.name);
+        if have_nodes_changed || !old_collection.is_some_and(|old| Arc::ptr_eq(old, collection)) {
+            set_placements(&entry.routes, collection, &topology, member.config.id);
+            create_groups(member, collection);
+            follow_replicas(member, &entry, collection);
+        }
+        entries.insert(collection.first_group, entry);
+    }
+    let snapshot = Arc::new(Snapshot { state, entries });
+    member.catalog.snapshot.store(snapshot.clone());
+    member.catalog.replaced.notify(usize::MAX);
+    if snapshot.state.last_drop_index != previous.state.last_drop_index {
+        destroy_dropped_groups(member, &snapshot.state, member.multiraft.list_groups());
+    }
+}
+
+fn follow_nodes(member: &Member, previous: &ClusterState, state: &ClusterState) {
+    let recovery = member.multiraft.get_recovery();
+    for (&node, record) in state.nodes.iter().filter(|&(&node, _)| node != member.config.id) {
+        recovery.add_peer(node, &record.address);
+    }
+    for &node in previous.nodes.keys().filter(|node| !state.nodes.contains_key(node)) {
+        let (delay, recovery, catalog) =
+            (member.runtime.sleep(PEER_REMOVAL_DELAY), recovery.clone(), member.catalog.clone());
+        member.runtime.spawn(async move {
+            delay.await;
+            if !catalog.get_state().nodes.contains_key(&node) {
+                recovery.remove_peer(node);
+            }
+        });
+    }
+}
+
+/// Passes on the metadata group's target, and routes to its present and future voters.
+fn follow_metadata_group(member: &Member, handle: &ReplicaHandle, target: &Target) {
+    follow_target(member, handle, target);
+    let configuration = handle.get_configuration();
+    let voters = configuration.iter_voters().map(|voter| voter.node).chain(target.voters.iter().copied());
+    let nodes = voters.collect::<BTreeSet<_>>().into_iter().collect();
+    member.metadata_route.set_placement(Placement { nodes, epoch: 0 });
+}
+
+fn follow_target(member: &Member, handle: &ReplicaHandle, target: &Target) {
+    if handle.get_configuration().target.version < target.version {
+        member.multiraft.set_target(handle.get_group(), target.clone());
+    }
+}
+
+/// Follows the replicas that appeared, changed or disappeared.
+fn follow_groups(member: &Member, snapshot: &Snapshot, groups: &BTreeSet<GroupId>) {
+    for collection in snapshot.state.collections.values() {
+        let first_group = collection.first_group;
+        let range = GroupId(first_group)..GroupId(first_group + collection.shards.len() as u64);
+        if let (Some(_), Some(entry)) = (groups.range(range).next(), snapshot.entries.get(&first_group)) {
+            follow_replicas(member, entry, collection);
+        }
+    }
+    let existing_groups = groups.iter().copied().filter(|&group| member.multiraft.get_replica(group).is_some());
+    destroy_dropped_groups(member, &snapshot.state, existing_groups);
+}
+
+fn destroy_dropped_groups(member: &Member, state: &ClusterState, groups: impl IntoIterator<Item = GroupId>) {
+    for group in groups.into_iter().filter(|&group| state.is_group_dropped(group)) {
+        member.multiraft.destroy_group(group);
+    }
+}
+
+fn create_entry(collection: &Collection) -> Option<Arc<CollectionEntry>> {
+    let Collection { id, name, first_group, settings, .. } = collection;
+    let routes = CollectionRoutes::new(*id, name.clone(), *first_group, settings.clone());
+    let routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
+    Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default() }))
+}
+
+/// Searches prefer this node's failure domain, which usually holds one full copy.
+fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: &Topology, node_id: NodeId) {
+    let convert = |shard: &ShardPlacement| {
+        let mut placement = Placement { nodes: shard.iter_nodes().collect(), epoch: shard.get_epoch() };
+        placement.nodes.sort_by_key(|&node| Some(node) != shard.target.preferred_leader);
+        placement
+    };
+    let get_distance =
+        |node| u32::from(node != node_id) + u32::from(topology.get_domain(node) != topology.get_domain(node_id));
+    routes.set_placements(collection.shards.iter().map(convert).collect(), get_distance);
+}
+
+fn create_groups(member: &Member, collection: &Collection) {
+    let identity = (member.config.id, member.multiraft.get_recovery().get_disk_id());
+    for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
+        if placement.initial_members.contains(&identity) && member.multiraft.get_replica(group).is_none() {
+            let descriptor =
+                ShardDescriptor { collection: collection.id, shard, settings: collection.settings.clone() };
+            let preferred_leader = placement.target.preferred_leader;
+            member.multiraft.create_group(group, descriptor.encode(), &placement.initial_members, preferred_leader);
+        }
+    }
+}
+
+fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collection) {
+    let replicas = collection.iter_groups().map(|(group, placement)| {
+        let handle = member.multiraft.get_replica(group)?;
+        follow_target(member, &handle, &placement.target);
+        LocalReplica::new(handle)
+    });
+    entry.replicas.store(Arc::new(replicas.collect()));
+}

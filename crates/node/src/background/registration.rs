@@ -1,0 +1,68 @@
+//! Keeps this node's record in the metadata, and notices when the node has been removed.
+
+use std::time::Duration;
+
+use raftsearch_coordinator::protocol::LeaderAction;
+use raftsearch_metadata::{ClusterState, Command, Outcome, decode_outcome};
+use raftsearch_multiraft::GroupId;
+use raftsearch_transport::Lane;
+
+use super::PROPOSAL_TIMEOUT;
+use crate::member::Member;
+use crate::peers::REGISTRATION_SERVICE;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Whether `state` lists this node with its present disk.
+pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
+    let disk = member.multiraft.get_recovery().get_disk_id();
+    state.nodes.get(&member.config.id).is_some_and(|record| record.is_registered && record.disk == disk)
+}
+
+/// Completes when the node has left the cluster. A removed node no longer receives the log, so it learns of its removal
+/// from the answer to a registration. It registers at each start, and whenever it may have been removed.
+pub(super) async fn stay_registered(member: &Member) {
+    let mut must_register = true;
+    loop {
+        if must_register {
+            match register_node(member).await {
+                Some(Outcome::NodeRemoved) => return,
+                Some(_) => {}
+                None => {
+                    member.runtime.sleep(RETRY_INTERVAL).await;
+                    continue;
+                }
+            }
+        }
+        member.runtime.sleep(CHECK_INTERVAL).await;
+        let state = member.catalog.get_state();
+        let has_leader =
+            member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.get_leader().is_some());
+        must_register = !has_leader || !is_registered(member, &state) || state.nodes[&member.config.id].is_draining;
+    }
+}
+
+/// Proposes the registration to the metadata leader or, if this node cannot reach that, through a random peer.
+async fn register_node(member: &Member) -> Option<Outcome> {
+    let recovery = member.multiraft.get_recovery();
+    let command = Command::RegisterNode {
+        node: member.config.id,
+        address: recovery.get_advertise_address().to_owned(),
+        zone: member.config.zone.clone(),
+        disk: recovery.get_disk_id(),
+    };
+    let entry = command.encode();
+    let get_deadline = || member.runtime.now() + PROPOSAL_TIMEOUT;
+    let action = LeaderAction::Propose(entry.clone());
+    let output = match member.coordinator.call_leader(&member.metadata_route, action, get_deadline()).await {
+        Ok(reply) => reply.output,
+        Err(_) => {
+            let transport = member.multiraft.get_transport();
+            let peers = transport.list_connected_peers();
+            let peer = peers[member.runtime.random.generate_u64().checked_rem(peers.len() as u64)? as usize];
+            transport.call(peer, Lane::Request, REGISTRATION_SERVICE, &entry, get_deadline()).await.ok()?
+        }
+    };
+    decode_outcome(&output).ok()?.ok()
+}

@@ -1,0 +1,86 @@
+//! A node's picture of the cluster: the metadata, each collection's routes, and the local replicas.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use event_listener::Event;
+use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_index::IndexError;
+use raftsearch_metadata::ClusterState;
+use raftsearch_model::LogIndex;
+use raftsearch_multiraft::ReplicaHandle;
+use raftsearch_shard::ShardReader;
+
+/// A local replica of a shard whose state machine is open.
+#[derive(Clone)]
+pub(crate) struct LocalReplica {
+    pub handle: Arc<ReplicaHandle>,
+    pub reader: Arc<ShardReader>,
+}
+
+impl LocalReplica {
+    pub fn new(handle: Arc<ReplicaHandle>) -> Option<Self> {
+        let reader = handle.get_reader()?.clone().downcast().ok()?;
+        Some(Self { handle, reader })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.handle.is_ready() && !self.handle.is_closed()
+    }
+
+    /// Logs a failed read, and has the replica rebuilt from a peer if its data is damaged.
+    pub fn report_error(&self, error: &IndexError) {
+        tracing::error!(group = %self.handle.get_group(), "cannot read the replica: {error}");
+        if matches!(error, IndexError::Corruption(_)) {
+            self.handle.report_corruption();
+        }
+    }
+}
+
+/// The local replicas of one collection, by shard.
+pub(crate) type LocalReplicas = Vec<Option<LocalReplica>>;
+
+/// The state that lives as long as its collection.
+pub(crate) struct CollectionEntry {
+    pub routes: CollectionRoutes,
+    pub replicas: ArcSwap<LocalReplicas>,
+}
+
+/// The metadata at one log index, with the entries of its collections.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    pub state: Arc<ClusterState>,
+    /// The entries by their first group.
+    pub entries: BTreeMap<u64, Arc<CollectionEntry>>,
+}
+
+/// The latest [`Snapshot`]. Only the reconciler replaces it.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub snapshot: ArcSwap<Snapshot>,
+    pub replaced: Event,
+}
+
+impl Catalog {
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        self.snapshot.load().state.clone()
+    }
+
+    /// Returns the collection called `name`, unless it is being dropped.
+    pub fn find_by_name(&self, name: &str) -> Option<Arc<CollectionEntry>> {
+        let snapshot = self.snapshot.load();
+        let collection = snapshot.state.collections.get(name).filter(|collection| !collection.is_dropping)?;
+        snapshot.entries.get(&collection.first_group).cloned()
+    }
+
+    pub async fn wait_until_applied(&self, index: LogIndex) {
+        loop {
+            let replacement = self.replaced.listen();
+            if self.snapshot.load().state.index >= index {
+                return;
+            }
+            replacement.await;
+        }
+    }
+}

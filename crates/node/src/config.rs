@@ -1,0 +1,66 @@
+//! A node's settings.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use raftsearch_index::IndexOptions;
+use raftsearch_model::NodeId;
+
+/// How a node starts. The same values suit a first start, a restart, and a restart on an empty or old directory.
+#[derive(Clone, Debug, Default)]
+pub struct NodeConfig {
+    /// The node's id, unique in its cluster.
+    pub id: NodeId,
+    /// Where the node stores everything.
+    pub data_directory: PathBuf,
+    /// The address on which the node listens for peers.
+    pub peer_address: String,
+    /// The address that peers dial, if it differs from the node's entry in `initial_cluster` or from `peer_address`.
+    pub advertise_address: Option<String>,
+    /// The founders of the cluster and their addresses, if this node is one of them.
+    pub initial_cluster: BTreeMap<NodeId, String>,
+    /// Addresses of members, if this node joins a running cluster.
+    pub join: Vec<String>,
+    /// The node's failure domain.
+    pub zone: Option<String>,
+    /// Timeouts and limits.
+    pub tuning: Tuning,
+}
+
+/// Timeouts and limits. No promise depends on them.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Those of replication.
+    pub raft: raftsearch_multiraft::Tuning,
+    /// Those of the indexes. They must be equal on all nodes.
+    pub index: IndexOptions,
+    /// How long a node must be down before its replicas are rebuilt on other nodes.
+    pub replacement_delay: Duration,
+    /// The replicas that one node receives at once during rebalancing.
+    pub max_incoming_replicas: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            raft: raftsearch_multiraft::Tuning::default(),
+            index: IndexOptions::default(),
+            replacement_delay: Duration::from_secs(600),
+            max_incoming_replicas: 8,
+        }
+    }
+}
+
+impl Tuning {
+    /// Returns values with which a few hundred writes cause seals, merges, checkpoints, snapshots and replacements.
+    #[allow(clippy::needless_update)]
+    pub fn create_for_simulation() -> Self {
+        Self {
+            raft: raftsearch_multiraft::Tuning::create_for_small_logs(),
+            index: IndexOptions { max_memtable_rows: 6, ..IndexOptions::default() },
+            replacement_delay: Duration::from_secs(3),
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Assembles a node and answers its peers.
+//!
+//! [`Node`] is everything that a server process does except HTTP. It has three sides:
+//!
+//! - `api`: the operations of the public interface, which it runs through the coordinator;
+//! - `service`: the requests of any node's coordinator, which it answers from the local replicas;
+//! - `background`: the tasks that make the local replicas follow the metadata, and the metadata follow the cluster.
+
+mod admission;
+mod api;
+mod background;
+mod catalog;
+mod config;
+mod factory;
+mod member;
+mod metadata_client;
+mod peers;
+mod service;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use raftsearch_multiraft::{MultiRaftConfig, Startup};
+use raftsearch_runtime::Runtime;
+use tokio::sync::{Notify, SetOnce};
+
+pub use crate::config::{NodeConfig, Tuning};
+use crate::factory::Factory;
+use crate::member::Member;
+
+/// Why a node cannot go on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    /// The node was drained and has left the cluster.
+    Removed,
+    /// A peer proved that the data directory was rolled back. The node must start again, and then has a new disk id.
+    DiskRejected,
+    /// The node could not join its cluster, for this reason.
+    Failed(String),
+}
+
+/// A running node. Cloning is cheap.
+#[derive(Clone)]
+pub struct Node(Arc<Lifecycle>);
+
+struct Lifecycle {
+    runtime: Runtime,
+    /// Set once the cluster is founded or joined.
+    member: SetOnce<Arc<Member>>,
+    is_ready: AtomicBool,
+    stop_reason: SetOnce<StopReason>,
+    shutdown_request: Notify,
+    has_shut_down: SetOnce<()>,
+}
+
+impl Node {
+    /// Locks the data directory and listens for peers. It returns before the cluster has formed.
+    pub async fn start(runtime: Runtime, config: NodeConfig) -> anyhow::Result<Self> {
+        let multiraft_config = MultiRaftConfig {
+            node_id: config.id,
+            data_directory: config.data_directory.clone(),
+            listen_address: config.peer_address.clone(),
+            advertise_address: config.advertise_address.clone(),
+            initial_cluster: config.initial_cluster.clone(),
+            join_addresses: config.join.clone(),
+            tuning: config.tuning.raft.clone(),
+        };
+        let startup = Startup::open(runtime.clone(), multiraft_config).await?;
+        let lifecycle = Arc::new(Lifecycle {
+            runtime: runtime.clone(),
+            member: SetOnce::new(),
+            is_ready: AtomicBool::new(false),
+            stop_reason: SetOnce::new(),
+            shutdown_request: Notify::new(),
+            has_shut_down: SetOnce::new(),
+        });
+        runtime.spawn(lifecycle.clone().run(startup, config));
+        Ok(Self(lifecycle))
+    }
+
+    /// Returns whether the node has joined its cluster and can coordinate requests.
+    pub fn is_ready(&self) -> bool {
+        self.0.is_ready.load(Ordering::Relaxed)
+    }
+
+    /// Completes when the node cannot go on. The caller then calls [`Node::shutdown`].
+    pub async fn wait_until_stopped(&self) -> StopReason {
+        self.0.stop_reason.wait().await.clone()
+    }
+
+    /// Transfers the node's leaderships, stops it and unlocks its data directory.
+    pub async fn shutdown(&self) {
+        self.0.shutdown_request.notify_one();
+        self.0.has_shut_down.wait().await;
+    }
+}
+
+impl Lifecycle {
+    async fn run(self: Arc<Self>, startup: Startup, config: NodeConfig) {
+        let serve = async {
+            let reason = self.serve(startup, config).await;
+            self.is_ready.store(false, Ordering::Relaxed);
+            self.stop_reason.set(reason).expect("a node stops once");
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = self.shutdown_request.notified() => {}
+            () = serve => {}
+        }
+        self.is_ready.store(false, Ordering::Relaxed);
+        if let Some(member) = self.member.get() {
+            member.multiraft.shutdown().await;
+        }
+        self.has_shut_down.set(()).expect("a node shuts down once");
+    }
+
+    async fn serve(&self, startup: Startup, config: NodeConfig) -> StopReason {
+        let factory = Factory { runtime: self.runtime.clone(), index_options: config.tuning.index.clone() };
+        let multiraft = match startup.finish(Arc::new(factory)).await {
+            Ok(multiraft) => multiraft,
+            Err(error) => return StopReason::Failed(format!("{error:#}")),
+        };
+        let member = Member::start(self.runtime.clone(), multiraft, config);
+        assert!(self.member.set(member.clone()).is_ok(), "a node joins once");
+        background::run_tasks(&member, &self.is_ready).await
+    }
+}

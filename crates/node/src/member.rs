@@ -1,0 +1,56 @@
+//! The parts of a node that has founded or joined its cluster.
+
+use std::sync::Arc;
+
+use raftsearch_coordinator::{Coordinator, GroupRoute};
+use raftsearch_metadata::{ClusterState, encode_descriptor};
+use raftsearch_multiraft::{GroupId, MultiRaft};
+use raftsearch_runtime::Runtime;
+
+use crate::NodeConfig;
+use crate::admission::Admission;
+use crate::catalog::Catalog;
+use crate::peers::{self, Peers};
+use crate::service::Service;
+
+pub(crate) struct Member {
+    pub runtime: Runtime,
+    pub config: NodeConfig,
+    pub multiraft: MultiRaft,
+    pub catalog: Arc<Catalog>,
+    pub service: Arc<Service>,
+    pub coordinator: Coordinator,
+    pub metadata_route: GroupRoute,
+    pub admission: Admission,
+    /// The metadata before its first entry, which stands in until the local replica has more.
+    pub initial_state: Arc<ClusterState>,
+}
+
+impl Member {
+    /// Starts answering peers, and founds the metadata group if this disk is one of its first voters.
+    pub fn start(runtime: Runtime, multiraft: MultiRaft, config: NodeConfig) -> Arc<Self> {
+        let founders = &multiraft.get_recovery().get_genesis().founders;
+        let initial_state = ClusterState::create_initial(
+            founders.iter().map(|(&node, founder)| (node, founder.address.clone(), founder.disk_id)),
+        );
+        let voters = initial_state.metadata_target.voters.iter();
+        let voters: Vec<_> = voters.map(|node| (*node, founders[node].disk_id)).collect();
+        multiraft.create_group(GroupId::METADATA, encode_descriptor(&initial_state), &voters, Some(voters[0].0));
+
+        let catalog = Arc::new(Catalog::default());
+        let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone()));
+        let member = Arc::new(Self {
+            coordinator: Coordinator::new(runtime.clone(), Arc::new(Peers(service.clone())), config.id),
+            runtime,
+            config,
+            multiraft,
+            catalog,
+            service,
+            metadata_route: GroupRoute::new(GroupId::METADATA.0),
+            admission: Admission::new(),
+            initial_state: Arc::new(initial_state),
+        });
+        peers::register_services(&member);
+        member
+    }
+}

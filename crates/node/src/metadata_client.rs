@@ -1,0 +1,40 @@
+//! Reads and changes the metadata through its leader.
+
+use raftsearch_coordinator::protocol::LeaderAction;
+use raftsearch_metadata::{Command, Outcome, decode_outcome};
+use raftsearch_model::{CollectionId, Error, ErrorCode, Result};
+use raftsearch_runtime::Instant;
+
+use crate::member::Member;
+
+impl Member {
+    /// Brings the catalog up to every change that was committed before this call. Returns whether it did by `deadline`.
+    pub async fn sync_catalog(&self, deadline: Instant) -> bool {
+        match self.coordinator.call_leader(&self.metadata_route, LeaderAction::ReadIndex, deadline).await {
+            Ok(reply) => self.runtime.timeout_at(deadline, self.catalog.wait_until_applied(reply.index)).await.is_ok(),
+            Err(_) => false,
+        }
+    }
+
+    /// Commits `command`, and waits until the catalog reflects it.
+    pub async fn propose_command(&self, command: Command, deadline: Instant) -> Result<Outcome> {
+        let action = LeaderAction::Propose(command.encode());
+        let reply = self.coordinator.call_leader(&self.metadata_route, action, deadline).await;
+        let reply = reply.map_err(|failure| failure.into_error("the metadata group"))?;
+        let create_error =
+            |cause: String| Error::new(ErrorCode::OutcomeUnknown, format!("the change was committed, but {cause}"));
+        let outcome = decode_outcome(&reply.output).map_err(|error| create_error(format!("{error:#}")))??;
+        match self.runtime.timeout_at(deadline, self.catalog.wait_until_applied(reply.index)).await {
+            Ok(()) => Ok(outcome),
+            Err(_) => Err(create_error("this node has not applied it by the deadline".to_owned())),
+        }
+    }
+
+    /// Commits the final entry in each shard of a dropping collection, then removes the collection.
+    pub async fn finish_drop(&self, id: CollectionId, deadline: Instant) -> Result<()> {
+        let entry = self.catalog.snapshot.load().entries.values().find(|entry| entry.routes.id == id).cloned();
+        let Some(entry) = entry else { return Ok(()) };
+        self.coordinator.drop_shards(&entry.routes, deadline).await?;
+        self.propose_command(Command::FinishDrop(id), deadline).await.map(drop)
+    }
+}

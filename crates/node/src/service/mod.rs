@@ -1,0 +1,69 @@
+//! Answers the requests of coordinators from the local replicas.
+
+mod confirm;
+mod describe;
+mod leader;
+mod pins;
+mod search;
+
+use std::sync::Arc;
+
+use raftsearch_coordinator::protocol::{Request, Response};
+use raftsearch_model::ShardId;
+use raftsearch_multiraft::{GroupId, MultiRaft};
+use raftsearch_runtime::{Instant, Runtime};
+use raftsearch_shard::Stamper;
+
+use self::pins::PinTable;
+use crate::catalog::{Catalog, LocalReplica, LocalReplicas};
+
+/// Where a request comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// This node's coordinator.
+    Local,
+    /// A peer.
+    Remote,
+}
+
+pub(crate) struct Service {
+    pub runtime: Runtime,
+    pub multiraft: MultiRaft,
+    pub pins: PinTable,
+    pub stamper: Stamper,
+    catalog: Arc<Catalog>,
+}
+
+/// The collection of a request was dropped.
+struct DroppedError;
+
+impl Service {
+    pub fn new(runtime: Runtime, multiraft: MultiRaft, catalog: Arc<Catalog>) -> Self {
+        Self { pins: PinTable::new(&runtime), stamper: Stamper::new(&runtime), runtime, multiraft, catalog }
+    }
+
+    pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
+        let response = match request {
+            Request::Search(call) => self.search_shards(call, origin, deadline).await,
+            Request::Confirm(call) => Ok(self.confirm_hits(&call)),
+            Request::Leader { group, action } => self.act_as_leader(GroupId(group), action, deadline).await,
+            Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
+        };
+        response.unwrap_or(Response::Dropped)
+    }
+
+    /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has
+    /// not learned of the collection yet.
+    fn get_replicas(&self, collection: u64) -> Result<Arc<LocalReplicas>, DroppedError> {
+        let snapshot = self.catalog.snapshot.load();
+        match snapshot.entries.get(&collection) {
+            Some(entry) => Ok(entry.replicas.load_full()),
+            None if snapshot.state.is_group_dropped(GroupId(collection)) => Err(DroppedError),
+            None => Ok(Arc::default()),
+        }
+    }
+}
+
+fn find_replica(replicas: &LocalReplicas, shard: ShardId) -> Option<&LocalReplica> {
+    replicas.get(shard as usize)?.as_ref()
+}

@@ -1,0 +1,140 @@
+//! Searches many local shards at once.
+
+use std::time::Duration;
+
+use raftsearch_coordinator::protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply};
+use raftsearch_index::{Candidates, IndexError, Query, SearchPlan, View};
+use raftsearch_model::{LogIndex, ShardId};
+use raftsearch_runtime::{Instant, Pool};
+
+use super::{DroppedError, Origin, Service, find_replica};
+use crate::catalog::LocalReplicas;
+
+/// A search whose [`estimate_cost`] is higher, which is about 2 ms, leaves the workers that serve connections.
+const MAX_INLINE_COST: u64 = 8_000_000;
+/// The cost of selecting one candidate, in rows scanned.
+const CANDIDATE_COST: u64 = 1000;
+/// The dimensions that an exact comparison handles in the time of one quantized row.
+const EXACT_DIMENSIONS_PER_UNIT: u64 = 2;
+
+impl Service {
+    pub(super) async fn search_shards(
+        &self,
+        call: SearchCall,
+        origin: Origin,
+        deadline: Instant,
+    ) -> Result<Response, DroppedError> {
+        let replicas = self.get_replicas(call.collection)?;
+        let pinned_views = call.pin.as_ref().and_then(|pin| self.pins.get_views(pin));
+        let (views, omissions) = match pinned_views {
+            Some(views) => (views, Vec::new()),
+            None => {
+                self.wait_for_indexes(&replicas, &call).await;
+                take_views(&replicas, &call)?
+            }
+        };
+        let now = self.runtime.now();
+        if now >= deadline {
+            return Ok(Response::Overloaded);
+        }
+        let result = match run_search(&views, &call.query, MAX_INLINE_COST) {
+            Ok(None) => {
+                let (views, query, runtime) = (views.clone(), call.query.clone(), self.runtime.clone());
+                let job =
+                    move || if runtime.now() < deadline { run_search(&views, &query, u64::MAX) } else { Ok(None) };
+                self.runtime.run_blocking(Pool::Compute, job).await
+            }
+            result => result,
+        };
+        let (views, omissions, candidates) = match result {
+            Ok(Some(candidates)) => (views, omissions, candidates),
+            Ok(None) => return Ok(Response::Overloaded),
+            Err(error) => {
+                report_search_error(&replicas, &call, &error);
+                let omissions = call.shards.iter().map(|&shard| (shard, Omission::Unavailable));
+                (PinnedViews::default(), omissions.collect(), Candidates::default())
+            }
+        };
+        let positions = views.iter().map(|view| view.get_log_index()).collect();
+        let pin = match origin {
+            Origin::Local => Pin::Local(views),
+            Origin::Remote => self.pins.insert(views, now, deadline),
+        };
+        Ok(Response::Search(SearchReply { omissions, positions, pin, candidates }))
+    }
+
+    async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {
+        let wait = async {
+            for &(shard, index) in &call.minimum_indexes {
+                if let Some(replica) = find_replica(replicas, shard).filter(|replica| replica.is_ready()) {
+                    // A replica that closes meanwhile is left out when the views are taken.
+                    replica.handle.wait_until_applied(index).await.ok();
+                }
+            }
+        };
+        self.runtime.timeout_at(self.runtime.now() + Duration::from_millis(call.wait_ms.into()), wait).await.ok();
+    }
+}
+
+/// Returns the current view of each shard that can be searched, and why the others cannot.
+fn take_views(
+    replicas: &LocalReplicas,
+    call: &SearchCall,
+) -> Result<(PinnedViews, Vec<(ShardId, Omission)>), DroppedError> {
+    let mut views = Vec::with_capacity(call.shards.len());
+    let mut omissions = Vec::new();
+    for &shard in call.shards.iter() {
+        let Some(replica) = find_replica(replicas, shard).filter(|replica| replica.is_ready()) else {
+            omissions.push((shard, Omission::Unavailable));
+            continue;
+        };
+        let view = replica.reader.get_view();
+        if replica.reader.is_dropped() {
+            return Err(DroppedError);
+        }
+        if view.get_log_index() < get_minimum_index(call, shard) {
+            omissions.push((shard, Omission::Lagging));
+        } else if call.requires_quorum && !replica.handle.has_quorum_contact() {
+            omissions.push((shard, Omission::Unavailable));
+        } else {
+            views.push(view);
+        }
+    }
+    Ok((views.into(), omissions))
+}
+
+fn get_minimum_index(call: &SearchCall, shard: ShardId) -> LogIndex {
+    let found = call.minimum_indexes.binary_search_by_key(&shard, |&(shard, _)| shard);
+    found.map_or(0, |index| call.minimum_indexes[index].1)
+}
+
+/// Returns `None` without searching if the search would cost more than `max_cost`.
+fn run_search(views: &PinnedViews, query: &Query, max_cost: u64) -> Result<Option<Candidates>, IndexError> {
+    let views: Vec<&View> = views.iter().map(AsRef::as_ref).collect();
+    let plan = SearchPlan::new(&views, query)?;
+    (estimate_cost(query, plan.get_row_count()) <= max_cost).then(|| plan.execute()).transpose()
+}
+
+/// Returns the work of a search of `row_count` rows, in units of one quantized vector.
+fn estimate_cost(query: &Query, row_count: u64) -> u64 {
+    let keyword = query.keyword.as_ref().map(|keyword| (keyword.terms.len() as u64, keyword.limit));
+    let vector = query.vector.as_ref().map(|vector| {
+        (if vector.exact { vector.vector.len() as u64 / EXACT_DIMENSIONS_PER_UNIT } else { 1 }, vector.limit)
+    });
+    keyword
+        .into_iter()
+        .chain(vector)
+        .map(|(row_cost, limit)| row_count * row_cost + limit as u64 * CANDIDATE_COST)
+        .sum()
+}
+
+/// Finds the replicas that made a search fail, by searching each alone.
+fn report_search_error(replicas: &LocalReplicas, call: &SearchCall, error: &IndexError) {
+    tracing::error!("a search failed: {error}");
+    for replica in call.shards.iter().filter_map(|&shard| find_replica(replicas, shard)) {
+        let view = replica.reader.get_view();
+        if let Err(error) = SearchPlan::new(&[&view], &call.query).and_then(SearchPlan::execute) {
+            replica.report_error(&error);
+        }
+    }
+}
