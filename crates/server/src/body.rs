@@ -1,0 +1,140 @@
+//! Reads and parses request bodies within limits of size, time and total memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, Request};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use raftsearch_model::limits::{MAX_BODY_BYTES, check_limit};
+use raftsearch_model::{Error, ErrorCode, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use crate::response::ApiError;
+use crate::state::ServerState;
+
+/// A body up to this size needs no reservation and is parsed on the async worker, in about 0.1 ms at most.
+const SMALL_BODY_BYTES: usize = 64 << 10;
+/// The total size of the large bodies whose requests are in progress.
+const MAX_RESERVED_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// A body may take this long, plus the time of its bytes at [`MIN_BYTES_PER_SECOND`].
+const BASE_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_BYTES_PER_SECOND: usize = 64 << 10;
+
+/// The memory and the threads that large bodies share.
+pub(crate) struct BodyPool {
+    bytes: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+}
+
+impl BodyPool {
+    pub fn new() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        // Half of the cores stay free for searches and single writes.
+        let threads = Semaphore::new(core_count.div_ceil(2));
+        Self { bytes: Arc::new(Semaphore::new(MAX_RESERVED_BYTES)), threads: Arc::new(threads) }
+    }
+
+    /// Runs `job`, whose cost is proportional to `byte_count`, on another thread unless it is short.
+    pub async fn run_job<T: Send + 'static>(&self, byte_count: usize, job: impl FnOnce() -> T + Send + 'static) -> T {
+        if byte_count <= SMALL_BODY_BYTES {
+            return job();
+        }
+        let permit = self.threads.clone().acquire_owned().await;
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            job()
+        });
+        task.await.expect("a parsing job neither panics nor is cancelled")
+    }
+
+    /// Extends `reservation` to `byte_count` bytes.
+    fn reserve(&self, reservation: &mut Option<OwnedSemaphorePermit>, byte_count: usize) -> Result<()> {
+        if byte_count <= SMALL_BODY_BYTES {
+            return Ok(());
+        }
+        let missing_bytes = byte_count - reservation.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        let permit = self.bytes.clone().try_acquire_many_owned(missing_bytes as u32).map_err(|_| {
+            let message = format!("the request bodies in progress exceed {MAX_RESERVED_BYTES} bytes");
+            Error::new(ErrorCode::Overloaded, message)
+        })?;
+        match reservation {
+            Some(reservation) => reservation.merge(permit),
+            None => *reservation = Some(permit),
+        }
+        Ok(())
+    }
+}
+
+/// A complete request body. Its reservation also stands for what is parsed from it, so it lives until the response.
+pub(crate) struct RequestBody {
+    bytes: Bytes,
+    _reservation: Option<OwnedSemaphorePermit>,
+}
+
+impl RequestBody {
+    /// Parses the body with `decode`, and frees its bytes.
+    pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
+        let bytes = std::mem::take(&mut self.bytes);
+        pool.run_job(bytes.len(), move || decode(&bytes)).await
+    }
+
+    async fn read(mut body: Body, pool: &BodyPool) -> Result<Self> {
+        let check_length = |length| check_limit("the byte length of the request body", length, MAX_BODY_BYTES);
+        check_length(body.size_hint().lower() as usize)?;
+        let start = Instant::now();
+        let (mut buffer, mut length, mut reservation) = (Vec::new(), 0, None);
+        while !body.is_end_stream() {
+            let timeout = BASE_TIMEOUT + Duration::from_secs((length / MIN_BYTES_PER_SECOND) as u64);
+            let frame = match timeout_at(start + timeout, body.frame()).await {
+                Ok(Some(Ok(frame))) => frame,
+                Ok(None) => break,
+                Ok(Some(Err(error))) => return Err(describe_incomplete_body(length, error)),
+                Err(_) => return Err(describe_incomplete_body(length, format_args!("timed out after {timeout:?}"))),
+            };
+            let Ok(chunk) = frame.into_data() else { continue };
+            length += chunk.len();
+            check_length(length)?;
+            pool.reserve(&mut reservation, length)?;
+            if buffer.is_empty() && body.is_end_stream() {
+                return Ok(Self { bytes: chunk, _reservation: reservation });
+            }
+            buffer.extend_from_slice(&chunk);
+        }
+        Ok(Self { bytes: buffer.into(), _reservation: reservation })
+    }
+}
+
+impl FromRequest<Arc<ServerState>> for RequestBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &Arc<ServerState>) -> Result<Self, ApiError> {
+        Self::read(request.into_body(), &state.bodies).await.map_err(ApiError::with_unread_body)
+    }
+}
+
+fn describe_incomplete_body(length: usize, reason: impl std::fmt::Display) -> Error {
+    Error::invalid_request(format!("the request body is incomplete after {length} bytes: {reason}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn large_bodies_are_refused_while_the_pool_is_exhausted() {
+        let pool = BodyPool::new();
+        let large_body = Bytes::from(vec![b' '; MAX_BODY_BYTES]);
+        let mut bodies = Vec::new();
+        for _ in 0..MAX_RESERVED_BYTES / MAX_BODY_BYTES {
+            bodies.push(RequestBody::read(large_body.clone().into(), &pool).await.unwrap());
+        }
+        let refused = RequestBody::read(large_body.clone().into(), &pool).await;
+        assert_eq!(refused.err().map(|error| error.code), Some(ErrorCode::Overloaded));
+        assert!(RequestBody::read("{}".into(), &pool).await.is_ok());
+        bodies.pop();
+        assert!(RequestBody::read(large_body.into(), &pool).await.is_ok());
+    }
+}

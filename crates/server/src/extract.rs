@@ -1,0 +1,61 @@
+//! Extractors whose failures are JSON errors.
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::HeaderMap;
+use axum::http::request::Parts;
+use raftsearch_model::limits::{MAX_IDEMPOTENCY_KEY_BYTES, check_limit};
+use raftsearch_model::{Error, Result, WriteOptions, json};
+use serde::de::DeserializeOwned;
+
+use crate::response::ApiError;
+
+/// The percent-decoded parameters of the route's path.
+pub(crate) struct PathParameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathParameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        match Path::from_request_parts(parts, state).await {
+            Ok(Path(parameters)) => Ok(Self(parameters)),
+            Err(rejection) => {
+                let (path, reason) = (parts.uri.path(), rejection.body_text());
+                Err(Error::invalid_request(format!("the path {path:.200} is invalid: {reason:.200}")).into())
+            }
+        }
+    }
+}
+
+/// The parameters of the query string.
+pub(crate) struct QueryParameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, ApiError> {
+        match Query::try_from_uri(&parts.uri) {
+            Ok(Query(parameters)) => Ok(Self(parameters)),
+            Err(rejection) => {
+                let query = parts.uri.query().unwrap_or_default();
+                let reason = std::error::Error::source(&rejection).map(ToString::to_string).unwrap_or_default();
+                Err(Error::invalid_request(format!("the query string `{query:.200}` is invalid: {reason:.300}")).into())
+            }
+        }
+    }
+}
+
+/// Combines the `timeout_ms` parameter and the `Idempotency-Key` header of a write.
+pub(crate) fn parse_write_options(timeout_ms: Option<u64>, headers: &HeaderMap) -> Result<WriteOptions> {
+    let mut options = WriteOptions::default();
+    if let Some(timeout_ms) = timeout_ms {
+        options.timeout = json::parse_timeout(timeout_ms)?;
+    }
+    if let Some(value) = headers.get("idempotency-key") {
+        check_limit("the byte length of `Idempotency-Key`", value.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
+        let key = str::from_utf8(value.as_bytes()).ok().filter(|key| !key.is_empty()).ok_or_else(|| {
+            Error::invalid_request(format!("`Idempotency-Key` is {value:?}, but it must be non-empty UTF-8"))
+        })?;
+        options.idempotency_key = Some(key.to_owned());
+    }
+    Ok(options)
+}

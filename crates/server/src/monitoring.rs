@@ -1,0 +1,118 @@
+//! The Prometheus recorder, and the metrics of requests and of the process.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use axum::http::{Method, StatusCode};
+use metrics::{Counter, Histogram, counter, histogram};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use nix::unistd::{SysconfVar, sysconf};
+
+/// How often recorded samples are folded into their histograms, which bounds their memory.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+const DURATION_BUCKETS: [f64; 17] =
+    [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 60.0];
+
+/// Collects the metrics of the whole process.
+#[derive(Clone)]
+pub struct MetricsRecorder(PrometheusHandle);
+
+impl MetricsRecorder {
+    /// Installs the process's recorder. Call it in a Tokio runtime, before any code creates a metric handle.
+    pub fn install() -> anyhow::Result<Self> {
+        let size_buckets: Vec<f64> = (0..16).map(|exponent| 4_f64.powi(exponent)).collect();
+        let handle = PrometheusBuilder::new()
+            .set_buckets(&size_buckets)?
+            .set_buckets_for_metric(Matcher::Suffix("_seconds".to_owned()), &DURATION_BUCKETS)?
+            .install_recorder()?;
+        let recorder = Self(handle.clone());
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(UPKEEP_INTERVAL).await;
+                let handle = handle.clone();
+                // A failure means that the runtime is shutting down.
+                let _ = tokio::task::spawn_blocking(move || handle.run_upkeep()).await;
+            }
+        });
+        Ok(recorder)
+    }
+
+    /// Returns all metrics in the Prometheus text format.
+    pub(crate) fn render(&self) -> String {
+        let mut text = self.0.render();
+        let process_metrics = [
+            ("process_cpu_seconds_total", "counter", read_cpu_seconds()),
+            ("process_resident_memory_bytes", "gauge", read_resident_bytes()),
+        ];
+        for (name, kind, value) in process_metrics {
+            if let Some(value) = value {
+                writeln!(text, "# TYPE {name} {kind}\n{name} {value}").expect("a string accepts every write");
+            }
+        }
+        text
+    }
+}
+
+fn read_cpu_seconds() -> Option<f64> {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).ok()?;
+    Some((usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6)
+}
+
+fn read_resident_bytes() -> Option<f64> {
+    let page_count: f64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * sysconf(SysconfVar::PAGE_SIZE).ok()?? as f64)
+}
+
+/// The handles of one `operation` label.
+pub(crate) struct OperationMetrics {
+    name: &'static str,
+    duration: Histogram,
+    successes: Counter,
+}
+
+impl OperationMetrics {
+    fn new(name: &'static str) -> Self {
+        let duration = histogram!("raftsearch_http_request_duration_seconds", "operation" => name);
+        Self { name, duration, successes: create_response_counter(name, StatusCode::OK) }
+    }
+
+    pub fn record(&self, status: StatusCode, elapsed: Duration) {
+        self.duration.record(elapsed);
+        match status {
+            StatusCode::OK => self.successes.increment(1),
+            _ => create_response_counter(self.name, status).increment(1),
+        }
+    }
+}
+
+fn create_response_counter(operation: &'static str, status: StatusCode) -> Counter {
+    counter!("raftsearch_http_requests_total", "operation" => operation, "status" => status.as_str().to_owned())
+}
+
+/// The metrics of HTTP requests, by operation.
+pub(crate) struct RequestMetrics {
+    search: OperationMetrics,
+    write: OperationMetrics,
+    bulk: OperationMetrics,
+    get: OperationMetrics,
+    other: OperationMetrics,
+}
+
+impl RequestMetrics {
+    pub fn new() -> Self {
+        let [search, write, bulk, get, other] = ["search", "write", "bulk", "get", "other"].map(OperationMetrics::new);
+        Self { search, write, bulk, get, other }
+    }
+
+    pub fn select_operation(&self, method: &Method, path: &str) -> &OperationMetrics {
+        match path.strip_prefix("/v1/collections/").and_then(|rest| rest.split('/').nth(1)) {
+            Some("search") => &self.search,
+            Some("bulk") => &self.bulk,
+            Some("documents") if method == Method::GET => &self.get,
+            Some("documents") => &self.write,
+            _ => &self.other,
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! JSON responses.
+
+use axum::body::Body;
+use axum::http::header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use raftsearch_model::json::{self, ErrorResponseJson, SuccessJson};
+use raftsearch_model::{Error, ErrorCode};
+use serde::Serialize;
+
+/// What a handler returns.
+pub(crate) type ApiResult = Result<JsonBody, ApiError>;
+
+/// A response with status 200 and encoded JSON.
+pub(crate) struct JsonBody(pub Vec<u8>);
+
+impl JsonBody {
+    pub fn encode(value: &impl Serialize) -> Self {
+        Self(json::encode(value))
+    }
+
+    pub fn encode_success() -> Self {
+        Self::encode(&SuccessJson { ok: true })
+    }
+}
+
+impl IntoResponse for JsonBody {
+    fn into_response(self) -> Response {
+        let mut response = Response::new(Body::from(self.0));
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        response
+    }
+}
+
+/// An error response.
+pub(crate) struct ApiError {
+    error: Error,
+    closes_connection: bool,
+}
+
+impl ApiError {
+    /// Creates the error of a request whose body was not read to its end, so that its connection cannot be reused.
+    pub fn with_unread_body(error: Error) -> Self {
+        Self { error, closes_connection: true }
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        Self { error, closes_connection: false }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = self.error.code;
+        let mut response = JsonBody::encode(&ErrorResponseJson::from(self.error)).into_response();
+        *response.status_mut() = StatusCode::from_u16(code.get_http_status()).expect("each code has a valid status");
+        if code == ErrorCode::Overloaded {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if self.closes_connection {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+}

@@ -1,0 +1,84 @@
+//! Routes of whole collections.
+
+use axum::extract::State;
+use raftsearch_model::json::{self, CollectionJson, CollectionListJson, ShardListJson, SuccessJson};
+use raftsearch_model::{CollectionInfo, CollectionRequest, check_collection_name};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::body::RequestBody;
+use crate::extract::{PathParameters, QueryParameters};
+use crate::response::{ApiResult, JsonBody};
+use crate::state::SharedState;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct CollectionPath {
+    /// The collection's name.
+    pub collection: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ShardsQuery {
+    /// Whether each live replica adds a hash over its documents and indexes.
+    #[serde(default)]
+    digest: bool,
+}
+
+/// Lists the names of all collections.
+#[utoipa::path(get, path = "/v1/collections", tag = "collections",
+    responses((status = 200, description = "The names.", body = CollectionListJson)))]
+pub(super) async fn list_collections(State(state): SharedState) -> ApiResult {
+    Ok(JsonBody::encode(&CollectionListJson { collections: state.node.list_collections().await? }))
+}
+
+/// Creates a collection, and returns once every shard accepts writes. Repeating it with equal settings succeeds.
+#[utoipa::path(put, path = "/v1/collections/{collection}", tag = "collections",
+    params(CollectionPath), request_body = CollectionRequest,
+    responses((status = 200, description = "The settings, with all defaults resolved.", body = CollectionJson)))]
+pub(super) async fn create_collection(
+    State(state): SharedState,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    mut body: RequestBody,
+) -> ApiResult {
+    check_collection_name(&collection)?;
+    let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
+    request.check()?;
+    let settings = state.node.create_collection(&collection, request).await?;
+    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None }))
+}
+
+/// Returns a collection's settings and document count.
+#[utoipa::path(get, path = "/v1/collections/{collection}", tag = "collections", params(CollectionPath),
+    responses((status = 200, description = "The collection.", body = CollectionJson)))]
+pub(super) async fn get_collection(
+    State(state): SharedState,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+) -> ApiResult {
+    let CollectionInfo { settings, document_count } = state.node.get_collection(&collection).await?;
+    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: Some(document_count) }))
+}
+
+/// Drops a collection with all its documents.
+#[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections", params(CollectionPath),
+    responses((status = 200, description = "No node serves the collection any more.", body = SuccessJson)))]
+pub(super) async fn drop_collection(
+    State(state): SharedState,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+) -> ApiResult {
+    state.node.drop_collection(&collection).await?;
+    Ok(JsonBody::encode_success())
+}
+
+/// Returns the leader and the replicas of each shard.
+#[utoipa::path(get, path = "/v1/collections/{collection}/shards", tag = "collections",
+    params(CollectionPath, ShardsQuery),
+    responses((status = 200, description = "The shards.", body = ShardListJson)))]
+pub(super) async fn get_shards(
+    State(state): SharedState,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<ShardsQuery>,
+) -> ApiResult {
+    Ok(JsonBody::encode(&ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
+}

@@ -1,0 +1,179 @@
+//! Routes that write and read documents.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, State};
+use axum::http::HeaderMap;
+use axum::http::request::Parts;
+use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
+use raftsearch_model::{Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::collections::CollectionPath;
+use crate::body::RequestBody;
+use crate::extract::{PathParameters, QueryParameters, parse_write_options};
+use crate::response::{ApiError, ApiResult, JsonBody};
+use crate::state::{ServerState, SharedState};
+
+const DEFAULT_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The approximate size of one item of a bulk response.
+const BULK_ITEM_BYTES: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct DocumentPath {
+    /// The collection's name.
+    collection: String,
+    /// The document's id, percent-encoded.
+    id: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadQuery {
+    /// Required exactly in a multi-tenant collection.
+    tenant: Option<String>,
+    /// The deadline in milliseconds; by default 5000.
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct WriteQuery {
+    /// Required exactly in a multi-tenant collection.
+    tenant: Option<String>,
+    /// How long to wait for the commit, in milliseconds; by default 5000.
+    timeout_ms: Option<u64>,
+    /// The version that the document must have; 0 means that it must not exist.
+    if_version: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BulkQuery {
+    /// How long to wait for the commits, in milliseconds; by default 5000.
+    timeout_ms: Option<u64>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it only describes the header in the OpenAPI document")]
+struct IdempotencyHeader {
+    /// Makes a retry return the first attempt's result instead of applying the write again.
+    #[param(rename = "Idempotency-Key")]
+    idempotency_key: Option<String>,
+}
+
+/// Everything about a single write except its change.
+pub(super) struct WriteTarget {
+    collection: String,
+    key: DocumentKey,
+    if_version: Option<u64>,
+    options: WriteOptions,
+}
+
+impl FromRequestParts<Arc<ServerState>> for WriteTarget {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> Result<Self, ApiError> {
+        let PathParameters(DocumentPath { collection, id }) = PathParameters::from_request_parts(parts, state).await?;
+        let QueryParameters::<WriteQuery>(query) = QueryParameters::from_request_parts(parts, state).await?;
+        let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
+        let options = parse_write_options(query.timeout_ms, &parts.headers)?;
+        Ok(Self { collection, key, if_version: query.if_version, options })
+    }
+}
+
+impl WriteTarget {
+    async fn write(self, state: &ServerState, change: Change) -> ApiResult {
+        let operation = Operation { key: self.key, change, if_version: self.if_version };
+        let result = state.node.write(&self.collection, operation, self.options).await?;
+        Ok(JsonBody::encode(&WriteResultJson::from(result)))
+    }
+}
+
+/// Creates or replaces a whole document.
+#[utoipa::path(put, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
+    params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
+    responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
+pub(super) async fn put_document(State(state): SharedState, target: WriteTarget, mut body: RequestBody) -> ApiResult {
+    let content = body.parse(&state.bodies, json::decode_content).await?;
+    target.write(&state, Change::Put(content)).await
+}
+
+/// Merges metadata into a document, and replaces its text and vector where they are given.
+///
+/// The text of a document that has a vector changes only together with `vector`. `vector` alone needs `if_version`.
+#[utoipa::path(patch, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
+    params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
+    responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
+pub(super) async fn patch_document(State(state): SharedState, target: WriteTarget, mut body: RequestBody) -> ApiResult {
+    let content = body.parse(&state.bodies, json::decode_content).await?;
+    target.write(&state, Change::Patch(content)).await
+}
+
+/// Deletes a document. The result is `deleted` or `not_found`.
+#[utoipa::path(delete, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
+    params(DocumentPath, WriteQuery, IdempotencyHeader),
+    responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
+pub(super) async fn delete_document(State(state): SharedState, target: WriteTarget) -> ApiResult {
+    target.write(&state, Change::Delete).await
+}
+
+/// Returns a document. The read is linearizable.
+#[utoipa::path(get, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
+    params(DocumentPath, ReadQuery),
+    responses((status = 200, description = "The current version.", body = DocumentJson)))]
+pub(super) async fn get_document(
+    State(state): SharedState,
+    PathParameters(DocumentPath { collection, id }): PathParameters<DocumentPath>,
+    QueryParameters(query): QueryParameters<ReadQuery>,
+) -> ApiResult {
+    let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
+    let timeout = query.timeout_ms.map_or(Ok(DEFAULT_READ_TIMEOUT), json::parse_timeout)?;
+    Ok(JsonBody(json::encode_document(&state.node.get_document(&collection, key, timeout).await?)))
+}
+
+/// Applies one operation for each line of a JSON Lines body.
+///
+/// Lines for one shard apply in order. A malformed line fails alone.
+#[utoipa::path(post, path = "/v1/collections/{collection}/bulk", tag = "documents",
+    params(CollectionPath, BulkQuery, IdempotencyHeader),
+    request_body(content = BulkLineJson, content_type = "application/x-ndjson"),
+    responses((status = 200, description = "The outcome of each line.", body = BulkResponseJson)))]
+pub(super) async fn write_bulk(
+    State(state): SharedState,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<BulkQuery>,
+    headers: HeaderMap,
+    mut body: RequestBody,
+) -> ApiResult {
+    let options = parse_write_options(query.timeout_ms, &headers)?;
+    let lines = body.parse(&state.bodies, json::decode_bulk_request).await?;
+    let mut operations = Vec::with_capacity(lines.len());
+    let line_errors: Vec<Option<Error>> =
+        lines.into_iter().map(|line| line.map(|operation| operations.push(operation)).err()).collect();
+    let outcomes = state.node.write_bulk(&collection, operations, options).await?;
+    if let Some(error) = find_total_conflict(&outcomes) {
+        return Err(error.clone().into());
+    }
+    let byte_count = line_errors.len() * BULK_ITEM_BYTES;
+    let encode_response = move || {
+        let mut outcomes = outcomes.into_iter();
+        let items = line_errors.into_iter().filter_map(|error| error.map(Err).or_else(|| outcomes.next()));
+        json::encode_bulk_response(items.collect())
+    };
+    Ok(JsonBody(state.bodies.run_job(byte_count, encode_response).await))
+}
+
+/// Returns the conflict if every line failed because the idempotency key was used with another body.
+fn find_total_conflict(outcomes: &[Result<WriteResult>]) -> Option<&Error> {
+    let is_conflict =
+        |outcome: &Result<_>| matches!(outcome, Err(error) if error.code == ErrorCode::IdempotencyConflict);
+    outcomes.first()?.as_ref().err().filter(|_| outcomes.iter().all(is_conflict))
+}

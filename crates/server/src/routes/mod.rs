@@ -1,0 +1,77 @@
+//! The routing table and the OpenAPI document.
+
+mod cluster;
+mod collections;
+mod documents;
+mod search;
+mod system;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use raftsearch_model::json::ErrorResponseJson;
+use raftsearch_model::{Error, ErrorCode};
+use utoipa::OpenApi;
+use utoipa::openapi::{ContentBuilder, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::response::ApiError;
+use crate::state::ServerState;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "raftsearch",
+        description = "A sharded, replicated document store for hybrid keyword and vector search. Any node accepts \
+                       any request."
+    ),
+    components(schemas(ErrorResponseJson))
+)]
+struct BaseDocument;
+
+fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
+    OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .routes(routes!(system::get_health))
+        .routes(routes!(system::get_readiness))
+        .routes(routes!(system::get_metrics))
+        .routes(routes!(system::get_openapi))
+        .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::drain_node))
+        .routes(routes!(collections::list_collections))
+        .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))
+        .routes(routes!(collections::get_shards))
+        .routes(routes!(documents::put_document, documents::patch_document))
+        .routes(routes!(documents::delete_document, documents::get_document))
+        .routes(routes!(documents::write_bulk))
+        .routes(routes!(search::search_documents))
+}
+
+pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
+    Router::from(declare_routes()).fallback(refuse_path).method_not_allowed_fallback(refuse_method).with_state(state)
+}
+
+/// Returns the OpenAPI document of all routes.
+pub fn generate_openapi() -> utoipa::openapi::OpenApi {
+    let mut document = declare_routes().into_openapi();
+    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorResponse"))).build();
+    let error = ResponseBuilder::new().description("An error.").content("application/json", content).build();
+    for path in document.paths.paths.values_mut() {
+        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".to_owned(), error.clone().into());
+        }
+    }
+    document
+}
+
+async fn refuse_path(uri: Uri) -> ApiError {
+    let message = format!("no route has the path {:.200}; /openapi.json lists the routes", uri.path());
+    Error::new(ErrorCode::NotFound, message).into()
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> (StatusCode, ApiError) {
+    let message = format!("the path {:.200} does not accept the method {:.20}", uri.path(), method.as_str());
+    (StatusCode::METHOD_NOT_ALLOWED, Error::invalid_request(message).into())
+}
