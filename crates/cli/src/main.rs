@@ -1,0 +1,72 @@
+//! The `raftsearch` command: a node, a local cluster, a demo, and tools that talk to a running cluster.
+
+mod connection;
+mod demo;
+mod local_cluster;
+mod node;
+mod output;
+mod search;
+mod signals;
+mod status;
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated document store for hybrid keyword and vector search.
+#[derive(Parser)]
+#[command(name = "raftsearch", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one node of a cluster.
+    Node(node::Arguments),
+    /// Run a cluster on this machine, with one process per node, until Ctrl-C.
+    LocalCluster(local_cluster::Arguments),
+    /// Start three nodes, load sample tickets, search them, and kill a node.
+    Demo,
+    /// Show the nodes and collections of a cluster.
+    Status(status::Arguments),
+    /// Search a collection.
+    Search(search::Arguments),
+}
+
+fn main() -> ExitCode {
+    let result = match Arguments::parse().command {
+        Command::Node(arguments) => run_async(node::run(arguments)),
+        Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
+        Command::Demo => run_async(demo::run()),
+        Command::Status(arguments) => run_async(status::run(arguments)),
+        Command::Search(arguments) => run_async(search::run(arguments)),
+    };
+    match result {
+        Err(error) if !is_closed_output(&error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+/// Runs `command` on the main thread, which may block, with a multi-threaded Tokio runtime for its tasks.
+fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("worker").enable_all().build();
+    // The process exits right after the command. A shutdown would cancel tasks that other threads still wait for.
+    let runtime = std::mem::ManuallyDrop::new(runtime.context("cannot start the worker threads")?);
+    runtime.block_on(command)
+}
+
+/// Returns whether the reader of the standard output has stopped reading, as `head` does.
+fn is_closed_output(error: &anyhow::Error) -> bool {
+    error.chain().next().and_then(|cause| cause.downcast_ref::<std::io::Error>()).map(std::io::Error::kind)
+        == Some(ErrorKind::BrokenPipe)
+}

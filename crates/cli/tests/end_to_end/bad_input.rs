@@ -1,0 +1,148 @@
+//! Bad input gets its documented error and never reaches a log. Input within the limits is accepted.
+
+use std::io::{Read, Write, repeat};
+use std::net::TcpStream;
+
+use raftsearch_model::Token;
+use reqwest::Method;
+use reqwest::blocking::Body;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const MIB: usize = 1 << 20;
+
+#[test]
+fn bad_writes_never_reach_the_log() {
+    // One node has no elections, so only writes advance the log.
+    let cluster = TestCluster::start(1);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    let version = collection.put("/documents/1", json!({})).expect_success()["version"].as_u64().unwrap();
+    let deep_value = format!("{}{}", "[".repeat(100_000), "]".repeat(100_000));
+    for (fields, status, code, fragment) in [
+        (r#""text": "a"#.to_owned(), 400, "invalid_request", "malformed JSON"),
+        (r#""text": 5"#.to_owned(), 400, "invalid_request", "`text`"),
+        (r#""vector": [1, 2, 3]"#.to_owned(), 400, "invalid_request", "`vector` has 3 dimensions"),
+        (r#""vector": [1, NaN]"#.to_owned(), 400, "invalid_request", "NaN"),
+        (r#""vector": [1, 1e39]"#.to_owned(), 400, "invalid_request", "1e39"),
+        (r#""vector": [1, null]"#.to_owned(), 400, "invalid_request", "vector[1]"),
+        (r#""vector": [0, 0]"#.to_owned(), 400, "invalid_request", "zero vector"),
+        (r#""metadata": {"a": 1e999}"#.to_owned(), 400, "invalid_request", "metadata.a"),
+        (r#""metadata": [1]"#.to_owned(), 400, "invalid_request", "`metadata`"),
+        (r#""txet": "a""#.to_owned(), 400, "invalid_request", "txet"),
+        (format!(r#""vector": {deep_value}"#), 400, "invalid_request", "vector"),
+        (format!(r#""metadata": {{"a": {deep_value}}}"#), 413, "too_large", "nesting depth"),
+        (format!(r#""text": "{}""#, "a".repeat(5 * MIB)), 413, "too_large", "`text`"),
+    ] {
+        let send_single = |method| collection.send_raw(method, "/documents/1", format!("{{{fields}}}"));
+        let errors = [Method::PUT, Method::PATCH].map(|method| send_single(method).expect_error(status, code));
+        let bulk = collection.send_raw(Method::POST, "/bulk", format!(r#"{{"id": "1", {fields}}}"#)).expect_success();
+        for error in errors.iter().chain([&bulk["items"][0]["error"]]) {
+            assert!(error["code"] == code && error["message"].as_str().unwrap().contains(fragment), "{error}");
+        }
+    }
+    for body in [&b""[..], b"[]", b"null", b"{}{}", b"{\"text\": \"\xff\"}"] {
+        collection.send_raw(Method::PUT, "/documents/1", body).expect_error(400, "invalid_request");
+    }
+    for (query, fragment) in
+        [("if_version=-1", "if_version"), ("timeout_ms=soon", "soon"), ("if-version=1", "if-version")]
+    {
+        collection.put(&format!("/documents/1?{query}"), json!({})).expect_invalid(fragment);
+    }
+    collection.put("/documents/%FF", json!({})).expect_invalid("%FF");
+    collection.put(&format!("/documents/{}", "a".repeat(2000)), json!({})).expect_error(413, "too_large");
+    assert_eq!(collection.put("/documents/1", json!({})).expect_success()["version"], version + 1);
+}
+
+#[test]
+fn bad_searches_name_the_field() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    for (search, fragment) in [
+        (json!({}), "text"),
+        (json!({"vector": [1]}), "`vector` has 1 dimensions"),
+        (json!({"vector": [0, 0]}), "zero vector"),
+        (json!({"text": "a", "top_k": 3}), "top_k"),
+        (json!({"text": "a", "limit": -1}), "limit"),
+        (json!({"text": "a", "consistency": "strong"}), "strong"),
+        (json!({"text": "a", "filter": {"a": {"$like": "b"}}}), "$like"),
+        (json!({"text": "a", "timeout_ms": 0}), "timeout_ms"),
+    ] {
+        collection.search(search).expect_invalid(fragment);
+    }
+    let deep_filter = (0..50).fold(json!({"a": 1}), |filter, _| json!({"$and": [filter]}));
+    let many_terms: String = (0..100_000).map(|number| format!("t{number} ")).collect();
+    for search in [
+        json!({"text": "a", "filter": deep_filter}),
+        json!({"text": "a", "limit": 1_000_000}),
+        json!({"text": many_terms}),
+    ] {
+        collection.search(search).expect_error(413, "too_large");
+    }
+}
+
+#[test]
+fn forged_tokens_are_refused() {
+    let cluster = TestCluster::get_shared();
+    let [collection, other] =
+        [(); 2].map(|()| cluster.create_collection(json!({"dimensions": 2, "shards": 1})).remove(0));
+    let write = |collection: &Resource| collection.load(generate_tickets(1))[0].as_str().unwrap().to_owned();
+    let text = write(&collection);
+    let token: Token = text.parse().unwrap();
+    let next_epoch = Token { index: token.index + (1 << raftsearch_model::EPOCH_SHIFT), ..token };
+    let forgeries = ["", "garbage", &text[1..], &text.to_lowercase()].map(str::to_owned);
+    for forgery in
+        [write(&other), Token { shard: 1, ..token }.to_string(), next_epoch.to_string()].iter().chain(&forgeries)
+    {
+        collection.search(json!({"text": "a", "tokens": [forgery]})).expect_error(400, "invalid_token");
+    }
+    let future = Token { index: token.index + 1000, ..token }.to_string();
+    for allow_partial in [false, true] {
+        let search = json!({"text": "a", "tokens": [future], "timeout_ms": 500, "allow_partial": allow_partial});
+        assert_eq!(collection.search(search).expect_error(504, "token_not_reached")["unreachable_shards"], json!([0]));
+    }
+}
+
+#[test]
+fn oversized_bodies_are_refused_however_they_are_sent() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    let chunked_body = Body::new(repeat(b' ').take(40 * MIB as u64));
+    let head = format!("POST /v1/collections/{}/bulk HTTP/1.1\r\nHost: localhost\r\n", collection.get_name());
+    // One client waits after its headers, and the other sends the whole body before it reads.
+    for sent_bytes in [0, 300 * MIB] {
+        let mut stream = TcpStream::connect(cluster.get_http_address(1)).unwrap();
+        write!(stream, "{head}Content-Length: {}\r\n\r\n", 300 * MIB).unwrap();
+        std::io::copy(&mut repeat(b' ').take(sent_bytes as u64), &mut std::io::BufWriter::with_capacity(MIB, &stream))
+            .unwrap();
+        let response = std::io::read_to_string(stream).unwrap();
+        assert!(response.starts_with("HTTP/1.1 413") && response.contains("\"too_large\""), "{response}");
+    }
+    collection.send_raw(Method::POST, "/bulk", chunked_body).expect_error(413, "too_large");
+}
+
+#[test]
+fn input_at_the_promised_sizes_is_accepted() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 4096, "shards": 2}))[0];
+    let (text, vector) = ("refunds ".repeat(MIB / 8), vec![0.5; 4096]);
+    let tokens =
+        collection.load((0..16).map(|number| json!({"id": number.to_string(), "text": text, "vector": vector})));
+    let tokens: Vec<&Value> = tokens.as_array().unwrap().iter().cycle().take(1024).collect();
+    let terms: String = (1..1024).map(|number| format!("t{number} ")).chain(["refunds".to_owned()]).collect();
+    let search = json!({"text": terms, "vector": vector, "tokens": tokens, "limit": 1000});
+    let response = collection.search(search).expect_success();
+    assert_eq!(get_ids(&response).len(), 16);
+    assert!(response["hits"][0]["text"] == text && response["hits"][0]["keyword_score"].is_number());
+    collection.delete("").expect_success();
+}
+
+#[test]
+fn content_type_is_ignored() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    for content_type in ["application/json; charset=utf-8", "application/x-www-form-urlencoded", "text/plain"] {
+        let request = collection.build_request(Method::PUT, "/documents/1").header("Content-Type", content_type);
+        send(request.body("\u{feff}{\"text\": \"a\"}\r\n")).expect_success();
+    }
+}
