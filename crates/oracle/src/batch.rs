@@ -1,0 +1,215 @@
+//! Evaluates many searches in two passes over the documents: one for the statistics and one for the rankings.
+
+use std::cell::LazyCell;
+use std::hash::{DefaultHasher, Hasher};
+
+use foldhash::HashMap;
+use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_model::{CollectionSettings, Document, Hit, Metric, Result, SearchRequest, Text};
+
+use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument};
+use crate::matches_filter;
+use crate::scoring::{Statistics, compute_vector_score};
+
+/// A search and the hits that it returned.
+#[derive(Clone, Copy, Debug)]
+pub struct Case<'a> {
+    /// The search.
+    pub request: &'a SearchRequest,
+    /// The hits to check.
+    pub hits: &'a [Hit],
+}
+
+/// A repeatable stream of document versions.
+pub trait DocumentSource {
+    /// Calls `visit(state, document, is_visible)` for each version, where `is_visible(i)` tells whether case `i` saw
+    /// it. A case sees at most one version of a document. Returns the states, of which each thread may create its own.
+    fn scan<S: Send>(
+        &self,
+        create_state: impl Fn() -> S + Sync,
+        visit: impl Fn(&mut S, &Document, &dyn Fn(usize) -> bool) + Sync,
+    ) -> Vec<S>;
+}
+
+impl DocumentSource for Vec<&Document> {
+    fn scan<S: Send>(
+        &self,
+        create_state: impl Fn() -> S + Sync,
+        visit: impl Fn(&mut S, &Document, &dyn Fn(usize) -> bool) + Sync,
+    ) -> Vec<S> {
+        let mut state = create_state();
+        self.iter().for_each(|document| visit(&mut state, document, &|_| true));
+        vec![state]
+    }
+}
+
+/// The reference implementation of one collection's search.
+#[derive(Clone, Copy, Debug)]
+pub struct Oracle {
+    analyzer: Analyzer,
+    metric: Metric,
+}
+
+impl Oracle {
+    /// Creates the oracle of a collection. Fails if the analyzer is unknown.
+    pub fn new(settings: &CollectionSettings) -> Result<Self> {
+        Ok(Self { analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)?, metric: settings.metric })
+    }
+
+    /// Returns the exact answer to `request` over the live `documents`, which may be of any tenants.
+    pub fn rank<'a>(
+        &self,
+        request: &SearchRequest,
+        documents: impl IntoIterator<Item = &'a Document>,
+    ) -> Vec<ExpectedHit> {
+        self.evaluate_batch(&[Case { request, hits: &[] }], &Vec::from_iter(documents))[0].list_expected_hits()
+    }
+
+    /// Checks `hits` against the live `documents` as [`Evaluation::check`] does, and returns their recall.
+    pub fn check<'a>(
+        &self,
+        request: &SearchRequest,
+        documents: impl IntoIterator<Item = &'a Document>,
+        hits: &[Hit],
+    ) -> Result<f64, Mismatch> {
+        self.evaluate_batch(&[Case { request, hits }], &Vec::from_iter(documents))[0].check()
+    }
+
+    /// Evaluates all `cases` in two scans of `source`. Memory does not grow with the number of documents.
+    pub fn evaluate_batch<'a>(&self, cases: &[Case<'a>], source: &impl DocumentSource) -> Vec<Evaluation<'a>> {
+        let batch = Batch::new(*self, cases);
+        batch.rank_documents(&batch.collect_statistics(source), source)
+    }
+}
+
+struct Batch<'a, 'b> {
+    oracle: Oracle,
+    cases: &'b [Case<'a>],
+    /// The number of each distinct query term of the batch.
+    term_numbers: HashMap<String, usize>,
+    /// For each case, the numbers of its terms.
+    case_terms: Vec<Vec<usize>>,
+}
+
+/// The frequencies of the batch's query terms in one document.
+#[derive(Default)]
+struct TermCounter {
+    scratch: Scratch,
+    frequencies: Vec<u32>,
+    length: u32,
+}
+
+impl TermCounter {
+    fn count_terms(&mut self, batch: &Batch, document: &Document) {
+        self.frequencies.clear();
+        self.frequencies.resize(batch.term_numbers.len(), 0);
+        self.length = 0;
+        let mut count_text = |text: &str| {
+            batch.oracle.analyzer.analyze(text, &mut self.scratch, |term, _, _| {
+                self.length += 1;
+                if let Some(&number) = batch.term_numbers.get(term) {
+                    self.frequencies[number] += 1;
+                }
+            });
+        };
+        match &document.content.text {
+            Some(Text::Plain(text)) => count_text(text),
+            Some(Text::Fields(fields)) => fields.iter().for_each(|(_, text)| count_text(text)),
+            None => {}
+        }
+    }
+
+    fn select_frequencies(&self, term_numbers: &[usize]) -> impl Iterator<Item = u32> + Clone {
+        term_numbers.iter().map(|&number| self.frequencies[number])
+    }
+}
+
+impl<'a, 'b> Batch<'a, 'b> {
+    fn new(oracle: Oracle, cases: &'b [Case<'a>]) -> Self {
+        let mut term_numbers = HashMap::default();
+        let mut number_term = |term| {
+            let next_number = term_numbers.len();
+            *term_numbers.entry(term).or_insert(next_number)
+        };
+        let case_terms = cases
+            .iter()
+            .map(|case| oracle.analyzer.analyze_query(case.request.text.as_deref().unwrap_or_default()))
+            .map(|terms| terms.into_iter().map(&mut number_term).collect())
+            .collect();
+        Self { oracle, cases, term_numbers, case_terms }
+    }
+
+    /// Returns the indexes of the cases that cover `document`.
+    fn select_cases(&self, document: &Document, is_visible: &dyn Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+        (0..self.cases.len())
+            .filter(move |&index| is_visible(index) && self.cases[index].request.tenant == document.key.tenant)
+    }
+
+    fn collect_statistics(&self, source: &impl DocumentSource) -> Vec<Statistics> {
+        let mut totals: Vec<_> = self.case_terms.iter().map(|terms| Statistics::new(terms.len())).collect();
+        let states = source.scan(
+            || (TermCounter::default(), totals.clone()),
+            |(counter, statistics), document, is_visible| {
+                counter.count_terms(self, document);
+                for index in self.select_cases(document, is_visible) {
+                    statistics[index].add_document(counter.select_frequencies(&self.case_terms[index]), counter.length);
+                }
+            },
+        );
+        for (_, statistics) in states {
+            totals.iter_mut().zip(&statistics).for_each(|(total, part)| total.merge(part));
+        }
+        totals
+    }
+
+    fn rank_documents(&self, statistics: &[Statistics], source: &impl DocumentSource) -> Vec<Evaluation<'a>> {
+        let mut totals: Vec<_> = self.cases.iter().copied().map(Evaluation::new).collect();
+        let states = source.scan(
+            || (TermCounter::default(), totals.clone()),
+            |(counter, evaluations), document, is_visible| {
+                counter.count_terms(self, document);
+                let metadata = LazyCell::new(|| document.content.metadata.to_object());
+                for index in self.select_cases(document, is_visible) {
+                    let filter = self.cases[index].request.filter.as_ref();
+                    if filter.is_none_or(|filter| matches_filter(filter, &metadata)) {
+                        self.score_document(index, document, counter, &statistics[index], &mut evaluations[index]);
+                    }
+                }
+            },
+        );
+        for (_, evaluations) in states {
+            totals.iter_mut().zip(evaluations).for_each(|(total, part)| total.merge(part));
+        }
+        totals
+    }
+
+    fn score_document(
+        &self,
+        index: usize,
+        document: &Document,
+        counter: &TermCounter,
+        statistics: &Statistics,
+        evaluation: &mut Evaluation,
+    ) {
+        let (Case { request, hits }, id) = (self.cases[index], &document.key.id);
+        let frequencies = counter.select_frequencies(&self.case_terms[index]);
+        let keyword_score = statistics.compute_score(frequencies.clone(), counter.length);
+        if let Some(score) = keyword_score {
+            evaluation.keyword.offer(id, score, || hash_values(frequencies.chain([counter.length])));
+        }
+        let vector_score = request.vector.as_ref().zip(document.content.vector.as_ref()).map(|(query, vector)| {
+            let score = compute_vector_score(self.oracle.metric, query, vector);
+            evaluation.vector.offer(id, score, || hash_values(vector.iter().map(|value| value.to_bits())));
+            score
+        });
+        if hits.iter().any(|hit| hit.document.key.id == *id) {
+            evaluation.hit_documents.push(ScoredDocument { document: document.clone(), keyword_score, vector_score });
+        }
+    }
+}
+
+fn hash_values(values: impl Iterator<Item = u32>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    values.for_each(|value| hasher.write_u32(value));
+    hasher.finish()
+}

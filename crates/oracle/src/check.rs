@@ -1,0 +1,229 @@
+//! Compares hits with the exact rankings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use raftsearch_model::{Document, Fusion, Hit};
+
+use crate::Case;
+use crate::ranking::{Ranking, compare_ranked};
+use crate::scoring::are_close;
+
+/// How hits differ from every right answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Mismatch(pub String);
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(Mismatch(format!($($message)+)));
+        }
+    };
+}
+
+/// One hit of the exact answer.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ExpectedHit {
+    /// The document's id.
+    pub id: String,
+    /// The fused score, or the score of the only ranking.
+    pub score: f64,
+    /// The BM25 score, if the hit is inside the keyword ranking's window.
+    pub keyword_score: Option<f64>,
+    /// The similarity, if the hit is inside the vector ranking's window.
+    pub vector_score: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ScoredDocument {
+    pub(crate) document: Document,
+    pub(crate) keyword_score: Option<f64>,
+    pub(crate) vector_score: Option<f64>,
+}
+
+/// The exact rankings of one [`Case`].
+#[derive(Clone, Debug)]
+pub struct Evaluation<'a> {
+    case: Case<'a>,
+    pub(crate) keyword: Ranking,
+    pub(crate) vector: Ranking,
+    /// The live, matching documents that are among the case's hits.
+    pub(crate) hit_documents: Vec<ScoredDocument>,
+}
+
+impl<'a> Evaluation<'a> {
+    pub(crate) fn new(case: Case<'a>) -> Self {
+        let request = case.request;
+        let window = if request.is_hybrid() { request.rank_window } else { request.offset + request.limit };
+        Self { case, keyword: Ranking::new(window), vector: Ranking::new(window), hit_documents: Vec::new() }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.keyword.merge(other.keyword);
+        self.vector.merge(other.vector);
+        self.hit_documents.extend(other.hit_documents);
+    }
+
+    /// Returns the exact answer.
+    pub fn list_expected_hits(&self) -> Vec<ExpectedHit> {
+        self.fuse_rankings().into_iter().skip(self.case.request.offset).take(self.case.request.limit).collect()
+    }
+
+    /// Checks the case's hits and returns their recall: the fraction of the exact answer that they contain.
+    ///
+    /// A keyword or `exact` search must give the exact answer, except for the order of scores that only rounding
+    /// separates. An approximate search may miss neighbors, but its documents, scores, order, hit count and keyword
+    /// ranking must be right. A source document with version 0 matches a hit with any version.
+    pub fn check(&self) -> Result<f64, Mismatch> {
+        let expected = self.list_expected_hits();
+        self.check_hits(expected.len()).map_err(|Mismatch(cause)| {
+            let actual: Vec<_> = self.case.hits.iter().take(20).map(|hit| (&hit.document.key.id, hit.score)).collect();
+            let expected: Vec<_> = expected.iter().take(20).map(|hit| (&hit.id, hit.score)).collect();
+            Mismatch(format!("{cause}; the hits start with {actual:?}, and the exact answer with {expected:?}"))
+        })?;
+        let found_count = expected.iter().filter(|hit| self.is_returned(&hit.id)).count();
+        Ok(if expected.is_empty() { 1.0 } else { found_count as f64 / expected.len() as f64 })
+    }
+
+    fn is_returned(&self, id: &str) -> bool {
+        self.case.hits.iter().any(|hit| hit.document.key.id == id)
+    }
+
+    fn is_exact(&self) -> bool {
+        self.case.request.exact || self.case.request.vector.is_none()
+    }
+
+    /// Returns what `rank` adds to a fused score.
+    fn compute_contribution(&self, rank: usize) -> f64 {
+        let Fusion::ReciprocalRank { k } = self.case.request.fusion;
+        if rank <= self.case.request.rank_window { 1.0 / (k + rank as f64) } else { 0.0 }
+    }
+
+    /// Returns every document inside a window, best first.
+    fn fuse_rankings(&self) -> Vec<ExpectedHit> {
+        let mut hits = BTreeMap::<&str, ExpectedHit>::new();
+        for (ranking, is_keyword) in [(&self.keyword, true), (&self.vector, false)] {
+            for (rank, entry) in (1..).zip(ranking.get_top()) {
+                let hit = hits.entry(&entry.id).or_default();
+                hit.id.clone_from(&entry.id);
+                hit.score += if self.case.request.is_hybrid() { self.compute_contribution(rank) } else { entry.score };
+                *(if is_keyword { &mut hit.keyword_score } else { &mut hit.vector_score }) = Some(entry.score);
+            }
+        }
+        let mut hits: Vec<_> = hits.into_values().collect();
+        hits.sort_by(|left, right| compare_ranked((left.score, &left.id), (right.score, &right.id)));
+        hits
+    }
+
+    fn check_hits(&self, expected_count: usize) -> Result<(), Mismatch> {
+        let Case { request, hits } = self.case;
+        require!(hits.len() == expected_count, "there are {} hits, expected {expected_count}", hits.len());
+        let ids: BTreeSet<_> = hits.iter().map(|hit| &hit.document.key.id).collect();
+        require!(ids.len() == hits.len(), "a document is returned twice");
+        let is_sorted = hits.is_sorted_by(|left, right| {
+            compare_ranked((left.score, &left.document.key.id), (right.score, &right.document.key.id)).is_lt()
+        });
+        require!(is_sorted, "the hits are not sorted by descending score and ascending id");
+        for (rank, hit) in (request.offset + 1..).zip(hits) {
+            let check_rank =
+                || if request.is_hybrid() { self.check_fused_score(hit) } else { self.check_rank(hit, rank) };
+            let result = self.check_document(hit).and_then(|()| check_rank());
+            result.map_err(|Mismatch(cause)| Mismatch(format!("hit {rank} (id {}) {cause}", hit.document.key.id)))?;
+        }
+        if request.is_hybrid() { self.check_omissions() } else { Ok(()) }
+    }
+
+    fn check_document(&self, hit: &Hit) -> Result<(), Mismatch> {
+        let actual = &hit.document;
+        let Some(scored) = self.hit_documents.iter().find(|scored| scored.document.key == actual.key) else {
+            return Err(Mismatch(format!(
+                "at version {} is deleted, filtered out or of another tenant",
+                actual.version
+            )));
+        };
+        let Document { version, content, .. } = &scored.document;
+        require!(*version == 0 || *version == actual.version, "has version {}, expected {version}", actual.version);
+        let mut content = content.clone();
+        content.vector.take_if(|_| !self.case.request.include_vector);
+        require!(actual.content == content, "has {:?}, expected {content:?}", actual.content);
+        for (name, actual, expected) in [
+            ("keyword_score", hit.keyword_score, scored.keyword_score),
+            ("vector_score", hit.vector_score, scored.vector_score),
+        ] {
+            let is_right = actual.is_none_or(|actual| expected.is_some_and(|expected| are_close(actual, expected)));
+            require!(is_right, "has {name} {actual:?}, expected {expected:?}");
+        }
+        Ok(())
+    }
+
+    /// Returns the ranks that the vector ranking may give `id`. Missed neighbors can only improve its rank.
+    fn get_vector_ranks(&self, id: &str) -> RangeInclusive<usize> {
+        let ranks = self.vector.get_possible_ranks(id);
+        if self.is_exact() { ranks } else { 1..=*ranks.end() }
+    }
+
+    fn check_rank(&self, hit: &Hit, rank: usize) -> Result<(), Mismatch> {
+        let id = &hit.document.key.id;
+        let (score, ranks) = match self.case.request.vector {
+            Some(_) => (hit.vector_score, self.get_vector_ranks(id)),
+            None => (hit.keyword_score, self.keyword.get_possible_ranks(id)),
+        };
+        require!(score == Some(hit.score), "has score {}, but its ranking's score is {score:?}", hit.score);
+        require!(ranks.contains(&rank), "belongs at a rank in {ranks:?}");
+        Ok(())
+    }
+
+    /// Returns what a ranking that gives a hit one of `ranks`, and `score`, may add to the fused score.
+    fn list_contributions(&self, ranks: &RangeInclusive<usize>, score: Option<f64>, may_miss: bool) -> Vec<f64> {
+        let window = self.case.request.rank_window;
+        match score {
+            Some(_) => {
+                (*ranks.start()..=window.min(*ranks.end())).map(|rank| self.compute_contribution(rank)).collect()
+            }
+            None => Vec::from_iter((may_miss || *ranks.end() > window).then_some(0.0)),
+        }
+    }
+
+    fn check_fused_score(&self, hit: &Hit) -> Result<(), Mismatch> {
+        let Hit { document, score, keyword_score, vector_score } = hit;
+        let keyword_ranks = self.keyword.get_possible_ranks(&document.key.id);
+        let vector_ranks = self.get_vector_ranks(&document.key.id);
+        let keyword_parts = self.list_contributions(&keyword_ranks, *keyword_score, false);
+        let vector_parts = self.list_contributions(&vector_ranks, *vector_score, !self.is_exact());
+        require!(
+            *score > 0.0
+                && keyword_parts.iter().any(|left| vector_parts.iter().any(|right| are_close(left + right, *score))),
+            "has score {score}, keyword_score {keyword_score:?} and vector_score {vector_score:?}, which do not follow \
+             from a keyword rank in {keyword_ranks:?} and a vector rank in {vector_ranks:?}"
+        );
+        Ok(())
+    }
+
+    /// Checks that a hybrid page omits no document that belongs on it, and starts no earlier than `offset`.
+    fn check_omissions(&self) -> Result<(), Mismatch> {
+        let (Some(first), Some(last)) = (self.case.hits.first(), self.case.hits.last()) else { return Ok(()) };
+        let (mut certainly_above_last, mut possibly_above_first) = (Vec::new(), 0);
+        for ExpectedHit { id, .. } in self.fuse_rankings().into_iter().filter(|hit| !self.is_returned(&hit.id)) {
+            let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(&id), self.get_vector_ranks(&id));
+            let worst_vector_rank = if self.is_exact() { *vector_ranks.end() } else { usize::MAX };
+            let lowest = self.compute_contribution(*keyword_ranks.end()) + self.compute_contribution(worst_vector_rank);
+            let highest =
+                self.compute_contribution(*keyword_ranks.start()) + self.compute_contribution(*vector_ranks.start());
+            possibly_above_first += usize::from(highest >= first.score);
+            if compare_ranked((lowest, &id), (last.score, &last.document.key.id)).is_lt() {
+                certainly_above_last.push(id);
+            }
+        }
+        let offset = self.case.request.offset;
+        require!(
+            certainly_above_last.len() <= offset,
+            "{certainly_above_last:?} rank above the last hit but are omitted, with offset {offset}"
+        );
+        require!(
+            !self.is_exact() || possibly_above_first >= offset,
+            "only {possibly_above_first} documents rank above the first hit, with offset {offset}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! Brute-force ranking that search results are checked against.
+//!
+//! [`Oracle::rank`] computes the answer to a search from the documents that it saw, and [`Oracle::check`] tells whether
+//! given hits are a right answer. [`Oracle::evaluate_batch`] does the same for many searches over a stream of documents
+//! that need not fit in memory.
+//!
+//! Invariant: scoring, filtering and fusion are written here from their definitions, without any index. Only the data
+//! model and the analyzer are shared with the product.
+
+mod batch;
+mod check;
+mod filter;
+mod ranking;
+mod scoring;
+
+pub use batch::{Case, DocumentSource, Oracle};
+pub use check::{Evaluation, ExpectedHit, Mismatch};
+pub use filter::matches_filter;
+pub use scoring::compute_vector_score;
