@@ -2,17 +2,10 @@
 
 use std::sync::Arc;
 
-use raftsearch_model::limits::MAX_SHARDS;
-use raftsearch_model::{
-    CollectionId, CollectionRequest, CollectionSettings, Error, ErrorCode, LogIndex, NodeId, Result,
-};
+use raftsearch_model::{EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, get_epoch};
 use raftsearch_multiraft::DiskId;
 
-use crate::placement::place_shards;
 use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
-
-const DEFAULT_SHARDS_PER_NODE: usize = 4;
-const DEFAULT_REPLICA_COUNT: usize = 3;
 
 impl ClusterState {
     /// Applies the entry at `index`. An error leaves the state unchanged.
@@ -23,15 +16,8 @@ impl ClusterState {
             }
             Command::DrainNode(node) => self.drain_node(node)?,
             Command::RemoveNode(node) => self.remove_node(node),
-            Command::CreateCollection { id, name, request, analyzer_version, down_nodes, base_index } => {
-                match self.collections.get(&name) {
-                    Some(existing) if !existing.is_dropping => check_equal_settings(existing, &request)?,
-                    None if base_index >= self.last_drop_index => {
-                        let settings = self.resolve_settings(request, analyzer_version)?;
-                        self.create_collection(id, name, settings, &down_nodes);
-                    }
-                    _ => return Ok(Outcome::Outdated),
-                }
+            Command::CreateCollection { collection, base_index } => {
+                return Ok(self.create_collection(collection, base_index, index));
             }
             Command::BeginDrop(id) => {
                 if let Some(collection) = self.collections.values_mut().find(|collection| collection.id == id) {
@@ -57,7 +43,7 @@ impl ClusterState {
         nodes.iter().all(|node| self.nodes.contains_key(node))
     }
 
-    fn count_active_nodes(&self) -> usize {
+    pub(crate) fn count_active_nodes(&self) -> usize {
         self.nodes.values().filter(|record| !record.is_draining).count()
     }
 
@@ -109,30 +95,18 @@ impl ClusterState {
         self.set_metadata_voters(self.metadata_target.voters.clone());
     }
 
-    fn resolve_settings(&self, request: CollectionRequest, analyzer_version: u32) -> Result<CollectionSettings> {
-        let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer } = request;
-        let node_count = self.count_active_nodes();
-        let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
-        let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
-        if replicas as usize > node_count {
-            let message = format!("`replicas` is {replicas}, but the cluster's node count is {node_count}");
-            return Err(Error::invalid_request(message));
+    fn create_collection(&mut self, mut collection: Collection, base_index: LogIndex, index: LogIndex) -> Outcome {
+        if base_index < self.last_drop_index
+            || self.collections.contains_key(&collection.name)
+            || !collection.shards.iter().all(|placement| self.are_members(&placement.target.voters))
+        {
+            return Outcome::Outdated;
         }
-        Ok(CollectionSettings { dimensions, metric, shards, replicas, multi_tenant, analyzer, analyzer_version })
-    }
-
-    fn create_collection(
-        &mut self,
-        id: CollectionId,
-        name: String,
-        settings: CollectionSettings,
-        down_nodes: &[NodeId],
-    ) {
-        let shards = place_shards(self, &settings, down_nodes);
-        let first_group = self.next_group;
-        self.next_group += shards.len() as u64;
-        let collection = Collection { id, name: name.clone(), settings, first_group, is_dropping: false, shards };
-        self.collections.insert(name, Arc::new(collection));
+        // A forced recovery of this group may have lost collections, whose group ids must not come back.
+        collection.first_group = self.next_group.max(get_epoch(index) << EPOCH_SHIFT);
+        self.next_group = collection.first_group + collection.shards.len() as u64;
+        self.collections.insert(collection.name.clone(), Arc::new(collection));
+        Outcome::Done
     }
 
     fn record_report(&mut self, report: ConfigurationReport) {
@@ -152,26 +126,5 @@ impl ClusterState {
             placement.target.voters = change.voters;
             placement.target.preferred_leader = Some(change.preferred_leader);
         }
-    }
-}
-
-/// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.
-fn check_equal_settings(existing: &Collection, request: &CollectionRequest) -> Result<()> {
-    let settings = &existing.settings;
-    let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
-    let fields = [
-        ("dimensions", describe(&settings.dimensions), describe(&request.dimensions)),
-        ("metric", describe(&settings.metric), describe(&request.metric)),
-        ("shards", describe(&settings.shards), describe(&request.shards.unwrap_or(settings.shards))),
-        ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),
-        ("multi_tenant", describe(&settings.multi_tenant), describe(&request.multi_tenant)),
-        ("analyzer", describe(&settings.analyzer), describe(&request.analyzer)),
-    ];
-    match fields.into_iter().find(|(_, actual, requested)| actual != requested) {
-        None => Ok(()),
-        Some((field, actual, requested)) => Err(Error::new(
-            ErrorCode::AlreadyExists,
-            format!("collection \"{}\" exists with `{field}` {actual}, but the request has {requested}", existing.name),
-        )),
     }
 }

@@ -2,10 +2,12 @@
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use raftsearch_model::{CollectionId, CollectionRequest, LogIndex, NodeId, Result};
+use raftsearch_model::{CollectionId, LogIndex, NodeId, Result};
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::Collection;
 
 /// The version of entries, outputs, checkpoints and the descriptor.
 const FORMAT_VERSION: u8 = 1;
@@ -52,19 +54,12 @@ pub enum Command {
     DrainNode(NodeId),
     /// Removes a draining node, unless it is still needed.
     RemoveNode(NodeId),
-    /// Creates a collection, unless one with this name and these settings exists.
+    /// Creates a collection that [`crate::plan_collection`] placed. The proposer plans, so that replicas of different
+    /// releases cannot place it differently.
     CreateCollection {
-        /// The unique id.
-        id: CollectionId,
-        /// The name.
-        name: String,
-        /// The settings, with defaults unresolved.
-        request: CollectionRequest,
-        /// The proposer's version of the analyzer.
-        analyzer_version: u32,
-        /// Nodes that receive replicas only if there are too few others.
-        down_nodes: Vec<NodeId>,
-        /// The proposer's applied index. A late duplicate must not create the collection again after a drop.
+        /// The collection. Its first group is assigned when the command is applied.
+        collection: Collection,
+        /// The index of the state that was planned on. A late duplicate must not create the collection after a drop.
         base_index: LogIndex,
     },
     /// Marks a collection as dropping.
@@ -89,7 +84,7 @@ pub enum Command {
 pub enum Outcome {
     /// The state now reflects the command.
     Done,
-    /// A drop came in between. The proposer catches up and proposes again.
+    /// The state has changed since the command was planned. The proposer plans again.
     Outdated,
     /// The node that tried to register has left the cluster.
     NodeRemoved,

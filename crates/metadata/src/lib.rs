@@ -10,6 +10,7 @@
 
 mod apply;
 mod command;
+mod creation;
 mod placement;
 mod rebalance;
 mod state;
@@ -18,6 +19,7 @@ mod topology;
 mod voters;
 
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
+pub use creation::{check_equal_settings, plan_collection};
 pub use rebalance::{Liveness, plan_moves};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};

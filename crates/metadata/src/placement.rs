@@ -77,14 +77,14 @@ pub(crate) fn get_leaders(target: &Target) -> &[NodeId] {
 pub(crate) fn place_shards(
     state: &ClusterState,
     settings: &CollectionSettings,
-    down_nodes: &[NodeId],
+    is_alive: impl Fn(NodeId) -> bool,
 ) -> Vec<ShardPlacement> {
     let replica_count = settings.replicas as usize;
     let topology = Topology::new(state, |_| false);
     let domain_limit = topology.compute_domain_limit(replica_count);
     let mut replica_loads = Loads::count_totals(state, get_voters);
     let mut leader_loads = Loads::count_totals(state, get_leaders);
-    let is_up = |node: &NodeId| !down_nodes.contains(node);
+    let is_up = |node: &NodeId| is_alive(*node);
     let place_shard = |_| {
         let mut voters = Vec::with_capacity(replica_count);
         while voters.len() < replica_count {

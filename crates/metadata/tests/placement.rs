@@ -31,8 +31,8 @@ fn create_cluster(node_count: u64, zone_count: u64) -> ClusterState {
 
 fn build_creation(state: &ClusterState, shards: Option<u32>, replicas: Option<u32>) -> Command {
     let request = CollectionRequest { shards, replicas, ..CollectionRequest::new(8) };
-    let (id, name) = (state.index, "tickets".to_owned());
-    Command::CreateCollection { id, name, request, analyzer_version: 1, down_nodes: vec![], base_index: state.index }
+    let collection = plan_collection(state, state.index, "tickets", request, 1, |_| true).unwrap();
+    Command::CreateCollection { collection, base_index: state.index }
 }
 
 fn create_collection(state: &mut ClusterState, shards: Option<u32>, replicas: Option<u32>) -> Result<Outcome> {
@@ -141,9 +141,11 @@ fn repeated_creation_needs_equal_settings() {
     create_collection(&mut state, None, None).unwrap();
     let settings = &state.collections["tickets"].settings;
     assert_eq!((settings.shards, settings.replicas), (8, 2));
-    register_node(&mut state, 3, None);
-    assert_eq!(create_collection(&mut state, None, None), Ok(Outcome::Done));
-    assert_eq!(create_collection(&mut state, Some(9), None).unwrap_err().code, ErrorCode::AlreadyExists);
+    let check_shards = |shards| {
+        check_equal_settings(&state.collections["tickets"], &CollectionRequest { shards, ..CollectionRequest::new(8) })
+    };
+    assert_eq!((check_shards(None), check_shards(Some(8))), (Ok(()), Ok(())));
+    assert_eq!(check_shards(Some(9)).unwrap_err().code, ErrorCode::AlreadyExists);
 }
 
 #[test]

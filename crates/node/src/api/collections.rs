@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_metadata::{Command, Outcome};
+use raftsearch_metadata::{Command, Outcome, check_equal_settings, plan_collection};
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
     check_collection_name,
@@ -86,20 +86,18 @@ impl Context<'_> {
         self.sync_catalog().await?;
         loop {
             let state = member.catalog.get_state();
-            if let Some(old) = state.collections.get(name).filter(|collection| collection.is_dropping) {
-                member.finish_drop(old.id, deadline).await?;
-                continue;
-            }
-            let command = Command::CreateCollection {
-                id,
-                name: name.to_owned(),
-                request: request.clone(),
-                analyzer_version: Analyzer::CURRENT_VERSION,
-                down_nodes: state.nodes.keys().copied().filter(|&node| !member.multiraft.is_node_alive(node)).collect(),
-                base_index: state.index,
-            };
-            if member.propose_command(command, deadline).await? == Outcome::Done {
-                return Ok(());
+            match state.collections.get(name) {
+                Some(old) if old.is_dropping => member.finish_drop(old.id, deadline).await?,
+                Some(existing) => return check_equal_settings(existing, &request),
+                None => {
+                    let is_alive = |node| member.multiraft.is_node_alive(node);
+                    let collection =
+                        plan_collection(&state, id, name, request.clone(), Analyzer::CURRENT_VERSION, is_alive)?;
+                    let command = Command::CreateCollection { collection, base_index: state.index };
+                    if member.propose_command(command, deadline).await? == Outcome::Done {
+                        return Ok(());
+                    }
+                }
             }
         }
     }

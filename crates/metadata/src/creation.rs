@@ -1,0 +1,55 @@
+//! Turns a request into a new collection, or compares it with an existing one.
+
+use raftsearch_model::limits::MAX_SHARDS;
+use raftsearch_model::{CollectionId, CollectionRequest, CollectionSettings, Error, ErrorCode, NodeId, Result};
+
+use crate::placement::place_shards;
+use crate::{ClusterState, Collection};
+
+const DEFAULT_SHARDS_PER_NODE: usize = 4;
+const DEFAULT_REPLICA_COUNT: usize = 3;
+
+/// Resolves the defaults of `request` and places its shards. A node that is not `is_alive` receives a replica only if
+/// no other node of its failure domain can.
+pub fn plan_collection(
+    state: &ClusterState,
+    id: CollectionId,
+    name: &str,
+    request: CollectionRequest,
+    analyzer_version: u32,
+    is_alive: impl Fn(NodeId) -> bool,
+) -> Result<Collection> {
+    let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer } = request;
+    let node_count = state.count_active_nodes();
+    let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
+    let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
+    if replicas as usize > node_count {
+        let message = format!("`replicas` is {replicas}, but the cluster's node count is {node_count}");
+        return Err(Error::invalid_request(message));
+    }
+    let settings =
+        CollectionSettings { dimensions, metric, shards, replicas, multi_tenant, analyzer, analyzer_version };
+    let shards = place_shards(state, &settings, is_alive);
+    Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, is_dropping: false, shards })
+}
+
+/// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.
+pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) -> Result<()> {
+    let settings = &existing.settings;
+    let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
+    let fields = [
+        ("dimensions", describe(&settings.dimensions), describe(&request.dimensions)),
+        ("metric", describe(&settings.metric), describe(&request.metric)),
+        ("shards", describe(&settings.shards), describe(&request.shards.unwrap_or(settings.shards))),
+        ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),
+        ("multi_tenant", describe(&settings.multi_tenant), describe(&request.multi_tenant)),
+        ("analyzer", describe(&settings.analyzer), describe(&request.analyzer)),
+    ];
+    match fields.into_iter().find(|(_, actual, requested)| actual != requested) {
+        None => Ok(()),
+        Some((field, actual, requested)) => Err(Error::new(
+            ErrorCode::AlreadyExists,
+            format!("collection \"{}\" exists with `{field}` {actual}, but the request has {requested}", existing.name),
+        )),
+    }
+}
