@@ -127,9 +127,7 @@ impl Analyzer {
     fn build_term(&self, word: &str, term: &mut String) -> bool {
         term.clear();
         match self.language {
-            Some(language) if language.is_stop_word(word) => return false,
-            // Stemmers need the accents, so they run first.
-            Some(language) if word.len() <= MAX_TERM_BYTES => folding::fold_accents(&language.stem_word(word), term),
+            Some(language) if word.len() <= MAX_TERM_BYTES => language.append_term(word, term),
             _ => folding::fold_accents(word, term),
         }
         if term.len() > MAX_TERM_BYTES {

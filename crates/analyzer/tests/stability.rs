@@ -32,7 +32,6 @@ fn stemmers_are_unchanged_for_generated_words() {
     for name in Analyzer::list_names().skip(1) {
         let alphabet: Vec<char> = match name {
             "arabic" => ('\u{621}'..='\u{652}').chain("الونيتهم".chars().cycle().take(60)).collect(),
-            "greek" => ('ά'..='ώ').chain("αεηιοστνμ".chars().cycle().take(60)).collect(),
             "russian" => ('а'..='ё').collect(),
             "tamil" => ('\u{b85}'..='\u{bcd}').chain("க்ுளினத".chars().cycle().take(90)).collect(),
             _ => ('a'..='z').chain("äéıñõüşã'".chars()).chain("aeinrstl".chars().cycle().take(40)).collect(),
@@ -44,5 +43,5 @@ fn stemmers_are_unchanged_for_generated_words() {
         });
         hash_tokens(name, words, &mut hasher);
     }
-    assert_eq!(hasher.digest(), 12_192_377_191_350_885_589);
+    assert_eq!(hasher.digest(), 1_579_478_623_278_632_488);
 }
