@@ -38,12 +38,13 @@ pub(crate) struct OpenDirectory {
 /// Creates `directory` durably if it is missing, and locks it.
 pub(crate) fn lock_directory(runtime: &Runtime, directory: &Path) -> Result<DirectoryLock, RecoveryError> {
     let disk = &runtime.disk;
-    let is_missing =
-        |path: &&Path| disk.list_directory(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-    let missing_count = directory.ancestors().take_while(is_missing).count();
     disk.create_directory(directory)?;
-    for parent in directory.ancestors().skip(1).take(missing_count) {
-        disk.sync_directory(if parent.as_os_str().is_empty() { Path::new(".") } else { parent })?;
+    // An earlier process may have created the ancestors and been killed before it synced them. One that cannot be
+    // synced, because it is read-only or unreadable, has no entry that this program made.
+    for parent in directory.ancestors().skip(1) {
+        if let Err(error) = disk.sync_directory(if parent.as_os_str().is_empty() { Path::new(".") } else { parent }) {
+            tracing::debug!(parent = %parent.display(), %error, "cannot sync an ancestor of the data directory");
+        }
     }
     disk.lock_file(&directory.join("lock")).map_err(|error| match error.kind() {
         io::ErrorKind::WouldBlock => RecoveryError::Locked(directory.to_owned()),

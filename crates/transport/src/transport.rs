@@ -69,6 +69,7 @@ impl Shared {
 #[derive(Clone)]
 pub struct Transport {
     shared: Arc<Shared>,
+    local_address: Arc<str>,
 }
 
 impl Transport {
@@ -93,16 +94,23 @@ impl Transport {
         let (task_shared, address) = (Arc::clone(&shared), listen_address.to_owned());
         shared.io_thread.spawn(async move {
             match task_shared.runtime.network.listen(&address).await {
-                Ok(listener) if !result_sender.is_closed() => {
-                    result_sender.send(Ok(())).ok();
+                Ok(listener) => {
+                    if result_sender.send(listener.get_local_address()).is_err() {
+                        return;
+                    }
                     let accept = acceptor::accept_connections(Arc::clone(&task_shared), listener);
                     futures::future::join(accept, advance_ticks(&task_shared)).await;
                 }
-                result => drop(result_sender.send(result.map(drop))),
+                Err(error) => drop(result_sender.send(Err(error))),
             }
         });
-        result_receiver.await.map_err(io::Error::other)??;
-        Ok(Self { shared })
+        let local_address = result_receiver.await.map_err(io::Error::other)??.into();
+        Ok(Self { shared, local_address })
+    }
+
+    /// Returns the address that the listener is bound to.
+    pub fn get_local_address(&self) -> &str {
+        &self.local_address
     }
 
     /// Returns this node's id.
@@ -226,12 +234,12 @@ impl Transport {
         let shared = Arc::clone(&self.shared);
         self.shared.io_thread.spawn(async move {
             shared.listeners.lock().clear();
-            shared.handlers.iter().for_each(|handler| handler.store(None));
-            shared.address_handler.store(None);
             for peer in shared.peers.swap(Arc::default()).values() {
                 *peer.address.lock() = None;
                 peer.close_channels(&shared);
             }
+            shared.handlers.iter().for_each(|handler| handler.store(None));
+            shared.address_handler.store(None);
             shared.io_thread.stop();
         });
     }

@@ -1,0 +1,185 @@
+//! Old copies of a data directory.
+
+use raftsearch_recovery::DiskId;
+use raftsearch_simulation::DiskImage;
+
+use crate::cluster::{Cluster, SECOND};
+
+/// Starts three nodes, and returns an image of node 2's disk with its disk id.
+async fn start_and_copy(cluster: &Cluster) -> (DiskImage, DiskId) {
+    cluster.start_all().await;
+    cluster.append_record(2, b"before").await;
+    (cluster.hosts[2].get_disk().create_image(), cluster.get_disk_id(2))
+}
+
+fn restart_from_image(cluster: &Cluster, image: &DiskImage) {
+    cluster.hosts[2].kill();
+    cluster.hosts[2].get_disk().restore_image(image);
+    cluster.start_node(2);
+}
+
+async fn check_replaced(cluster: &Cluster, old_disk_id: DiskId) {
+    cluster.wait_until_linked(&[0, 1, 2]).await;
+    assert_ne!(cluster.get_disk_id(2), old_disk_id);
+    assert_eq!(cluster.get_node(2).unwrap().records, []);
+    assert!(!cluster.find_files(2, &format!("quarantine-{old_disk_id:016x}")).is_empty());
+}
+
+#[test]
+fn rollback_within_a_boot_is_detected_each_time_the_copy_returns() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.append_record(2, b"after").await;
+        for _ in 0..3 {
+            restart_from_image(&cluster, &image);
+            check_replaced(&cluster, disk_id).await;
+        }
+    });
+}
+
+#[test]
+fn rollback_past_a_boot_is_detected() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.start_all().await;
+        cluster.hosts.iter().for_each(|host| host.cut_power());
+        (0..2).for_each(|id| cluster.start_node(id));
+        restart_from_image(&cluster, &image);
+        check_replaced(&cluster, disk_id).await;
+    });
+}
+
+#[test]
+fn evidence_survives_power_loss_of_the_peers() {
+    // The watermark is stored by the next batch, by the idle timer, or before its batch is released.
+    for (append_count, idle_time) in [(1, std::time::Duration::ZERO), (0, SECOND), (12, std::time::Duration::ZERO)] {
+        let cluster = Cluster::new(1, 3, 0);
+        cluster.simulation.block_on(async {
+            let (image, disk_id) = start_and_copy(&cluster).await;
+            cluster.hosts[1].kill();
+            cluster.append_record(2, b"after").await;
+            let log = cluster.get_recovery(0).get_log().clone();
+            for _ in 0..append_count {
+                log.release_below(log.get_synced_sequence());
+                cluster.append_record(0, &[1; 6_000]).await;
+            }
+            assert_eq!(log.list_segments()[0].first_sequence > 1, append_count > 1);
+            cluster.simulation.sleep(idle_time).await;
+            cluster.hosts.iter().for_each(|host| host.cut_power());
+            (0..2).for_each(|id| cluster.start_node(id));
+            restart_from_image(&cluster, &image);
+            check_replaced(&cluster, disk_id).await;
+        });
+    }
+}
+
+#[test]
+fn idle_cluster_stops_syncing() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        start_and_copy(&cluster).await;
+        cluster.simulation.sleep(2 * SECOND).await;
+        let count_syncs = || cluster.hosts.iter().map(|host| host.get_disk().get_sync_count()).sum::<u64>();
+        let sync_count = count_syncs();
+        cluster.simulation.sleep(60 * SECOND).await;
+        assert_eq!(count_syncs(), sync_count);
+    });
+}
+
+#[test]
+fn late_evidence_stops_the_node_and_its_next_start_replaces_the_disk() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.hosts[1].kill();
+        cluster.append_record(2, b"after").await;
+        cluster.simulation.get_network().partition(&cluster.hosts[..1], &cluster.hosts);
+        restart_from_image(&cluster, &image);
+        cluster.start_node(1);
+        cluster.wait_until_linked(&[1, 2]).await;
+        assert_eq!(cluster.get_disk_id(2), disk_id);
+        // Later records and boots do not hide the lost ones.
+        cluster.append_record(2, b"diverged").await;
+        cluster.append_record(2, b"diverged").await;
+        cluster.start_node(2);
+        cluster.wait_until_linked(&[1, 2]).await;
+
+        cluster.simulation.get_network().heal();
+        cluster.get_recovery(2).wait_until_disk_rejected().await;
+        assert_eq!(cluster.get_recovery(2).create_watermark(1), None);
+        assert_eq!(cluster.get_node(2).unwrap().heard.lock().get(&0), None);
+        cluster.hosts[2].cut_power();
+        cluster.hosts[0].pause();
+        cluster.start_node(2);
+        cluster.wait_until_linked(&[1, 2]).await;
+        cluster.hosts[0].resume();
+        check_replaced(&cluster, disk_id).await;
+    });
+}
+
+#[test]
+fn copied_directory_waits_for_every_member() {
+    for is_stale in [false, true] {
+        let cluster = Cluster::new(1, 3, 0);
+        cluster.simulation.block_on(async {
+            let (image, disk_id) = start_and_copy(&cluster).await;
+            cluster.hosts[1].kill();
+            if is_stale {
+                cluster.append_record(2, b"after").await;
+            }
+            cluster.get_recovery(0).shutdown().await;
+            cluster.hosts[2].kill();
+            cluster.hosts[2].get_disk().restore_files(&image);
+            cluster.start_node(1);
+            for _ in 0..2 {
+                cluster.start_node(2);
+                cluster.simulation.sleep(30 * SECOND).await;
+                assert!(cluster.get_node(2).is_none());
+            }
+            cluster.start_node(0);
+            if is_stale {
+                return check_replaced(&cluster, disk_id).await;
+            }
+            cluster.wait_until_linked(&[0, 1, 2]).await;
+            cluster.hosts[0].kill();
+            cluster.start_node(2);
+            cluster.wait_until_linked(&[1, 2]).await;
+            assert_eq!(cluster.get_disk_id(2), disk_id);
+        });
+    }
+}
+
+#[test]
+fn ordinary_crashes_are_never_mistaken_for_a_rollback() {
+    use rand::Rng;
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, 3, 0);
+        let mut generator = cluster.simulation.create_generator();
+        cluster.simulation.block_on(async {
+            cluster.start_all().await;
+            let disk_ids = [0, 1, 2].map(|id| cluster.get_disk_id(id));
+            for _ in 0..60 {
+                let id = generator.random_range(0..3);
+                match (generator.random_range(0..8), cluster.get_node(id)) {
+                    (0, _) => cluster.hosts[id].cut_power(),
+                    (1, _) => cluster.hosts[id].kill(),
+                    (2, _) => cluster.hosts[id].reset_connections(),
+                    (_, Some(node)) => {
+                        let mut batch = raftsearch_wal::Batch::default();
+                        batch.push(0, &[&[1; 5_000]]);
+                        let log = node.recovery.get_log();
+                        log.release_below(log.get_synced_sequence());
+                        drop(log.append(batch));
+                    }
+                    (_, None) => cluster.start_node(id),
+                }
+                cluster.simulation.sleep(SECOND * generator.random_range(0..10u32).pow(3) / 2_000).await;
+            }
+            (0..3).filter(|&id| !cluster.hosts[id].is_running()).for_each(|id| cluster.start_node(id));
+            cluster.wait_until_linked(&[0, 1, 2]).await;
+            assert_eq!([0, 1, 2].map(|id| cluster.get_disk_id(id)), disk_ids);
+        });
+    }
+}
