@@ -1,0 +1,208 @@
+//! HTTP connections to the nodes, and the choice of a node as a load balancer would make it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::http::uri::{Authority, Scheme};
+use hyper::{Method, StatusCode, Uri};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use parking_lot::RwLock;
+use raftsearch_model::json::{self, ErrorResponseJson};
+use raftsearch_model::{Error, ErrorCode};
+use tokio::sync::Semaphore;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Request {
+    pub method: Method,
+    pub path: String,
+    pub body: Bytes,
+    pub idempotency_key: Option<String>,
+    pub timeout: Duration,
+}
+
+impl Request {
+    pub fn new(method: Method, path: impl Into<String>, timeout: Duration) -> Self {
+        Self { method, path: path.into(), body: Bytes::new(), idempotency_key: None, timeout }
+    }
+}
+
+/// Why a request got no 200 response.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("{0}")]
+    Api(Error),
+    #[error("{0}")]
+    Connection(String),
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+    #[error("{0}")]
+    MalformedResponse(String),
+}
+
+impl Failure {
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        if let Self::Api(error) = self { Some(error.code) } else { None }
+    }
+
+    /// Returns the name under which reports count the failure.
+    pub fn get_name(&self) -> String {
+        match self {
+            Self::Api(error) => serde_json::json!(error.code).as_str().unwrap_or_default().to_owned(),
+            Self::Connection(_) => "connection_error".to_owned(),
+            Self::Timeout(_) => "client_timeout".to_owned(),
+            Self::MalformedResponse(_) => "malformed_response".to_owned(),
+        }
+    }
+
+    /// Returns whether a write that failed in this way may still be applied.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.get_code().is_none_or(|code| code == ErrorCode::OutcomeUnknown)
+    }
+}
+
+/// One node's HTTP endpoint.
+pub(crate) struct Endpoint {
+    pub authority: Authority,
+    client: Client<HttpConnector, Full<Bytes>>,
+    authorization: Option<HeaderValue>,
+    connections: Semaphore,
+    /// False from a connection error or a timeout until `/ready` succeeds.
+    is_healthy: AtomicBool,
+    /// True while an event keeps clients away from the node.
+    is_excluded: AtomicBool,
+}
+
+impl Endpoint {
+    /// Sends `request` and returns the body of a 200 response.
+    pub async fn send(&self, request: &Request) -> Result<Bytes, Failure> {
+        let response = tokio::time::timeout(request.timeout, self.exchange(request)).await;
+        let (status, body) = response
+            .map_err(|_| Failure::Timeout(request.timeout))
+            .and_then(|response| {
+                response.map_err(|error| Failure::Connection(format!("{}: {error:#}", self.authority)))
+            })
+            .inspect_err(|_| self.is_healthy.store(false, Relaxed))?;
+        if status == StatusCode::OK {
+            return Ok(body);
+        }
+        Err(match json::decode::<ErrorResponseJson>(&body) {
+            Ok(error) => Failure::Api(error.into()),
+            Err(_) => Failure::MalformedResponse(format!("{status}: {:.200}", String::from_utf8_lossy(&body))),
+        })
+    }
+
+    async fn exchange(&self, request: &Request) -> Result<(StatusCode, Bytes)> {
+        let _permit = self.connections.acquire().await?;
+        let uri = Uri::builder().scheme(Scheme::HTTP).authority(self.authority.clone()).path_and_query(&request.path);
+        let mut builder = hyper::Request::builder().method(&request.method).uri(uri.build()?);
+        builder = builder.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(key) = &request.idempotency_key {
+            builder = builder.header("idempotency-key", key);
+        }
+        if let Some(authorization) = &self.authorization {
+            builder = builder.header(AUTHORIZATION, authorization);
+        }
+        let response = self.client.request(builder.body(Full::new(request.body.clone()))?).await?;
+        Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+    }
+
+    /// Keeps requests away from the node, or lets them return once it is ready.
+    pub fn set_excluded(&self, is_excluded: bool) {
+        self.is_healthy.store(false, Relaxed);
+        self.is_excluded.store(is_excluded, Relaxed);
+    }
+
+    fn is_available(&self) -> bool {
+        self.is_healthy.load(Relaxed) && !self.is_excluded.load(Relaxed)
+    }
+
+    async fn probe_while_unhealthy(self: Arc<Self>) {
+        let request = Request::new(Method::GET, "/ready", PROBE_TIMEOUT);
+        loop {
+            if !self.is_healthy.load(Relaxed) && self.send(&request).await.is_ok() {
+                self.is_healthy.store(true, Relaxed);
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+}
+
+/// The endpoints of all nodes, in the order in which they were added.
+pub(crate) struct Endpoints {
+    endpoints: RwLock<Vec<Arc<Endpoint>>>,
+    turn: AtomicUsize,
+    authorization: Option<HeaderValue>,
+    connection_limit: usize,
+}
+
+impl Endpoints {
+    pub fn new(api_key: Option<&str>, connection_limit: usize) -> Result<Self> {
+        let authorization = api_key.map(|key| HeaderValue::try_from(format!("Bearer {key}"))).transpose();
+        let authorization = authorization.context("--api-key has characters that a header cannot hold")?;
+        Ok(Self { endpoints: RwLock::default(), turn: AtomicUsize::new(0), authorization, connection_limit })
+    }
+
+    /// Adds the node at `url`, which gets requests once it is ready. Needs a runtime.
+    pub fn add(&self, url: &str) -> Result<()> {
+        let authority = url.strip_prefix("http://").unwrap_or(url).trim_end_matches('/').parse();
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let endpoint = Arc::new(Endpoint {
+            authority: authority.with_context(|| format!("--urls has \"{url}\", which is not http://HOST:PORT"))?,
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            authorization: self.authorization.clone(),
+            connections: Semaphore::new(self.connection_limit),
+            is_healthy: AtomicBool::new(false),
+            is_excluded: AtomicBool::new(false),
+        });
+        tokio::spawn(endpoint.clone().probe_while_unhealthy());
+        self.endpoints.write().push(endpoint);
+        Ok(())
+    }
+
+    pub fn list(&self) -> Vec<Arc<Endpoint>> {
+        self.endpoints.read().clone()
+    }
+
+    /// Returns the available nodes in turn. It returns `avoided`, and then an unavailable node, only if it must.
+    pub fn choose(&self, avoided: Option<&Arc<Endpoint>>) -> Arc<Endpoint> {
+        let endpoints = self.endpoints.read();
+        let turn = self.turn.fetch_add(1, Relaxed);
+        let choose_among = |is_eligible: &dyn Fn(&Arc<Endpoint>) -> bool| {
+            let mut eligible = endpoints.iter().filter(|endpoint| is_eligible(endpoint));
+            eligible.nth(turn % eligible.clone().count().max(1))
+        };
+        choose_among(&|endpoint| {
+            endpoint.is_available() && avoided.is_none_or(|avoided| !Arc::ptr_eq(avoided, endpoint))
+        })
+        .or_else(|| choose_among(&|endpoint| endpoint.is_available()))
+        .or_else(|| choose_among(&|endpoint| !endpoint.is_excluded.load(Relaxed)))
+        .unwrap_or(&endpoints[turn % endpoints.len()])
+        .clone()
+    }
+
+    /// Sends a request that is safe to repeat. After a connection error it tries two more nodes.
+    pub async fn send_with_failover(
+        &self,
+        request: &Request,
+        avoided: Option<&Arc<Endpoint>>,
+    ) -> Result<Bytes, Failure> {
+        let mut endpoint = self.choose(avoided);
+        for _ in 0..2 {
+            match endpoint.send(request).await {
+                Err(Failure::Connection(_)) => endpoint = self.choose(Some(&endpoint)),
+                result => return result,
+            }
+        }
+        endpoint.send(request).await
+    }
+}

@@ -1,0 +1,167 @@
+//! Runs the phases in order, then the checks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use raftsearch_launcher::LocalCluster;
+use tokio::runtime::Handle;
+
+use crate::arguments::{Phase, RunOptions, TrafficOptions};
+use crate::driver::Driver;
+use crate::event::Event;
+use crate::recorder::{PhaseLength, PhasePlan, Recorder};
+use crate::report::{PhaseReport, Report, Setup};
+use crate::scenario::Scenario;
+use crate::traffic::{RateSearch, Rates, UNRESOLVED_WRITE};
+
+const MAX_DEFAULT_THREADS: usize = 8;
+/// The part of `--samples` that a warm-up or a trial of `max-rate` takes.
+const TRIAL_SAMPLE_DIVISOR: u64 = 20;
+
+pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut LocalCluster>) -> Result<Report> {
+    let thread_count =
+        options.traffic.threads.unwrap_or(thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS));
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let _context = runtime.enter();
+    let driver = Arc::new(Driver::new(options)?);
+    let mut runner =
+        Runner { driver: &driver, runtime: runtime.handle(), cluster, reports: Vec::new(), max_rate: None };
+
+    runtime.block_on(prepare_collection(&driver))?;
+    let settings = runtime.block_on(driver.get_collection())?.settings;
+    driver.shard_count.store(settings.shards.into(), Relaxed);
+    if let Some(start_at) = driver.options.traffic.start_at {
+        thread::sleep(Duration::from_secs(start_at.into()).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));
+    }
+    driver.save_history(false)?;
+    driver.options.phases.iter().try_for_each(|&phase| runner.run_phase(phase))?;
+    driver.save_history(!driver.checks.lock().violations.contains_key(UNRESOLVED_WRITE))?;
+
+    if let Err(error) = driver.verify_run(&settings, thread_count) {
+        driver.report_violation("incomplete_check", format!("{error:#}"));
+    }
+    let setup = Setup::new(&driver.options, &settings);
+    Ok(Report::new(setup, runner.reports, runner.max_rate, std::mem::take(&mut driver.checks.lock())))
+}
+
+/// Creates an empty collection to load, or makes sure that the existing one holds what the history says.
+async fn prepare_collection(driver: &Driver) -> Result<()> {
+    let options = &driver.options;
+    let name = &options.collection.collection;
+    let expected_count = if options.phases.contains(&Phase::Load) {
+        ensure!(
+            options.phases.iter().rposition(|&phase| phase == Phase::Load) == Some(0),
+            "`load` must be the first phase"
+        );
+        if options.collection.recreate {
+            driver.drop_collection().await?;
+        }
+        driver.create_collection().await?;
+        0
+    } else {
+        driver.restore_history()?;
+        driver.wait_until_replicated(false).await?;
+        driver.compute_document_count()
+    };
+    let count = driver.get_collection().await?.document_count.unwrap_or(0);
+    ensure!(
+        count == expected_count || options.traffic.share.count > 1,
+        "collection \"{name}\" has {count} documents, expected {expected_count}; either load it with --recreate, or omit \
+         `load` from --phases and give the corpus options and the --history of the earlier runs"
+    );
+    Ok(())
+}
+
+struct Runner<'a> {
+    driver: &'a Arc<Driver>,
+    runtime: &'a Handle,
+    cluster: Option<&'a mut LocalCluster>,
+    reports: Vec<PhaseReport>,
+    max_rate: Option<f64>,
+}
+
+impl Runner<'_> {
+    fn run_phase(&mut self, phase: Phase) -> Result<()> {
+        let (driver, runtime) = (self.driver, self.runtime);
+        let TrafficOptions { ref rate, duration, step_duration, ref events, .. } = driver.options.traffic;
+        let plan = |name, length| PhasePlan { name, length, offered_rate: None, sample_count: 0 };
+        let report = match phase {
+            Phase::Load => {
+                let positions = driver.get_load_positions();
+                let plan = plan("load", PhaseLength::Documents(positions.end - positions.start));
+                Recorder::record_phase(driver, plan, |recorder| runtime.block_on(driver.load_corpus(recorder)))?
+            }
+            Phase::Writes => Recorder::record_phase(driver, plan("writes", PhaseLength::Time(duration)), |recorder| {
+                runtime.block_on(driver.saturate_writes(duration, recorder))
+            })?,
+            Phase::Visibility => {
+                Recorder::record_phase(driver, plan("visibility", PhaseLength::Time(step_duration)), |recorder| {
+                    runtime.block_on(driver.measure_visibility(step_duration, recorder));
+                    Ok(())
+                })?
+            }
+            Phase::Mixed => {
+                self.warm_up()?;
+                let sample_count = driver.options.samples;
+                return rate
+                    .iter()
+                    .try_for_each(|&rate| self.offer_rate("mixed", rate, duration, sample_count, events).map(drop));
+            }
+            Phase::MaxRate => return self.find_max_rate(),
+        };
+        self.reports.push(report);
+        Ok(())
+    }
+
+    fn warm_up(&mut self) -> Result<()> {
+        let options = &self.driver.options;
+        if !options.traffic.warmup.is_zero() {
+            let sample_count = options.samples / TRIAL_SAMPLE_DIVISOR;
+            self.offer_rate("warmup", options.traffic.rate[0], options.traffic.warmup, sample_count, &[])?;
+        }
+        Ok(())
+    }
+
+    fn find_max_rate(&mut self) -> Result<()> {
+        self.warm_up()?;
+        let options = &self.driver.options;
+        let TrafficOptions { duration, step_duration, p99_ms, .. } = options.traffic;
+        let mut search = RateSearch::new(options.traffic.rate[0]);
+        while let Some(rate) = search.get_trial_rate() {
+            let report = self.offer_rate("trial", rate, step_duration, options.samples / TRIAL_SAMPLE_DIVISOR, &[])?;
+            search.record_trial(rate, report.is_sustained(p99_ms));
+        }
+        for rate in search.list_confirmation_rates() {
+            if self.offer_rate("max-rate", rate, duration, options.samples, &[])?.is_sustained(p99_ms) {
+                self.max_rate = Some(rate);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn offer_rate(
+        &mut self,
+        name: &'static str,
+        rate: f64,
+        duration: Duration,
+        sample_count: u64,
+        events: &[Event],
+    ) -> Result<&PhaseReport> {
+        let (driver, runtime, cluster) = (self.driver, self.runtime, self.cluster.as_deref_mut());
+        let plan = PhasePlan { name, length: PhaseLength::Time(duration), offered_rate: Some(rate), sample_count };
+        let report = Recorder::record_phase(driver, plan, |recorder| {
+            let rates = Rates::new(rate);
+            let mut scenario = Scenario { driver, runtime, recorder, rates: &rates, cluster };
+            thread::scope(|scope| {
+                let scenario = scope.spawn(move || scenario.run_events(events));
+                driver.offer_traffic(&rates, duration, recorder);
+                scenario.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+        })?;
+        Ok(self.reports.push_mut(report))
+    }
+}

@@ -1,0 +1,92 @@
+//! Searches, and the checks of each response.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hyper::Method;
+use raftsearch_model::SearchRequest;
+use raftsearch_model::json::encode_search_request;
+use raftsearch_workload::{Search, Write};
+
+use super::response::Response;
+use crate::driver::Driver;
+use crate::http::{Endpoint, Failure, Request};
+use crate::recorder::Recorder;
+use crate::report::RequestKind;
+use crate::verification::Sample;
+
+/// How long past a search's deadline the driver waits for its response.
+const RESPONSE_SLACK: Duration = Duration::from_millis(500);
+
+impl Driver {
+    pub async fn post_search(&self, search: &SearchRequest, avoided: Option<&Arc<Endpoint>>) -> Result<Bytes, Failure> {
+        let request = Request {
+            body: encode_search_request(search).into(),
+            ..Request::new(Method::POST, format!("{}/search", self.collection_path), search.timeout + RESPONSE_SLACK)
+        };
+        self.endpoints.send_with_failover(&request, avoided).await
+    }
+
+    /// Sends `search`, by default with its agent's tokens, and checks the response. Returns the response unless the search failed
+    /// or was turned into a sample.
+    pub async fn send_search(
+        &self,
+        kind: RequestKind,
+        mut search: Search,
+        avoided: Option<&Arc<Endpoint>>,
+        scheduled: Instant,
+        recorder: &Recorder,
+    ) -> Option<Bytes> {
+        if search.request.tokens.is_empty() {
+            search.request.tokens = self.get_agent_tokens(search.agent);
+        }
+        let sample_number = (kind == RequestKind::Search).then(|| recorder.select_sample()).flatten();
+        if let Some(number) = sample_number {
+            Sample::prepare_request(&mut search.request, number);
+        }
+        let start_time = self.ledger.get_time();
+        let body = self.post_search(&search.request, avoided).await;
+        recorder.record_outcome(kind, scheduled, body.as_ref().map(drop));
+        let body = body.ok()?;
+        if kind == RequestKind::Search {
+            recorder.record_tenant_latency(self.get_size_class(search.tenant), scheduled);
+        }
+        let shard_count = self.shard_count.load(Relaxed);
+        match Response::parse(&body)
+            .map(|response| response.check(&search, &self.corpus, &self.ledger, shard_count, start_time))
+        {
+            Ok(Ok(())) => self.checks.lock().count("responses", 1),
+            Ok(Err((name, cause))) => self.report_violation(name, format!("tenant {}: {cause}", search.request.tenant)),
+            Err(failure) => self.report_violation("malformed_response", failure.to_string()),
+        }
+        if sample_number.is_some() {
+            self.samples.lock().push(Sample { search, body: body.to_vec() });
+            return None;
+        }
+        Some(body)
+    }
+
+    /// Searches for the document of `write` through a node other than `writer`. If the document is live and no other
+    /// write to it overlaps the search, the response must account for it.
+    pub async fn send_follow_up(&self, write: &Write, writer: Option<&Arc<Endpoint>>, recorder: &Recorder) {
+        let before = self.ledger.get_snapshot(write.document);
+        let mut search = self.corpus.generate_follow_up(write, before.revision);
+        search.request.tokens = self.get_agent_tokens(search.agent);
+        let shard = self.corpus.get_key(write.document).compute_shard(self.shard_count.load(Relaxed) as u32);
+        let is_covered =
+            search.request.tokens.iter().any(|token| token.shard == shard && token.index >= before.version);
+        let Some(body) = self.send_search(RequestKind::Search, search, writer, Instant::now(), recorder).await else {
+            return;
+        };
+        let is_settled = before.settled_count.is_some() && before == self.ledger.get_snapshot(write.document);
+        let (true, Ok(response)) = (is_covered && is_settled && before.is_live, Response::parse(&body)) else { return };
+        if response.contains_document(write.document) {
+            self.checks.lock().count("follow_ups", 1);
+        } else if response.has_room_for_nearest_neighbor() {
+            let path = self.get_document_path(write.document);
+            self.report_violation("token_not_honored", format!("a search for {path} with its token does not find it"));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The checks that follow the last phase.
+
+mod digests;
+mod read_back;
+mod samples;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use raftsearch_model::CollectionSettings;
+use tokio::runtime::Handle;
+
+use crate::arguments::Phase;
+use crate::driver::Driver;
+pub(crate) use samples::Sample;
+
+impl Driver {
+    /// Adds the results of all checks to `checks`. An error means that a check could not be made.
+    pub fn verify_run(self: &Arc<Self>, settings: &CollectionSettings, thread_count: usize) -> Result<()> {
+        let share = self.options.traffic.share;
+        if share.count > 1 && self.options.phases == [Phase::Load] {
+            return Ok(());
+        }
+        eprintln!("Comparing {} searches with brute force", self.samples.lock().len());
+        rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?.install(|| self.check_samples(settings))?;
+        Handle::current().block_on(async {
+            eprintln!("Reading back the written documents");
+            self.read_back_documents().await?;
+            if share.index == 0 {
+                eprintln!("Comparing the replicas");
+                self.compare_digests().await?;
+            }
+            if share.count == 1 {
+                self.check_document_count().await?;
+            }
+            Ok(())
+        })
+    }
+}

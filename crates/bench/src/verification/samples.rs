@@ -1,0 +1,143 @@
+//! Recomputes sampled searches by brute force, at the log positions that their responses name.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use raftsearch_model::json::decode_search_response;
+use raftsearch_model::{CollectionSettings, Document, Hit, LogIndex, SearchRequest};
+use raftsearch_oracle::{Case, DocumentSource, Oracle};
+use raftsearch_workload::{Search, TenantIndex};
+use rayon::prelude::*;
+
+use crate::driver::Driver;
+use crate::ledger::State;
+
+/// The fewest documents that are worth a thread's own copy of the rankings.
+const MIN_CHUNK_DOCUMENTS: usize = 2048;
+
+/// A search and the body of its response.
+pub(crate) struct Sample {
+    pub search: Search,
+    pub body: Vec<u8>,
+}
+
+impl Sample {
+    /// Makes `request` checkable. Of every four samples, one is reduced to each single ranking: fusion hides which
+    /// neighbors the vector ranking misses, and a keyword search can be checked completely.
+    pub fn prepare_request(request: &mut SearchRequest, sample_number: u64) {
+        request.include_positions = true;
+        match sample_number % 4 {
+            1 => request.text = None,
+            3 => request.vector = None,
+            _ => {}
+        }
+    }
+}
+
+struct DecodedSample {
+    request: SearchRequest,
+    hits: Vec<Hit>,
+    /// The log index of each shard.
+    positions: Vec<LogIndex>,
+}
+
+impl Driver {
+    pub(super) fn check_samples(&self, settings: &CollectionSettings) -> Result<()> {
+        let oracle = Oracle::new(settings)?;
+        let mut tenants = BTreeMap::<TenantIndex, (Vec<DecodedSample>, Vec<u64>)>::new();
+        for Sample { search, body } in std::mem::take(&mut *self.samples.lock()) {
+            let response = decode_search_response(&body)?;
+            let (shards, positions): (Vec<_>, Vec<_>) = response.positions.into_iter().flatten().unzip();
+            if !shards.iter().copied().eq(0..settings.shards) {
+                self.report_violation("partial_search", format!("`positions` names only the shards {shards:?}"));
+                continue;
+            }
+            for token in search.request.tokens.iter().filter(|token| positions[token.shard as usize] < token.index) {
+                let position = positions[token.shard as usize];
+                self.report_violation("token_not_honored", format!("a search with {token:?} saw position {position}"));
+            }
+            let sample = DecodedSample { request: search.request, hits: response.hits, positions };
+            tenants.entry(search.tenant).or_default().0.push(sample);
+        }
+        for document in self.ledger.list_documents() {
+            if let Some((_, written_documents)) = tenants.get_mut(&self.corpus.get_tenant(document)) {
+                written_documents.push(document);
+            }
+        }
+        tenants.into_par_iter().for_each(|(tenant, (samples, written_documents))| {
+            TenantSource { driver: self, tenant, shard_count: settings.shards, samples, written_documents }
+                .check(&oracle);
+        });
+        Ok(())
+    }
+}
+
+/// Every version of one tenant's documents that a sample saw, generated on demand.
+struct TenantSource<'a> {
+    driver: &'a Driver,
+    tenant: TenantIndex,
+    shard_count: u32,
+    samples: Vec<DecodedSample>,
+    /// In ascending order.
+    written_documents: Vec<u64>,
+}
+
+impl TenantSource<'_> {
+    fn check(&self, oracle: &Oracle) {
+        let cases: Vec<_> =
+            self.samples.iter().map(|sample| Case { request: &sample.request, hits: &sample.hits }).collect();
+        for (Case { request, .. }, evaluation) in cases.iter().zip(oracle.evaluate_batch(&cases, self)) {
+            let ranking = match (&request.text, &request.vector) {
+                (Some(_), Some(_)) => "hybrid",
+                (Some(_), None) => "keyword",
+                (None, _) => "vector",
+            };
+            match evaluation.check() {
+                Ok(recall) => {
+                    self.driver.checks.lock().add_recall(ranking, self.driver.get_size_class(self.tenant), recall)
+                }
+                Err(mismatch) => {
+                    let cause = format!("{ranking} search {:?} of tenant {}: {mismatch}", request.text, request.tenant);
+                    self.driver.report_violation("wrong_ranking", cause);
+                }
+            }
+        }
+    }
+
+    fn visit_versions(&self, index: u64, mut visit: impl FnMut(&Document, &dyn Fn(usize) -> bool)) {
+        let corpus = &self.driver.corpus;
+        if self.written_documents.binary_search(&index).is_err() {
+            return visit(&State::LOADED.generate_document(corpus, index), &|_| true);
+        }
+        let shard = corpus.get_key(index).compute_shard(self.shard_count) as usize;
+        let states = self.driver.ledger.list_states(index);
+        let ends = states.iter().skip(1).map(|&(start, _)| start).chain([LogIndex::MAX]);
+        for (&(start, state), end) in states.iter().zip(ends) {
+            let is_visible = |sample: usize| (start..end).contains(&self.samples[sample].positions[shard]);
+            if let Some(state) = state.filter(|_| (0..self.samples.len()).any(is_visible)) {
+                visit(&state.generate_document(corpus, index), &is_visible);
+            }
+        }
+    }
+}
+
+impl DocumentSource for TenantSource<'_> {
+    fn scan<S: Send>(
+        &self,
+        create_state: impl Fn() -> S + Sync,
+        visit: impl Fn(&mut S, &Document, &dyn Fn(usize) -> bool) + Sync,
+    ) -> Vec<S> {
+        let loaded = self.driver.corpus.get_tenant_range(self.tenant);
+        let inserted = &self.written_documents[self.written_documents.partition_point(|&index| index < loaded.end)..];
+        (loaded.start as usize..loaded.end as usize)
+            .into_par_iter()
+            .map(|index| index as u64)
+            .chain(inserted.par_iter().copied())
+            .with_min_len(MIN_CHUNK_DOCUMENTS)
+            .fold(&create_state, |mut state, index| {
+                self.visit_versions(index, |document, is_visible| visit(&mut state, document, is_visible));
+                state
+            })
+            .collect()
+    }
+}
