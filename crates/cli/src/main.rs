@@ -38,12 +38,15 @@ enum Command {
     Status(status::Arguments),
     /// Search a collection.
     Search(search::Arguments),
+    /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
+    Bench(Box<raftsearch_bench::Arguments>),
 }
 
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Node(arguments) => run_async(node::run(arguments)),
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
+        Command::Bench(arguments) => raftsearch_bench::run(*arguments),
         Command::Demo => run_async(demo::run()),
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),

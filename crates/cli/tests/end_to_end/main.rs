@@ -1,6 +1,7 @@
 //! Tests of the public interface against real `raftsearch` processes, with plain HTTP and JSON.
 
 mod bad_input;
+mod bench;
 mod bulk;
 mod collections;
 mod commands;
@@ -8,5 +9,7 @@ mod documents;
 mod faults;
 mod harness;
 mod membership;
+mod ranking;
+mod relevance;
 mod search;
 mod system;

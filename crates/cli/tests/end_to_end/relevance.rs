@@ -1,0 +1,50 @@
+//! Keyword ranking quality on real text.
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use crate::harness::TestCluster;
+
+/// Names a directory that holds `scifact/{documents.jsonl,queries.jsonl,qrels.tsv}`.
+const DATA_VARIABLE: &str = "RAFTSEARCH_TEST_DATA";
+
+fn compute_ndcg(ids: &[String], relevant_ids: &HashSet<&str>) -> f64 {
+    let compute_gain = |index: usize| 1.0 / (index as f64 + 2.0).log2();
+    let gain: f64 = (0..ids.len()).filter(|&index| relevant_ids.contains(ids[index].as_str())).map(compute_gain).sum();
+    gain / (0..relevant_ids.len().min(10)).map(compute_gain).sum::<f64>()
+}
+
+#[test]
+fn keyword_ndcg_on_scifact_matches_reference_bm25() {
+    let directory = std::env::var_os(DATA_VARIABLE).map(|directory| PathBuf::from(directory).join("scifact"));
+    let Some(directory) = directory.filter(|directory| directory.is_dir()) else {
+        eprintln!("skipped: {DATA_VARIABLE} does not name a directory that holds `scifact`");
+        return;
+    };
+    let read_file = |name| std::fs::read_to_string(directory.join(name)).unwrap();
+    let read_lines =
+        |name| read_file(name).lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Value>>();
+    let judgments = read_file("qrels.tsv");
+    let mut relevant_ids = HashMap::<&str, HashSet<&str>>::new();
+    for line in judgments.lines().skip(1) {
+        let fields: Vec<_> = line.split('\t').collect();
+        if fields[2] != "0" {
+            relevant_ids.entry(fields[0]).or_default().insert(fields[1]);
+        }
+    }
+
+    let cluster = TestCluster::get_shared();
+    let nodes = cluster.create_collection(json!({"dimensions": 1, "shards": 12}));
+    let documents = read_lines("documents.jsonl").into_iter();
+    let tokens = nodes[0].load(documents.map(|document| json!({"id": document["id"], "text": document["text"]})));
+    let queries = read_lines("queries.jsonl");
+    let scores = queries.iter().map(|query| {
+        let ids = nodes[1].search_ids(json!({"text": query["text"], "tokens": tokens}));
+        compute_ndcg(&ids, &relevant_ids[query["id"].as_str().unwrap()])
+    });
+    let ndcg = scores.sum::<f64>() / queries.len() as f64;
+    println!("nDCG@10 on scifact: {ndcg:.4}");
+    assert!(ndcg >= 0.655, "nDCG@10 is {ndcg}");
+}
