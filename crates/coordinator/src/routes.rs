@@ -1,14 +1,11 @@
-//! Where a collection's replicas are, and which of them a search asks.
+//! Where a collection's replicas are.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use arc_swap::ArcSwap;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{CollectionId, CollectionSettings, Error, ErrorCode, NodeId, Result, ShardId};
 use smallvec::SmallVec;
 
 use crate::attempts::PendingWrites;
+use crate::cover::CoverCache;
 use crate::leader::GroupRoute;
 
 /// The nodes of one Raft group.
@@ -18,18 +15,6 @@ pub struct Placement {
     pub nodes: SmallVec<[NodeId; 4]>,
     /// The recovery epoch.
     pub epoch: u64,
-}
-
-/// Shards that a search sends to one node, in ascending order.
-pub(crate) type Assignment = (NodeId, Arc<[ShardId]>);
-
-/// What a search needs to know of all placements together.
-#[derive(Default)]
-pub(crate) struct Cover {
-    /// The requests of a search while every node is well.
-    pub assignments: Vec<Assignment>,
-    /// The shards whose recovery epoch is not 0, with that epoch.
-    pub epochs: Vec<(ShardId, u64)>,
 }
 
 pub(crate) struct ShardRoute {
@@ -49,7 +34,7 @@ pub struct CollectionRoutes {
     pub settings: CollectionSettings,
     pub(crate) analyzer: Analyzer,
     pub(crate) shards: Vec<ShardRoute>,
-    pub(crate) cover: ArcSwap<Cover>,
+    pub(crate) cover: CoverCache,
 }
 
 impl CollectionRoutes {
@@ -59,52 +44,21 @@ impl CollectionRoutes {
         let shards = (first_group..first_group + u64::from(settings.shards))
             .map(|group| ShardRoute { group: GroupRoute::new(group), pending_writes: PendingWrites::default() })
             .collect();
-        Ok(Self { id, name, first_group, settings, analyzer, shards, cover: ArcSwap::default() })
+        Ok(Self { id, name, first_group, settings, analyzer, shards, cover: CoverCache::default() })
     }
 
-    /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`.
+    /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3.
     pub fn set_placements(&self, placements: Vec<Placement>, get_distance: impl Fn(NodeId) -> u32) {
-        let epochs = (0..).zip(&placements).map(|(shard, placement)| (shard, placement.epoch));
-        let epochs = epochs.filter(|&(_, epoch)| epoch > 0).collect();
+        let distances =
+            placements.iter().flat_map(|placement| &placement.nodes).map(|&node| (node, get_distance(node))).collect();
         for (route, placement) in self.shards.iter().zip(placements) {
             route.group.set_placement(placement);
         }
-        let shards: Vec<_> = (0..self.settings.shards).collect();
-        let (assignments, _) = self.assign_shards(&shards, |_, node| Some(get_distance(node)));
-        self.cover.store(Arc::new(Cover { assignments, epochs }));
+        self.set_distances(distances);
     }
 
     pub(crate) fn get_group(&self, shard: ShardId) -> &GroupRoute {
         &self.shards[shard as usize].group
-    }
-
-    /// Gives each of `shards` to its replica with the lowest `get_cost`, and among equals to as few nodes as possible.
-    /// Also returns the shards whose replicas all have the cost `None`.
-    pub(crate) fn assign_shards(
-        &self,
-        shards: &[ShardId],
-        get_cost: impl Fn(ShardId, NodeId) -> Option<u32>,
-    ) -> (Vec<Assignment>, Vec<ShardId>) {
-        let mut replica_counts = BTreeMap::<NodeId, usize>::new();
-        for &shard in shards {
-            for &node in &self.get_group(shard).get_placement().nodes {
-                *replica_counts.entry(node).or_default() += 1;
-            }
-        }
-        let mut assigned = BTreeMap::<NodeId, Vec<ShardId>>::new();
-        let mut unassigned = Vec::new();
-        for &shard in shards {
-            let placement = self.get_group(shard).get_placement();
-            let choices = placement.nodes.iter().filter_map(|&node| Some((get_cost(shard, node)?, node)));
-            let best = choices.min_by_key(|&(cost, node)| {
-                (cost, !assigned.contains_key(&node), std::cmp::Reverse(replica_counts.get(&node)))
-            });
-            match best {
-                Some((_, node)) => assigned.entry(node).or_default().push(shard),
-                None => unassigned.push(shard),
-            }
-        }
-        (assigned.into_iter().map(|(node, shards)| (node, shards.into())).collect(), unassigned)
     }
 
     pub(crate) fn create_dropped_error(&self) -> Error {

@@ -48,6 +48,8 @@ struct Gathering<'s, 'a> {
     retry_at: Option<Instant>,
     retry_count: u32,
     has_hedged: bool,
+    /// Whether a node has refused a request as overloaded.
+    was_refused: bool,
 }
 
 impl Search<'_> {
@@ -64,6 +66,7 @@ impl Search<'_> {
             retry_at: None,
             retry_count: 0,
             has_hedged: false,
+            was_refused: false,
         };
         if is_first_step {
             gathering.send_usual_requests();
@@ -112,7 +115,7 @@ impl Gathering<'_, '_> {
     fn send_usual_requests(&mut self) {
         let coordinator = self.search.coordinator;
         let now = coordinator.runtime.now();
-        let cover = self.search.routes.cover.load();
+        let cover = self.search.routes.get_cover(now);
         // A local request runs as soon as it is polled, so it goes last.
         let is_remote = |node: NodeId| node != coordinator.node_id;
         let remote = cover.assignments.iter().filter(|(node, _)| is_remote(*node));
@@ -252,11 +255,18 @@ impl Gathering<'_, '_> {
         match response {
             Ok(Response::Search(reply)) => self.accept_reply(call_index, reply, now),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
-            Ok(Response::Overloaded) if !coordinator.health.try_acquire_hedge() || node == coordinator.node_id => {
-                return Err(Error::new(ErrorCode::Overloaded, format!("node {node} is overloaded")));
-            }
-            _ => {
-                coordinator.health.penalize(node, now);
+            response => {
+                if !matches!(response, Ok(Response::Overloaded)) {
+                    coordinator.health.penalize(node, now);
+                } else if now < self.search.deadline
+                    // Another replica may have capacity, but a search asks only once, and within the hedge budget.
+                    && (std::mem::replace(&mut self.was_refused, true) || !coordinator.health.try_acquire_hedge())
+                {
+                    return Err(Error::new(
+                        ErrorCode::Overloaded,
+                        format!("node {node} has too many waiting searches"),
+                    ));
+                }
                 for &shard in call.shards.iter() {
                     self.search.record_failure(shard, node, Omission::Unavailable);
                 }
@@ -274,9 +284,8 @@ impl Gathering<'_, '_> {
             for &(shard, omission) in &reply.omissions {
                 self.search.record_failure(shard, node, omission);
             }
-            if reply.positions.is_empty() && reply.omissions.iter().all(|&(_, cause)| cause == Omission::Unavailable) {
-                self.search.coordinator.health.penalize(node, now);
-            }
+            let unavailable = reply.omissions.iter().filter(|&&(_, cause)| cause == Omission::Unavailable);
+            self.search.routes.avoid_replicas(node, unavailable.map(|&(shard, _)| shard), now);
             let is_searched = |shard: &ShardId| reply.omissions.binary_search_by_key(shard, |&(id, _)| id).is_err();
             shards = shards.iter().copied().filter(is_searched).collect();
             self.has_unassigned_shards = true;

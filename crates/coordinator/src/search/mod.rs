@@ -101,7 +101,7 @@ impl Coordinator {
             deadline,
             queries: QueryBuilder::new(routes, request)?,
             parts: Vec::new(),
-            minimum_indexes: collect_minimum_indexes(routes, request)?,
+            minimum_indexes: collect_minimum_indexes(routes, request, self.runtime.now())?,
             current_shards: BTreeSet::new(),
             abandoned_shards: BTreeSet::new(),
             failures: BTreeMap::new(),
@@ -113,8 +113,12 @@ impl Coordinator {
 }
 
 /// Returns the log indexes that the request's tokens and the shards' recovery epochs demand.
-fn collect_minimum_indexes(routes: &CollectionRoutes, request: &SearchRequest) -> Result<BTreeMap<ShardId, LogIndex>> {
-    let epochs = &routes.cover.load().epochs;
+fn collect_minimum_indexes(
+    routes: &CollectionRoutes,
+    request: &SearchRequest,
+    now: Instant,
+) -> Result<BTreeMap<ShardId, LogIndex>> {
+    let epochs = &routes.get_cover(now).epochs;
     let mut indexes: BTreeMap<_, _> = epochs.iter().map(|&(shard, epoch)| (shard, epoch << EPOCH_SHIFT)).collect();
     for token in &request.tokens {
         if token.collection != routes.id || token.shard >= routes.settings.shards {

@@ -4,6 +4,7 @@ mod confirm;
 mod describe;
 mod leader;
 mod pins;
+mod scheduler;
 mod search;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_shard::Stamper;
 
 use self::pins::PinTable;
+use self::search::SearchQueues;
 use crate::catalog::{Catalog, LocalReplica, LocalReplicas};
 
 /// Where a request comes from.
@@ -32,6 +34,7 @@ pub(crate) struct Service {
     pub pins: PinTable,
     pub stamper: Stamper,
     catalog: Arc<Catalog>,
+    search_queues: SearchQueues,
 }
 
 /// The collection of a request was dropped.
@@ -39,7 +42,14 @@ struct DroppedError;
 
 impl Service {
     pub fn new(runtime: Runtime, multiraft: MultiRaft, catalog: Arc<Catalog>) -> Self {
-        Self { pins: PinTable::new(&runtime), stamper: Stamper::new(&runtime), runtime, multiraft, catalog }
+        Self {
+            pins: PinTable::new(&runtime),
+            stamper: Stamper::new(&runtime),
+            search_queues: SearchQueues::new(&runtime),
+            runtime,
+            multiraft,
+            catalog,
+        }
     }
 
     pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {

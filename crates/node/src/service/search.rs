@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
+use metrics::{Counter, counter};
 use raftsearch_coordinator::protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply};
 use raftsearch_index::{Candidates, IndexError, Query, SearchPlan, View};
 use raftsearch_model::{LogIndex, ShardId};
-use raftsearch_runtime::{Instant, Pool};
+use raftsearch_runtime::{Instant, Pool, Runtime};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::scheduler::{Scheduler, Slot};
 use super::{DroppedError, Origin, Service, find_replica};
 use crate::catalog::LocalReplicas;
+
+type Omissions = Vec<(ShardId, Omission)>;
 
 /// A search whose [`estimate_cost`] is higher, which is about 2 ms, leaves the workers that serve connections.
 const MAX_INLINE_COST: u64 = 8_000_000;
@@ -16,6 +21,36 @@ const MAX_INLINE_COST: u64 = 8_000_000;
 const CANDIDATE_COST: u64 = 1000;
 /// The dimensions that an exact comparison handles in the time of one quantized row.
 const EXACT_DIMENSIONS_PER_UNIT: u64 = 2;
+
+/// The waits beyond which cheap and costly searches are refused.
+const MAX_INLINE_WAIT: Duration = Duration::from_millis(50);
+const MAX_OFFLOADED_WAIT: Duration = Duration::from_millis(500);
+
+/// Costly searches have slots of their own, so that they never hold up the cheap ones.
+pub(super) struct SearchQueues {
+    inline: Scheduler,
+    offloaded: Scheduler,
+    refusals: Counter,
+}
+
+impl SearchQueues {
+    pub fn new(runtime: &Runtime) -> Self {
+        let core_count = runtime.tasks.get_parallelism();
+        Self {
+            inline: Scheduler::new(core_count, MAX_INLINE_WAIT),
+            offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT),
+            refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
+        }
+    }
+}
+
+/// Why a node has no candidates.
+enum SearchError {
+    Dropped,
+    /// The search was refused, or its deadline passed while it waited.
+    Overloaded,
+    Index(IndexError),
+}
 
 impl Service {
     pub(super) async fn search_shards(
@@ -25,31 +60,15 @@ impl Service {
         deadline: Instant,
     ) -> Result<Response, DroppedError> {
         let replicas = self.get_replicas(call.collection)?;
-        let pinned_views = call.pin.as_ref().and_then(|pin| self.pins.get_views(pin));
-        let (views, omissions) = match pinned_views {
-            Some(views) => (views, Vec::new()),
-            None => {
-                self.wait_for_indexes(&replicas, &call).await;
-                take_views(&replicas, &call)?
+        self.wait_for_indexes(&replicas, &call).await;
+        let (views, omissions, candidates) = match self.schedule_search(&replicas, &call, deadline).await {
+            Ok(found) => found,
+            Err(SearchError::Dropped) => return Err(DroppedError),
+            Err(SearchError::Overloaded) => {
+                self.search_queues.refusals.increment(1);
+                return Ok(Response::Overloaded);
             }
-        };
-        let now = self.runtime.now();
-        if now >= deadline {
-            return Ok(Response::Overloaded);
-        }
-        let result = match run_search(&views, &call.query, MAX_INLINE_COST) {
-            Ok(None) => {
-                let (views, query, runtime) = (views.clone(), call.query.clone(), self.runtime.clone());
-                let job =
-                    move || if runtime.now() < deadline { run_search(&views, &query, u64::MAX) } else { Ok(None) };
-                self.runtime.run_blocking(Pool::Compute, job).await
-            }
-            result => result,
-        };
-        let (views, omissions, candidates) = match result {
-            Ok(Some(candidates)) => (views, omissions, candidates),
-            Ok(None) => return Ok(Response::Overloaded),
-            Err(error) => {
+            Err(SearchError::Index(error)) => {
                 report_search_error(&replicas, &call, &error);
                 let omissions = call.shards.iter().map(|&shard| (shard, Omission::Unavailable));
                 (PinnedViews::default(), omissions.collect(), Candidates::default())
@@ -58,9 +77,43 @@ impl Service {
         let positions = views.iter().map(|view| view.get_log_index()).collect();
         let pin = match origin {
             Origin::Local => Pin::Local(views),
-            Origin::Remote => self.pins.insert(views, now, deadline),
+            Origin::Remote => self.pins.insert(views, self.runtime.now(), deadline),
         };
         Ok(Response::Search(SearchReply { omissions, positions, pin, candidates }))
+    }
+
+    /// Takes the views only when the search has its turn, so that its hits are as fresh as they can be.
+    async fn schedule_search(
+        &self,
+        replicas: &LocalReplicas,
+        call: &SearchCall,
+        deadline: Instant,
+    ) -> Result<(PinnedViews, Omissions, Candidates), SearchError> {
+        let slot = self.acquire_slot(&self.search_queues.inline, call, deadline).await?;
+        let (views, omissions) = match call.pin.as_ref().and_then(|pin| self.pins.get_views(pin)) {
+            Some(views) => (views, Vec::new()),
+            None => take_views(replicas, call).map_err(|DroppedError| SearchError::Dropped)?,
+        };
+        let mut candidates = run_search(&views, &call.query, MAX_INLINE_COST);
+        drop(slot);
+        if matches!(candidates, Ok(None)) {
+            let _slot = self.acquire_slot(&self.search_queues.offloaded, call, deadline).await?;
+            let (views, query) = (views.clone(), call.query.clone());
+            let job = self.runtime.run_blocking(Pool::Compute, move || run_search(&views, &query, u64::MAX));
+            candidates = job.await;
+        }
+        Ok((views, omissions, candidates.map_err(SearchError::Index)?.unwrap_or_default()))
+    }
+
+    async fn acquire_slot<'a>(
+        &self,
+        scheduler: &'a Scheduler,
+        call: &SearchCall,
+        deadline: Instant,
+    ) -> Result<Slot<'a>, SearchError> {
+        let tenant = xxh3_64_with_seed(call.query.tenant.as_bytes(), call.collection);
+        let slot = scheduler.acquire_slot(tenant, self.runtime.now()).await;
+        slot.ok().filter(|_| self.runtime.now() < deadline).ok_or(SearchError::Overloaded)
     }
 
     async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {
@@ -77,10 +130,7 @@ impl Service {
 }
 
 /// Returns the current view of each shard that can be searched, and why the others cannot.
-fn take_views(
-    replicas: &LocalReplicas,
-    call: &SearchCall,
-) -> Result<(PinnedViews, Vec<(ShardId, Omission)>), DroppedError> {
+fn take_views(replicas: &LocalReplicas, call: &SearchCall) -> Result<(PinnedViews, Omissions), DroppedError> {
     let mut views = Vec::with_capacity(call.shards.len());
     let mut omissions = Vec::new();
     for &shard in call.shards.iter() {

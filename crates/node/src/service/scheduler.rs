@@ -1,0 +1,182 @@
+//! Shares a node's cores fairly between the searches of different tenants, and refuses what would wait too long.
+//!
+//! Without it, excess searches would wait in socket buffers and executor queues, where nothing can see or refuse them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftsearch_runtime::{HashMap, Instant};
+use tokio::sync::oneshot;
+
+/// A queue refuses searches only after it has been non-empty for this multiple of its wait limit, so that a stall of
+/// the machine or a burst fails nothing.
+const BURST_FACTOR: u32 = 4;
+
+/// The search was refused, because it would wait too long.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct QueueFullError;
+
+struct Waiter {
+    enqueued_at: Instant,
+    turn: oneshot::Sender<()>,
+}
+
+struct Queue {
+    free_slots: usize,
+    /// The waiting searches of each tenant, oldest first. No list is empty.
+    waiters: HashMap<u64, VecDeque<Waiter>>,
+    /// The keys of `waiters`, in the order of their next turn.
+    rotation: VecDeque<u64>,
+    /// When the queue last stopped being empty.
+    busy_since: Instant,
+}
+
+pub(super) struct Scheduler {
+    queue: Mutex<Queue>,
+    max_wait: Duration,
+}
+
+/// The right to run one search. Dropping it passes the slot on.
+pub(super) struct Slot<'a> {
+    scheduler: &'a Scheduler,
+    /// Set while the slot is only requested.
+    turn: Option<oneshot::Receiver<()>>,
+}
+
+impl Scheduler {
+    pub fn new(slot_count: usize, max_wait: Duration) -> Self {
+        let queue = Queue {
+            free_slots: slot_count,
+            waiters: HashMap::default(),
+            rotation: VecDeque::new(),
+            busy_since: Instant::default(),
+        };
+        Self { queue: Mutex::new(queue), max_wait }
+    }
+
+    /// Waits for a slot. Tenants take turns, so a flood of one delays each search of another by one search at most.
+    pub async fn acquire_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
+        let mut slot = self.request_slot(tenant, now)?;
+        if let Some(turn) = &mut slot.turn {
+            turn.await.expect("a waiter leaves the queue by its turn");
+            slot.turn = None;
+        }
+        Ok(slot)
+    }
+
+    fn request_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
+        let mut queue = self.queue.lock();
+        if queue.free_slots > 0 {
+            queue.free_slots -= 1;
+            return Ok(Slot { scheduler: self, turn: None });
+        }
+        let Queue { waiters, rotation, busy_since, .. } = &mut *queue;
+        let Some(next_tenant) = rotation.front() else {
+            *busy_since = now;
+            return Ok(self.enqueue(&mut queue, tenant, now));
+        };
+        // A tenant with a queue waits about as long as the oldest search in it. Any other waits for one rotation, which
+        // the next tenant has just waited for, unless its search stood behind others of its own.
+        let get_wait = |tenant: &u64| Some(now - waiters.get(tenant)?.front()?.enqueued_at);
+        let has_backlog = |tenant: &u64| waiters[tenant].len() > 1;
+        let wait = get_wait(&tenant).or_else(|| get_wait(next_tenant).filter(|_| !has_backlog(next_tenant)));
+        if wait.is_some_and(|wait| wait > self.max_wait) && now - *busy_since > self.max_wait * BURST_FACTOR {
+            return Err(QueueFullError);
+        }
+        Ok(self.enqueue(&mut queue, tenant, now))
+    }
+
+    fn enqueue(&self, queue: &mut Queue, tenant: u64, now: Instant) -> Slot<'_> {
+        let (turn, receiver) = oneshot::channel();
+        let waiters = queue.waiters.entry(tenant).or_default();
+        if waiters.is_empty() {
+            queue.rotation.push_back(tenant);
+        }
+        waiters.push_back(Waiter { enqueued_at: now, turn });
+        Slot { scheduler: self, turn: Some(receiver) }
+    }
+}
+
+impl Queue {
+    fn pop_waiter(&mut self) -> Option<Waiter> {
+        let tenant = self.rotation.pop_front()?;
+        let waiters = self.waiters.get_mut(&tenant)?;
+        let waiter = waiters.pop_front();
+        if waiters.is_empty() {
+            self.waiters.remove(&tenant);
+        } else {
+            self.rotation.push_back(tenant);
+        }
+        waiter
+    }
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        // A search that is cancelled while it waits owns a slot only if its turn had already come.
+        if let Some(mut turn) = self.turn.take() {
+            turn.close();
+            if turn.try_recv().is_err() {
+                return;
+            }
+        }
+        let mut queue = self.scheduler.queue.lock();
+        while let Some(waiter) = queue.pop_waiter() {
+            if waiter.turn.send(()).is_ok() {
+                return;
+            }
+        }
+        queue.free_slots += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_WAIT: Duration = Duration::from_millis(50);
+    const START: Instant = Instant::from_nanos(0);
+
+    fn has_turn(slot: &Slot) -> bool {
+        slot.turn.as_ref().is_none_or(|turn| !turn.is_empty())
+    }
+
+    #[test]
+    fn tenant_overtakes_the_flood_of_another() {
+        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let mut flood: VecDeque<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
+        let other = scheduler.request_slot(2, START).unwrap();
+        flood.pop_front();
+        assert!(has_turn(&flood[0]) && !has_turn(&other));
+        flood.pop_front();
+        assert!(has_turn(&other) && !has_turn(&flood[0]));
+    }
+
+    #[test]
+    fn only_a_lasting_backlog_is_refused_and_only_for_its_tenant() {
+        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let _flood: Vec<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
+        assert!(scheduler.request_slot(1, START + MAX_WAIT * 2).is_ok());
+        assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * 5).err(), Some(QueueFullError));
+        assert!(scheduler.request_slot(2, START + MAX_WAIT * 5).is_ok());
+    }
+
+    #[test]
+    fn backlog_of_many_tenants_refuses_a_new_one() {
+        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let _slots: Vec<_> = (0..10).map(|tenant| scheduler.request_slot(tenant, START).unwrap()).collect();
+        assert_eq!(scheduler.request_slot(99, START + MAX_WAIT * 5).err(), Some(QueueFullError));
+    }
+
+    #[test]
+    fn cancelled_waiter_loses_no_slot() {
+        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let [running, cancelled, granted] = [1, 2, 3].map(|tenant| scheduler.request_slot(tenant, START).unwrap());
+        drop(cancelled);
+        drop(running);
+        assert!(has_turn(&granted));
+        drop(granted);
+        assert_eq!(scheduler.queue.lock().free_slots, 1);
+    }
+}
