@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use raftsearch_model::{CollectionSettings, NodeId};
 use raftsearch_multiraft::Target;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{ClusterState, ShardPlacement, Topology};
 
@@ -56,11 +55,11 @@ impl Loads {
         source > (destination.0 + 1, destination.1 + 1)
     }
 
-    /// Returns the least loaded of `nodes`. Ties follow one of a few fixed permutations, which bounds a node's peers.
-    pub fn find_least_loaded(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+    /// Returns the least loaded of `nodes`. Ties follow one of a few rotations, which bounds a node's peers.
+    pub fn find_least_loaded(&self, topology: &Topology, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         nodes.min_by_key(|&node| {
             let load = self.get_load(node);
-            (load, xxh3_64_with_seed(&node.to_le_bytes(), (load.0 % SCATTER_WIDTH) as u64))
+            (load, topology.get_rotated_rank(node, load.0 % SCATTER_WIDTH))
         })
     }
 }
@@ -90,14 +89,15 @@ pub(crate) fn place_shards(
         while voters.len() < replica_count {
             let allowed = || topology.iter_nodes().filter(|&node| topology.is_allowed(node, &voters, domain_limit));
             let node = replica_loads
-                .find_least_loaded(allowed().filter(is_up))
-                .or_else(|| replica_loads.find_least_loaded(allowed()))
+                .find_least_loaded(&topology, allowed().filter(is_up))
+                .or_else(|| replica_loads.find_least_loaded(&topology, allowed()))
                 .expect("the domain limit admits `replicas` nodes");
             replica_loads.add(node, 1);
             voters.push(node);
         }
         // The nodes that are up come first, and there is always a first voter.
-        let leader = leader_loads.find_least_loaded(voters.iter().copied().filter(is_up)).unwrap_or(voters[0]);
+        let leader =
+            leader_loads.find_least_loaded(&topology, voters.iter().copied().filter(is_up)).unwrap_or(voters[0]);
         leader_loads.add(leader, 1);
         voters.sort_unstable();
         ShardPlacement {

@@ -119,14 +119,18 @@ impl Planner<'_> {
                 && !self.liveness.down_nodes.contains(&node)
                 && self.topology.is_allowed(node, &others, domain_limit)
         };
-        let destination = self.replica_loads.find_least_loaded(self.topology.iter_nodes().filter(is_candidate));
+        let destination =
+            self.replica_loads.find_least_loaded(&self.topology, self.topology.iter_nodes().filter(is_candidate));
         destination.filter(|node| self.incoming_counts.get(node).copied().unwrap_or(0) < self.max_incoming_count)
     }
 
     /// Keeps `current` unless it leaves the shard or another voter leads clearly fewer shards.
     fn choose_leader(&mut self, current: Option<NodeId>, voters: &[NodeId]) -> NodeId {
         let is_usable = |node: &NodeId| self.topology.get_domain(*node).is_some();
-        let best = self.leader_loads.find_least_loaded(voters.iter().copied().filter(is_usable)).unwrap_or(voters[0]);
+        let best = self
+            .leader_loads
+            .find_least_loaded(&self.topology, voters.iter().copied().filter(is_usable))
+            .unwrap_or(voters[0]);
         if let Some(current) = current {
             if voters.contains(&current) && is_usable(&current) && !self.leader_loads.is_improvement(current, best) {
                 return current;

@@ -19,7 +19,8 @@ enum Domain<'a> {
 
 /// The nodes that may receive replicas, each with its failure domain: its zone, else its placement group, else itself.
 pub struct Topology {
-    domains: BTreeMap<NodeId, usize>,
+    /// Each node's domain, and its rank among the nodes of that domain.
+    domains: BTreeMap<NodeId, (usize, usize)>,
     domain_sizes: Vec<usize>,
 }
 
@@ -43,15 +44,21 @@ impl Topology {
             let next_index = indexes.len();
             let index = *indexes.entry(domain).or_insert(next_index);
             topology.domain_sizes.resize(indexes.len(), 0);
+            topology.domains.insert(node, (index, topology.domain_sizes[index]));
             topology.domain_sizes[index] += 1;
-            topology.domains.insert(node, index);
         }
         topology
     }
 
     /// Returns a number that is equal for the nodes of one domain, or `None` if `node` may not receive replicas.
     pub fn get_domain(&self, node: NodeId) -> Option<usize> {
-        self.domains.get(&node).copied()
+        self.domains.get(&node).map(|&(domain, _)| domain)
+    }
+
+    /// Returns the node's rank in its domain after each domain has rotated `round` times by its own number. Nodes of
+    /// equal rank in one round therefore differ in the next.
+    pub(crate) fn get_rotated_rank(&self, node: NodeId, round: usize) -> usize {
+        self.domains.get(&node).map_or(0, |&(domain, rank)| (rank + domain * round) % self.domain_sizes[domain])
     }
 
     pub(crate) fn iter_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
