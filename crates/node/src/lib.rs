@@ -20,7 +20,7 @@ mod service;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use raftsearch_multiraft::{MultiRaftConfig, Startup};
+use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
@@ -81,6 +81,11 @@ impl Node {
     /// Returns whether the node has joined its cluster and can coordinate requests.
     pub fn is_ready(&self) -> bool {
         self.0.is_ready.load(Ordering::Relaxed)
+    }
+
+    /// Returns the node's Raft groups, for diagnosis, once it has founded or joined its cluster.
+    pub fn get_multiraft(&self) -> Option<MultiRaft> {
+        self.0.member.get().map(|member| member.multiraft.clone())
     }
 
     /// Completes when the node cannot go on. The caller then calls [`Node::shutdown`].

@@ -113,9 +113,9 @@ impl SimulatedDisk {
         self.state.lock().scheduled_crash = Some(crash);
     }
 
-    /// Cancels [`SimulatedDisk::schedule_crash`].
-    pub fn cancel_crash(&self) {
-        self.state.lock().scheduled_crash = None;
+    /// Cancels [`SimulatedDisk::schedule_crash`], and returns whether the crash was still ahead.
+    pub fn cancel_crash(&self) -> bool {
+        self.state.lock().scheduled_crash.take().is_some()
     }
 
     /// Makes every call of a class fail with an I/O error. A failed sync of a file loses any of its unsynced writes.
