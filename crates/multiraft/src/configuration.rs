@@ -1,5 +1,6 @@
 //! The members of a group, and the membership that the group should have.
 
+use anyhow::ensure;
 use raftsearch_model::{LogIndex, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -93,5 +94,23 @@ impl Configuration {
         let mut has_majority =
             |members: &[Member]| members.iter().filter(|member| predicate(member)).count() * 2 > members.len();
         has_majority(&self.voters) && (!self.is_joint() || has_majority(&self.outgoing_voters))
+    }
+
+    /// Decodes and validates the data of a configuration entry.
+    pub(crate) fn decode(data: &[u8]) -> anyhow::Result<Self> {
+        let configuration: Self = postcard::from_bytes(data)?;
+        configuration.validate()?;
+        Ok(configuration)
+    }
+
+    /// Checks that there is a voter, and that the replica ids are allocated and distinct.
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let mut replicas: Vec<ReplicaId> = self.iter_members().map(|member| member.replica).collect();
+        replicas.sort_unstable();
+        let is_valid = !self.voters.is_empty()
+            && replicas.is_sorted_by(|left, right| left < right)
+            && replicas.iter().all(|replica| (1..self.next_replica).contains(replica));
+        ensure!(is_valid, "the configuration at index {} has no voter or an invalid replica id", self.index);
+        Ok(())
     }
 }

@@ -45,7 +45,26 @@ pub enum ReadError {
     NoQuorum,
 }
 
-/// The handle is closed, so its applied index no longer advances.
+/// The replica is closed, damaged or halted, so its applied index no longer advances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the replica is closed")]
 pub struct ClosedError;
+
+/// Why a forced recovery did not happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForcedRecoveryError {
+    /// This node has no replica of the group, or it was closed meanwhile.
+    #[error("this node has no replica of the group")]
+    NoReplica,
+    /// The replica's state machine is damaged.
+    #[error("the replica is damaged")]
+    Damaged,
+    /// The epoch is not above the replica's, or is too large.
+    #[error("the epoch {epoch} cannot follow the replica's epoch {current_epoch}")]
+    InvalidEpoch {
+        /// The requested epoch.
+        epoch: u64,
+        /// The epoch of the replica's last entry.
+        current_epoch: u64,
+    },
+}

@@ -1,0 +1,242 @@
+//! The task that runs one replica's state machine.
+
+use std::future::pending;
+use std::io;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use raftsearch_model::LogIndex;
+use raftsearch_runtime::{BoxFuture, Pool};
+
+use crate::driver::Command;
+use crate::log::LogEntry;
+use crate::record::StoredCheckpoint;
+use crate::shared::{GROUPS_DIRECTORY, Shared};
+use crate::snapshot::move_received_files;
+use crate::wire::Position;
+use crate::{Configuration, Pressure, ReplicaHandle, StateMachine};
+
+/// A batch up to this size is applied on the shared workers, which saves two thread hand-offs.
+const MAX_INLINE_BATCH_BYTES: u64 = 32 << 10;
+/// A longer backlog is published in several batches.
+const MAX_BATCH_BYTES: u64 = 2 << 20;
+const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A checkpoint's data must fit into one WAL record.
+const MAX_CHECKPOINT_DATA_BYTES: usize = 32 << 20;
+
+type Machine = Box<dyn StateMachine>;
+
+struct Applier {
+    handle: Arc<ReplicaHandle>,
+    shared: Arc<Shared>,
+    applied: Position,
+    /// The configuration at `applied`.
+    configuration: Arc<Configuration>,
+    /// Every checkpoint of this state machine. Its files are kept as long as somebody refers to it.
+    checkpoints: Vec<Weak<StoredCheckpoint>>,
+    checkpoint_job: Option<BoxFuture<'static, anyhow::Result<StoredCheckpoint>>>,
+}
+
+/// Opens the state machine at `checkpoint`, and runs it until `handle` is closed or damaged.
+pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, checkpoint: Arc<StoredCheckpoint>) {
+    let mut applier = Applier {
+        shared: handle.shared.clone(),
+        handle,
+        applied: Position { index: checkpoint.index, term: checkpoint.term },
+        configuration: checkpoint.configuration.clone(),
+        checkpoints: vec![Arc::downgrade(&checkpoint)],
+        checkpoint_job: None,
+    };
+    if let Err(error) = applier.run(checkpoint).await {
+        tracing::error!(group = %applier.handle.get_group(), "the state machine failed: {error:#}");
+        applier.handle.report_corruption();
+    }
+    applier.handle.update_tail(|tail| tail.abandon_proposals_above(0));
+    // A successor may use the directory only after the checkpoint has stopped writing to it.
+    if let Some(job) = applier.checkpoint_job {
+        let _ = job.await;
+    }
+}
+
+impl Applier {
+    fn must_stop(&self) -> bool {
+        self.handle.is_closed() || self.handle.is_damaged()
+    }
+
+    async fn run(&mut self, checkpoint: Arc<StoredCheckpoint>) -> anyhow::Result<()> {
+        let Some(mut machine) = self.open(checkpoint).await? else { return Ok(()) };
+        while !self.must_stop() {
+            if self.checkpoint_job.is_none() {
+                if take_flag(&self.handle.is_cleanup_requested) {
+                    machine = self.remove_unused_files(machine).await;
+                }
+                if take_flag(&self.handle.is_checkpoint_requested) {
+                    self.begin_checkpoint(&mut machine);
+                }
+            }
+            let mut pressure = machine.get_pressure();
+            let mut has_backlog = false;
+            if pressure != Pressure::PauseApply {
+                let (entries, commit_index) =
+                    self.handle.update_tail(|tail| (tail.copy_committed(MAX_BATCH_BYTES), tail.commit_index));
+                if !entries.is_empty() {
+                    machine = self.apply_batch(machine, entries).await?;
+                    pressure = machine.get_pressure();
+                    has_backlog = self.applied.index < commit_index;
+                }
+            }
+            self.handle.is_under_pressure.store(pressure != Pressure::Normal, Relaxed);
+            if has_backlog {
+                self.handle.work.notify_one();
+            }
+            self.wait_for_work(pressure).await;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the replica was closed first.
+    async fn open(&mut self, checkpoint: Arc<StoredCheckpoint>) -> anyhow::Result<Option<Machine>> {
+        while !self.must_stop() {
+            let (handle, opened) = (self.handle.clone(), checkpoint.clone());
+            match self.shared.runtime.run_blocking(Pool::Disk, move || open_state_machine(&handle, &opened)).await {
+                Ok(machine) => {
+                    self.handle.reader.get_or_init(|| machine.get_reader());
+                    if checkpoint.state.is_some() {
+                        self.handle.is_cleanup_requested.store(true, Release);
+                    }
+                    self.announce_applied();
+                    return Ok(Some(machine));
+                }
+                Err(error) if is_disk_full(&error) => self.shared.runtime.sleep(FULL_DISK_RETRY_INTERVAL).await,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn apply_batch(&mut self, mut machine: Machine, entries: Vec<LogEntry>) -> anyhow::Result<Machine> {
+        let first_index = self.applied.index + 1;
+        for entry in &entries {
+            self.applied = Position { index: self.applied.index + 1, term: entry.term };
+            if entry.is_configuration {
+                self.configuration = Arc::new(Configuration::decode(&entry.data)?);
+            }
+        }
+        let outputs;
+        if entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES {
+            outputs = apply_entries(&mut machine, first_index, &entries);
+        } else {
+            let job = move || (apply_entries(&mut machine, first_index, &entries), machine);
+            (outputs, machine) = self.shared.runtime.run_blocking(Pool::Compute, job).await;
+        }
+        let outputs = outputs?;
+        self.announce_applied();
+        for (sender, result) in self.handle.update_tail(|tail| tail.remove_published(outputs)) {
+            let _ = sender.send(result);
+        }
+        Ok(machine)
+    }
+
+    fn announce_applied(&self) {
+        let previous_index = self.handle.applied_index.swap(self.applied.index, AcqRel);
+        self.handle.applied_term.store(self.applied.term, Release);
+        self.handle.progress.notify(usize::MAX);
+        if (previous_index + 1..=self.applied.index).contains(&self.handle.ready_index.load(Acquire)) {
+            self.shared.subscribers.notify(&[self.handle.get_group()], false);
+        }
+    }
+
+    fn begin_checkpoint(&mut self, machine: &mut Machine) {
+        let job = machine.begin_checkpoint();
+        let (shared, configuration) = (self.shared.clone(), self.configuration.clone());
+        let Position { index, term } = self.applied;
+        self.checkpoint_job = Some(Box::pin(async move {
+            let state = job.await?;
+            let data_bytes = state.data.len();
+            anyhow::ensure!(data_bytes <= MAX_CHECKPOINT_DATA_BYTES, "the checkpoint has {data_bytes} bytes of data");
+            if !state.files.is_empty() {
+                // The group's directory was created without a sync.
+                let (disk, parent) = (shared.runtime.disk.clone(), shared.directory.join(GROUPS_DIRECTORY));
+                shared.runtime.run_blocking(Pool::Disk, move || disk.sync_directory(&parent)).await?;
+            }
+            Ok(StoredCheckpoint { index, term, configuration, state: Some(state) })
+        }));
+    }
+
+    async fn remove_unused_files(&mut self, mut machine: Machine) -> Machine {
+        self.checkpoints.retain(|checkpoint| checkpoint.strong_count() > 0);
+        let checkpoints = self.checkpoints.iter().filter_map(Weak::upgrade);
+        let retained_files: Vec<String> = checkpoints.flat_map(|checkpoint| checkpoint.get_files().to_vec()).collect();
+        // The driver closes the handle before it drops its checkpoints, so this check must follow the listing.
+        if self.handle.is_closed() {
+            return machine;
+        }
+        let job = move || {
+            machine.remove_unused_files(&retained_files);
+            machine
+        };
+        self.shared.runtime.run_blocking(Pool::Disk, job).await
+    }
+
+    async fn wait_for_work(&mut self, pressure: Pressure) {
+        let checkpoint = async {
+            match &mut self.checkpoint_job {
+                Some(job) => job.await,
+                None => pending().await,
+            }
+        };
+        let pressure_poll = async {
+            match pressure {
+                Pressure::Normal => pending().await,
+                _ => self.shared.runtime.sleep(PRESSURE_POLL_INTERVAL).await,
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = checkpoint => result,
+            () = self.handle.work.notified() => return,
+            () = pressure_poll => return,
+        };
+        self.checkpoint_job = None;
+        let checkpoint = result
+            .inspect_err(|error| tracing::warn!(group = %self.handle.get_group(), "a checkpoint failed: {error:#}"))
+            .ok()
+            .map(Arc::new);
+        self.checkpoints.extend(checkpoint.as_ref().map(Arc::downgrade));
+        self.shared.send(Command::FinishCheckpoint(self.handle.clone(), checkpoint));
+    }
+}
+
+/// Clears `flag` and returns its previous value, without a write in the common case.
+fn take_flag(flag: &std::sync::atomic::AtomicBool) -> bool {
+    flag.load(Relaxed) && flag.swap(false, AcqRel)
+}
+
+fn is_disk_full(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| cause.kind() == io::ErrorKind::StorageFull)
+}
+
+fn open_state_machine(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> anyhow::Result<Machine> {
+    let (shared, group) = (&handle.shared, handle.get_group());
+    let directory = shared.get_group_directory(group);
+    shared.runtime.disk.create_directory(&directory).with_context(|| format!("cannot create {directory:?}"))?;
+    move_received_files(shared, group, checkpoint.get_files()).context("cannot move the files of a snapshot")?;
+    let mut machine = shared.factory.open(group, handle.get_descriptor(), &directory, checkpoint.state.as_ref())?;
+    machine.publish(checkpoint.index);
+    Ok(machine)
+}
+
+/// Applies and publishes `entries`, and returns one output for each.
+fn apply_entries(machine: &mut Machine, first_index: LogIndex, entries: &[LogEntry]) -> anyhow::Result<Vec<Bytes>> {
+    let mut outputs = Vec::with_capacity(entries.len());
+    for (index, entry) in (first_index..).zip(entries) {
+        outputs.push(if entry.is_command() { machine.apply(index, &entry.data)? } else { Bytes::new() });
+    }
+    machine.publish(first_index + entries.len() as u64 - 1);
+    Ok(outputs)
+}

@@ -1,0 +1,77 @@
+//! What other tasks ask of the driver.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_model::{LogIndex, NodeId};
+use tokio::sync::oneshot;
+
+use crate::log::LogEntry;
+use crate::record::StoredCheckpoint;
+use crate::shared::Reservation;
+use crate::snapshot::{Fetch, Snapshot};
+use crate::tail::ProposalSender;
+use crate::{Configuration, ForcedRecoveryError, GroupId, Member, ReadError, ReplicaHandle, ReplicaId, Target};
+
+pub(crate) type ReadSender = oneshot::Sender<Result<LogIndex, ReadError>>;
+pub(crate) type ForcedRecoverySender = oneshot::Sender<Result<LogIndex, ForcedRecoveryError>>;
+
+pub(crate) struct Proposal {
+    pub data: Bytes,
+    pub sender: ProposalSender,
+    pub _reservation: Reservation,
+}
+
+/// Entries that the leader of `term` has read from the WAL for `replica`.
+pub(crate) struct WalRead {
+    pub group: GroupId,
+    pub term: u64,
+    pub replica: ReplicaId,
+    pub first_index: LogIndex,
+    /// Empty if the first entry is unreadable.
+    pub entries: Vec<LogEntry>,
+}
+
+pub(crate) enum Command {
+    Propose(GroupId, Proposal),
+    ReadIndex(GroupId, ReadSender),
+    ReceiveFrame {
+        node: NodeId,
+        frame: Bytes,
+        _reservation: Reservation,
+    },
+    PeerConnected(NodeId),
+    PeerDisconnected(NodeId),
+    CreateGroup {
+        group: GroupId,
+        descriptor: Bytes,
+        configuration: Arc<Configuration>,
+    },
+    DestroyGroup(GroupId),
+    SetTarget(GroupId, Box<Target>),
+    ForceRecovery {
+        group: GroupId,
+        epoch: u64,
+        sender: ForcedRecoverySender,
+    },
+    /// `None` if the checkpoint failed.
+    FinishCheckpoint(Arc<ReplicaHandle>, Option<Arc<StoredCheckpoint>>),
+    FinishWalRead(WalRead),
+    LeaseSnapshot {
+        group: GroupId,
+        recipient: Member,
+        min_index: LogIndex,
+        sender: oneshot::Sender<Snapshot>,
+    },
+    /// Answers with the replica if `file` is leased to `replica`.
+    RenewLease {
+        group: GroupId,
+        replica: ReplicaId,
+        file: String,
+        sender: oneshot::Sender<Arc<ReplicaHandle>>,
+    },
+    /// `None` if the fetch failed.
+    FinishFetch(Box<Fetch>, Option<Snapshot>),
+    /// The sender is dropped once the driver has stopped.
+    Shutdown(oneshot::Sender<()>),
+}

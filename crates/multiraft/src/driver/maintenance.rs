@@ -1,0 +1,151 @@
+//! The driver's tick: node health, the groups' timeouts, and WAL truncation.
+
+use raftsearch_runtime::Instant;
+use raftsearch_wal::Sequence;
+use tokio::sync::oneshot::error::TryRecvError;
+
+use super::Driver;
+use crate::group::{Group, Horizons};
+use crate::log_writer::BatchNumber;
+use crate::wire::NodeHealth;
+
+/// The transfers to preferred leaders that start in one tick. Each delays its group's writes by one election.
+const TRANSFERS_PER_TICK: usize = 16;
+/// Logs are maintained once in this many ticks, and after each checkpoint.
+const MAINTENANCE_TICKS: u64 = 2;
+
+pub(super) struct Maintenance {
+    pub is_requested: bool,
+    /// The node declines leaderships until then.
+    slow_disk_until: Instant,
+    /// The writer's byte count after the last pass that was allowed to write records again.
+    rewrite_bytes: Option<u64>,
+    /// The WAL can be released below the sequence once the batch is durable.
+    pending_release: Option<(BatchNumber, Sequence)>,
+    cache_bytes: u64,
+    gauges: Gauges,
+}
+
+struct Gauges {
+    replicas: metrics::Gauge,
+    leaders: metrics::Gauge,
+    leaderless_replicas: metrics::Gauge,
+    halted_replicas: metrics::Gauge,
+    unapplied_bytes: metrics::Gauge,
+    is_disk_slow: metrics::Gauge,
+}
+
+impl Maintenance {
+    pub fn new() -> Self {
+        let gauges = Gauges {
+            replicas: metrics::gauge!("raftsearch_raft_replicas"),
+            leaders: metrics::gauge!("raftsearch_raft_leaders"),
+            leaderless_replicas: metrics::gauge!("raftsearch_raft_leaderless_replicas"),
+            halted_replicas: metrics::gauge!("raftsearch_raft_halted_replicas"),
+            unapplied_bytes: metrics::gauge!("raftsearch_raft_unapplied_bytes"),
+            is_disk_slow: metrics::gauge!("raftsearch_raft_slow_disk"),
+        };
+        Self {
+            is_requested: false,
+            slow_disk_until: Instant::default(),
+            rewrite_bytes: None,
+            pending_release: None,
+            cache_bytes: 0,
+            gauges,
+        }
+    }
+}
+
+impl Driver {
+    pub(super) fn tick(&mut self) {
+        self.context.tick += 1;
+        self.context.transfer_budget = TRANSFERS_PER_TICK;
+        self.update_own_health();
+        self.context.peers.advance_tick(self.context.tick);
+        self.update_all_groups(Group::tick);
+        self.maintenance.is_requested |= self.context.tick.is_multiple_of(MAINTENANCE_TICKS);
+        if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
+            self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
+            self.update_gauges();
+        }
+    }
+
+    fn update_own_health(&mut self) {
+        let (context, maintenance) = (&mut self.context, &mut self.maintenance);
+        let tuning = &context.shared.tuning;
+        let is_disk_full = context.writer.get_log().is_disk_full();
+        // Ticks measure the append, so that a pause of the whole process does not count as a slow disk.
+        if context.writer.count_tick() > tuning.count_ticks(tuning.slow_disk_timeout) && !is_disk_full {
+            if context.now >= maintenance.slow_disk_until {
+                tracing::warn!("a WAL append has taken over {:?}: giving up leaderships", tuning.slow_disk_timeout);
+            }
+            maintenance.slow_disk_until = context.now + tuning.slow_disk_penalty;
+        }
+        let declines_leadership = is_disk_full || context.now < maintenance.slow_disk_until || self.shutdown.is_some();
+        context.peers.own_health = NodeHealth { declines_leadership, is_disk_full };
+    }
+
+    fn update_gauges(&self) {
+        let count_groups =
+            |predicate: fn(&Group) -> bool| self.groups.values().filter(|group| predicate(group)).count() as f64;
+        let gauges = &self.maintenance.gauges;
+        gauges.replicas.set(self.groups.len() as f64);
+        gauges.leaders.set(count_groups(Group::is_leader));
+        gauges.leaderless_replicas.set(count_groups(|group| group.handle.get_leader().is_none()));
+        gauges.halted_replicas.set(count_groups(|group| group.handle.is_halted()));
+        gauges
+            .unapplied_bytes
+            .set(self.context.shared.unapplied_bytes.load(std::sync::atomic::Ordering::Relaxed) as f64);
+        gauges.is_disk_slow.set(u8::from(self.context.now < self.maintenance.slow_disk_until));
+    }
+
+    fn compute_horizons(&self) -> Horizons {
+        let (tuning, writer) = (&self.context.shared.tuning, &self.context.writer);
+        let end_position = writer.get_log().get_end_position();
+        // A full disk gets its space back first from the entries that only lagging followers need.
+        let is_disk_full = self.context.peers.own_health.is_disk_full;
+        let limit_bytes = if is_disk_full { tuning.retained_wal_bytes } else { tuning.max_wal_bytes };
+        let running_checkpoint_count = self.groups.values().filter(|group| group.is_checkpoint_running()).count();
+        Horizons {
+            checkpoint_position: end_position.saturating_sub(tuning.checkpoint_wal_bytes),
+            retention_position: end_position.saturating_sub(tuning.retained_wal_bytes),
+            limit_position: end_position.saturating_sub(limit_bytes),
+            checkpoint_budget: tuning.max_concurrent_checkpoints.saturating_sub(running_checkpoint_count),
+            // Rewritten records must not be the only cause of the next rewrite.
+            may_rewrite: writer.is_durable(self.maintenance.pending_release.map_or(0, |(batch, _)| batch))
+                && self
+                    .maintenance
+                    .rewrite_bytes
+                    .is_none_or(|bytes| writer.get_written_bytes() - bytes >= u64::from(tuning.wal_segment_bytes)),
+            is_cache_full: self.maintenance.cache_bytes > tuning.entry_cache_bytes,
+        }
+    }
+
+    /// Starts checkpoints, compacts logs, and releases the WAL segments that no group needs.
+    pub(super) fn maintain_logs(&mut self) {
+        let mut horizons = self.compute_horizons();
+        let writer = &self.context.writer;
+        if let Some((_, sequence)) = self.maintenance.pending_release.take_if(|(batch, _)| writer.is_durable(*batch)) {
+            writer.get_log().release_below(sequence);
+        }
+        // Records that the driver has not yet seen as durable have no location in any group.
+        let mut needed_sequence = writer.get_durable_sequence() + 1;
+        needed_sequence = needed_sequence.min(self.maintain_tombstones(if horizons.may_rewrite {
+            horizons.retention_position
+        } else {
+            0
+        }));
+        self.maintenance.cache_bytes = 0;
+        for group in self.groups.values_mut() {
+            group.evict_entries(&horizons);
+            needed_sequence = needed_sequence.min(group.maintain_log(&mut self.context, &mut horizons));
+            self.maintenance.cache_bytes += group.get_cache_bytes();
+        }
+        if horizons.may_rewrite {
+            self.maintenance.rewrite_bytes = Some(self.context.writer.get_written_bytes());
+        }
+        // The groups' state in memory may rely on records that are not durable yet.
+        self.maintenance.pending_release.get_or_insert((self.context.writer.get_last_batch(), needed_sequence));
+        self.continue_forced_recoveries();
+    }
+}

@@ -1,0 +1,335 @@
+//! The task that owns all groups of a node.
+
+mod command;
+mod fetches;
+mod lifecycle;
+mod maintenance;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use raftsearch_model::NodeId;
+use raftsearch_recovery::Recovery;
+use raftsearch_runtime::{HashMap, Instant};
+use raftsearch_wal::RecordLocation;
+use tokio::sync::{mpsc, oneshot};
+
+use self::command::ForcedRecoverySender;
+pub(crate) use self::command::{Command, Proposal, ReadSender, WalRead};
+use self::fetches::Fetches;
+use self::lifecycle::Tombstones;
+use self::maintenance::Maintenance;
+use crate::group::{Action, Context, Group, GroupMetrics};
+use crate::log_writer::{LogWriter, RecordOwner};
+use crate::peers::Peers;
+use crate::shared::{Registry, Shared};
+use crate::snapshot::Snapshot;
+use crate::wire::{Body, Envelope, FrameHeader};
+use crate::{GroupId, Member, ProposeError};
+
+/// The commands of one iteration. The limit keeps a flood from delaying ticks and finished WAL batches.
+const MAX_COMMANDS_PER_ITERATION: usize = 1024;
+
+struct Shutdown {
+    deadline: Instant,
+    _waiters: Vec<oneshot::Sender<()>>,
+}
+
+pub(crate) struct Driver {
+    context: Context,
+    registry: Arc<Registry>,
+    groups: HashMap<GroupId, Box<Group>>,
+    /// The groups to process in this iteration.
+    queued_groups: Vec<GroupId>,
+    is_registry_stale: bool,
+    tombstones: Tombstones,
+    /// For each group directory, a channel that closes when the last task that was given the directory has ended.
+    directory_users: HashMap<GroupId, oneshot::Receiver<()>>,
+    fetches: Fetches,
+    forced_recoveries: BTreeMap<GroupId, (u64, ForcedRecoverySender)>,
+    maintenance: Maintenance,
+    next_tick_time: Instant,
+    shutdown: Option<Shutdown>,
+}
+
+impl Driver {
+    pub fn new(shared: Arc<Shared>, registry: Arc<Registry>, recovery: &Recovery) -> Self {
+        let (tuning, now) = (&shared.tuning, shared.runtime.now());
+        let context = Context {
+            writer: LogWriter::new(shared.runtime.clone(), recovery.get_log().clone()),
+            peers: Peers::new(recovery.clone(), tuning),
+            now,
+            tick: 0,
+            election_ticks: tuning.count_ticks(tuning.election_timeout),
+            quorum_ticks: tuning.count_ticks(tuning.quorum_timeout),
+            next_campaign_time: None,
+            transfer_budget: 0,
+            wal_read_count: 0,
+            groups_awaiting_wal_read: BTreeSet::new(),
+            actions: Vec::new(),
+            changed_groups: Vec::new(),
+            metrics: GroupMetrics::register(),
+            shared: shared.clone(),
+        };
+        Self {
+            context,
+            registry,
+            groups: HashMap::default(),
+            queued_groups: Vec::new(),
+            is_registry_stale: false,
+            tombstones: Tombstones::default(),
+            directory_users: HashMap::default(),
+            fetches: Fetches::new(&shared, recovery.get_transport().clone()),
+            forced_recoveries: BTreeMap::new(),
+            maintenance: Maintenance::new(),
+            next_tick_time: now,
+            shutdown: None,
+        }
+    }
+
+    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) {
+        let clock = self.context.shared.runtime.clock.clone();
+        let mut commands = Vec::new();
+        let mut wake_time = self.get_wake_time();
+        let mut timer = clock.sleep_until(wake_time);
+        while !self.may_stop() {
+            let mut durable_records = None;
+            let mut has_timer_fired = false;
+            tokio::select! {
+                biased;
+                records = self.context.writer.wait_until_appended() => durable_records = Some(records),
+                _ = inbox.recv_many(&mut commands, MAX_COMMANDS_PER_ITERATION) => {}
+                () = &mut timer => has_timer_fired = true,
+            }
+            self.context.now = clock.now();
+            for (owner, location) in durable_records.into_iter().flatten() {
+                self.handle_durable_record(owner, location);
+            }
+            while commands.len() < MAX_COMMANDS_PER_ITERATION
+                && let Ok(command) = inbox.try_recv()
+            {
+                commands.push(command);
+            }
+            commands.drain(..).for_each(|command| self.handle_command(command));
+            self.run_timers();
+            self.finish_iteration();
+            if has_timer_fired || self.get_wake_time() != wake_time {
+                wake_time = self.get_wake_time();
+                timer = clock.sleep_until(wake_time);
+            }
+        }
+        drop(inbox);
+        self.stop().await;
+    }
+
+    fn get_wake_time(&self) -> Instant {
+        self.context.next_campaign_time.map_or(self.next_tick_time, |time| time.min(self.next_tick_time))
+    }
+
+    fn may_stop(&self) -> bool {
+        self.shutdown.as_ref().is_some_and(|shutdown| {
+            self.context.now >= shutdown.deadline
+                || !self.groups.values().any(|group| group.has_possible_successor(&self.context) || group.is_draining())
+        })
+    }
+
+    /// Runs `update` on one group, and queues the group for processing if it returns true.
+    fn update_group(&mut self, id: GroupId, update: impl FnOnce(&mut Group, &mut Context) -> bool) {
+        if let Some(group) = self.groups.get_mut(&id)
+            && update(group, &mut self.context)
+        {
+            queue_group(&mut self.queued_groups, group);
+        }
+    }
+
+    /// Like [`Self::update_group`], for every group.
+    fn update_all_groups(&mut self, mut update: impl FnMut(&mut Group, &mut Context) -> bool) {
+        for group in self.groups.values_mut() {
+            if update(group, &mut self.context) {
+                queue_group(&mut self.queued_groups, group);
+            }
+        }
+    }
+
+    fn handle_durable_record(&mut self, owner: RecordOwner, location: RecordLocation) {
+        match owner {
+            RecordOwner::Entry { group, .. } | RecordOwner::HardState(group) | RecordOwner::Replica(group) => {
+                self.update_group(group, |group, context| {
+                    group.handle_durable_record(context, owner, location);
+                    true
+                });
+            }
+            RecordOwner::Tombstones => self.handle_durable_tombstones(location),
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Propose(id, proposal) => match self.groups.get_mut(&id) {
+                Some(group) => {
+                    group.enqueue_proposal(proposal);
+                    queue_group(&mut self.queued_groups, group);
+                }
+                None => drop(proposal.sender.send(Err(ProposeError::NotLeader { hint: None }))),
+            },
+            Command::ReadIndex(id, sender) => self.update_group(id, |group, _| {
+                group.enqueue_read(sender);
+                true
+            }),
+            Command::ReceiveFrame { node, frame, .. } => {
+                if let Err(error) = self.receive_frame(node, &frame) {
+                    tracing::warn!(node, "a Raft frame is invalid: {error:#}");
+                }
+            }
+            Command::PeerConnected(node) => self.context.peers.send_empty_frame(node),
+            Command::PeerDisconnected(node) => {
+                self.context.peers.mark_disconnected(node);
+                self.update_all_groups(|group, _| group.handle_disconnection(node));
+            }
+            Command::CreateGroup { group, descriptor, configuration } => {
+                self.create_group(group, descriptor, configuration);
+            }
+            Command::DestroyGroup(id) => self.destroy_group(id),
+            Command::SetTarget(id, target) => self.update_group(id, |group, _| {
+                group.set_target(*target);
+                false
+            }),
+            Command::ForceRecovery { group, epoch, sender } => self.begin_forced_recovery(group, epoch, sender),
+            Command::FinishCheckpoint(handle, checkpoint) => {
+                if let Some(group) = self.groups.get_mut(&handle.get_group()).filter(|_| !handle.is_closed()) {
+                    group.finish_checkpoint(&mut self.context, checkpoint);
+                    self.maintenance.is_requested = true;
+                }
+            }
+            Command::FinishWalRead(read) => {
+                self.context.wal_read_count -= 1;
+                if let Some(id) = self.context.groups_awaiting_wal_read.pop_first() {
+                    self.update_group(id, |_, _| true);
+                }
+                self.update_group(read.group, |group, _| {
+                    group.finish_wal_read(read);
+                    true
+                });
+            }
+            Command::LeaseSnapshot { group, recipient, min_index, sender } => {
+                if let Some(group) = self.groups.get_mut(&group)
+                    && let Some(checkpoint) = group.lease_checkpoint(&self.context, &recipient, min_index)
+                {
+                    let _ = sender.send(Snapshot { descriptor: group.handle.get_descriptor().clone(), checkpoint });
+                }
+            }
+            Command::RenewLease { group, replica, file, sender } => {
+                if let Some(group) = self.groups.get_mut(&group)
+                    && group.renew_lease(&self.context, replica, &file)
+                {
+                    let _ = sender.send(group.handle.clone());
+                }
+            }
+            Command::FinishFetch(fetch, snapshot) => self.finish_fetch(*fetch, snapshot),
+            Command::Shutdown(sender) => {
+                let deadline = self.context.now + self.context.shared.tuning.shutdown_timeout;
+                self.shutdown.get_or_insert(Shutdown { deadline, _waiters: Vec::new() })._waiters.push(sender);
+                self.next_tick_time = self.context.now;
+            }
+        }
+    }
+
+    fn receive_frame(&mut self, node: NodeId, frame: &[u8]) -> anyhow::Result<()> {
+        let (header, mut envelopes) = FrameHeader::decode(frame)?;
+        let Some(disk) = self.context.peers.accept_frame(node, &header) else { return Ok(()) };
+        while !envelopes.is_empty() {
+            let envelope = Envelope::decode(&mut envelopes)?;
+            self.receive_message(Member { replica: envelope.from, node, disk }, envelope);
+        }
+        Ok(())
+    }
+
+    fn receive_message(&mut self, sender: Member, envelope: Envelope) {
+        match (self.groups.get_mut(&envelope.group), &envelope.body) {
+            (Some(group), Body::RemovalInquiry) => {
+                group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);
+            }
+            (Some(group), _) if group.get_replica_id() == envelope.to => {
+                if group.receive(&mut self.context, sender, envelope) {
+                    queue_group(&mut self.queued_groups, group);
+                }
+            }
+            (local, &Body::Heartbeat { snapshot: Some(advice), .. }) => match local {
+                // A disk gets a second replica of a group only after the first one's removal is committed.
+                Some(group) if group.get_replica_id() < envelope.to => self.remove_replica(envelope.group),
+                Some(_) => {}
+                None => self.request_fetch(envelope.group, envelope.to, advice, Some(sender.node)),
+            },
+            _ => {}
+        }
+    }
+
+    fn run_timers(&mut self) {
+        if self.context.now >= self.next_tick_time {
+            // Missed ticks are not made up, so a stall of this node expires no timeout.
+            self.next_tick_time = self.context.now + self.context.shared.tuning.heartbeat_interval;
+            self.tick();
+        }
+        if self.context.next_campaign_time.take_if(|time| *time <= self.context.now).is_some() {
+            self.update_all_groups(Group::campaign_if_due);
+        }
+    }
+
+    /// Processes the queued groups, then starts the WAL batch, sends the frames and publishes the changes.
+    pub fn finish_iteration(&mut self) {
+        if std::mem::take(&mut self.maintenance.is_requested) {
+            self.maintain_logs();
+        }
+        loop {
+            for id in self.queued_groups.drain(..) {
+                if let Some(group) = self.groups.get_mut(&id) {
+                    group.is_queued = false;
+                    group.process(&mut self.context);
+                }
+            }
+            if self.context.actions.is_empty() {
+                break;
+            }
+            for (id, action) in std::mem::take(&mut self.context.actions) {
+                self.run_action(id, action);
+            }
+        }
+        self.start_fetches();
+        self.context.writer.flush();
+        self.context.peers.flush();
+        self.publish_changes();
+    }
+
+    fn run_action(&mut self, id: GroupId, action: Action) {
+        let Some(replica) = self.groups.get(&id).map(|group| group.get_replica_id()) else { return };
+        match action {
+            Action::StartApplier => self.start_applier(id),
+            Action::Remove => self.remove_replica(id),
+            Action::FetchSnapshot(advice) => {
+                let leader = self.groups[&id].handle.get_leader();
+                self.request_fetch(id, replica, advice, leader);
+            }
+        }
+    }
+
+    fn publish_changes(&mut self) {
+        if std::mem::take(&mut self.is_registry_stale) {
+            let replicas = self.groups.iter().map(|(&id, group)| (id, group.handle.clone())).collect();
+            self.registry.replicas.store(Arc::new(replicas));
+        }
+        let has_liveness_changed = std::mem::take(&mut self.context.peers.has_liveness_changed);
+        if has_liveness_changed {
+            self.registry.live_peers.store(Arc::new(self.context.peers.list_live_peers()));
+        }
+        if has_liveness_changed || !self.context.changed_groups.is_empty() {
+            self.context.shared.subscribers.notify(&self.context.changed_groups, has_liveness_changed);
+            self.context.changed_groups.clear();
+        }
+    }
+}
+
+fn queue_group(queued_groups: &mut Vec<GroupId>, group: &mut Group) {
+    if !std::mem::replace(&mut group.is_queued, true) {
+        queued_groups.push(group.id);
+    }
+}

@@ -1,0 +1,227 @@
+//! Checkpoints, and the removal of old entries from memory and from the WAL.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
+
+use raft::ProgressState;
+use raftsearch_model::LogIndex;
+use raftsearch_wal::Sequence;
+
+use super::{Context, Group};
+use crate::record::StoredCheckpoint;
+use crate::{Member, ReplicaId};
+
+/// A lease on a checkpoint ends after this many quorum timeouts without a read.
+const LEASE_QUORUM_TIMEOUTS: u64 = 30;
+
+/// The limits of one maintenance pass. The positions are WAL byte positions.
+pub(crate) struct Horizons {
+    /// Entries below this position need a checkpoint.
+    pub checkpoint_position: u64,
+    /// Records below this position are compacted or written again, unless a live follower needs them.
+    pub retention_position: u64,
+    /// Entries below this position are compacted even if a live follower needs them.
+    pub limit_position: u64,
+    /// The checkpoints that may still start.
+    pub checkpoint_budget: usize,
+    pub may_rewrite: bool,
+    pub is_cache_full: bool,
+}
+
+/// Keeps a checkpoint's files while a peer fetches them.
+struct Lease {
+    replica: ReplicaId,
+    checkpoint: Arc<StoredCheckpoint>,
+    renewal_tick: u64,
+}
+
+pub(super) struct Checkpoints {
+    newest: Arc<StoredCheckpoint>,
+    /// Older checkpoints that a restart would use until the newest one's record is durable.
+    superseded: Vec<Arc<StoredCheckpoint>>,
+    leases: Vec<Lease>,
+    is_running: bool,
+    /// No checkpoint starts before this tick, because the last one failed.
+    retry_tick: u64,
+    /// A checkpoint that covers this index is needed regardless of the WAL's size.
+    required_index: LogIndex,
+    /// The entries through this index are compacted as soon as a checkpoint covers them.
+    unreadable_index: LogIndex,
+}
+
+impl Checkpoints {
+    pub fn new(newest: Arc<StoredCheckpoint>) -> Self {
+        Self {
+            newest,
+            superseded: Vec::new(),
+            leases: Vec::new(),
+            is_running: false,
+            retry_tick: 0,
+            required_index: 0,
+            unreadable_index: 0,
+        }
+    }
+}
+
+impl Group {
+    pub fn get_checkpoint(&self) -> &Arc<StoredCheckpoint> {
+        &self.checkpoints.newest
+    }
+
+    pub fn is_checkpoint_running(&self) -> bool {
+        self.checkpoints.is_running && !self.handle.is_damaged()
+    }
+
+    pub fn get_cache_bytes(&self) -> u64 {
+        self.raft.store().get_cache_bytes()
+    }
+
+    pub(super) fn require_checkpoint(&mut self, index: LogIndex) {
+        self.checkpoints.required_index = self.checkpoints.required_index.max(index);
+    }
+
+    pub(super) fn discard_log_through(&mut self, index: LogIndex) {
+        self.require_checkpoint(index);
+        self.checkpoints.unreadable_index = self.checkpoints.unreadable_index.max(index);
+    }
+
+    /// Records a finished checkpoint, or a failed one as `None`.
+    pub fn finish_checkpoint(&mut self, context: &mut Context, checkpoint: Option<Arc<StoredCheckpoint>>) {
+        self.checkpoints.is_running = false;
+        let Some(checkpoint) = checkpoint else {
+            self.checkpoints.retry_tick = context.tick + context.quorum_ticks;
+            return self.request_cleanup();
+        };
+        context.metrics.checkpoints.increment(1);
+        self.checkpoints.superseded.push(std::mem::replace(&mut self.checkpoints.newest, checkpoint));
+        self.write_replica_record(context, false);
+    }
+
+    pub(super) fn release_superseded_checkpoints(&mut self) {
+        if !self.checkpoints.superseded.is_empty() {
+            self.checkpoints.superseded.clear();
+            self.request_cleanup();
+        }
+    }
+
+    fn request_cleanup(&self) {
+        self.handle.is_cleanup_requested.store(true, Release);
+        self.handle.work.notify_one();
+    }
+
+    /// Returns a checkpoint at or above `min_index` for `recipient`, and keeps its files. An interrupted transfer gets
+    /// the same checkpoint again. Without a suitable checkpoint, one is requested for the recipient's next attempt.
+    pub fn lease_checkpoint(
+        &mut self,
+        context: &Context,
+        recipient: &Member,
+        min_index: LogIndex,
+    ) -> Option<Arc<StoredCheckpoint>> {
+        // This check binds the replica id to its disk.
+        let is_member = self.configuration.find_member(recipient.replica) == Some(recipient);
+        if !is_member || self.handle.is_damaged() || self.handle.is_halted() || self.handle.get_reader().is_none() {
+            return None;
+        }
+        let leases = &mut self.checkpoints.leases;
+        let previous = leases.extract_if(.., |lease| lease.replica == recipient.replica).last();
+        let mut candidates =
+            previous.map(|lease| lease.checkpoint).into_iter().chain([self.checkpoints.newest.clone()]);
+        let Some(checkpoint) = candidates.find(|checkpoint| checkpoint.index >= min_index) else {
+            self.require_checkpoint(min_index.min(self.raft.raft_log.committed));
+            return None;
+        };
+        leases.push(Lease { replica: recipient.replica, checkpoint: checkpoint.clone(), renewal_tick: context.tick });
+        Some(checkpoint)
+    }
+
+    /// Returns whether `replica` has a lease on a checkpoint that contains `file`.
+    pub fn renew_lease(&mut self, context: &Context, replica: ReplicaId, file: &str) -> bool {
+        let Some(lease) = self.checkpoints.leases.iter_mut().find(|lease| lease.replica == replica) else {
+            return false;
+        };
+        lease.renewal_tick = context.tick;
+        lease.checkpoint.get_files().iter().any(|name| name == file)
+    }
+
+    /// Evicts the entries that were applied one tick ago, unless a replicating follower still needs them.
+    pub fn evict_entries(&mut self, horizons: &Horizons) {
+        let mut index = std::mem::replace(&mut self.evictable_index, self.handle.get_applied_index());
+        if index < self.raft.store().get_first_cached_index() {
+            return;
+        }
+        if self.is_leader() && !horizons.is_cache_full {
+            let replicating = self.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Replicate);
+            index = replicating.map(|(_, progress)| progress.matched).fold(index, LogIndex::min);
+        }
+        self.raft.mut_store().evict_through(index);
+    }
+
+    /// Lets the WAL advance past this group. Returns the lowest sequence that the group still needs.
+    pub fn maintain_log(&mut self, context: &mut Context, horizons: &mut Horizons) -> Sequence {
+        let lease_ticks = LEASE_QUORUM_TIMEOUTS * context.quorum_ticks;
+        let is_expired = |lease: &mut Lease| context.tick - lease.renewal_tick > lease_ticks;
+        if self.checkpoints.leases.extract_if(.., is_expired).count() > 0 {
+            self.request_cleanup();
+        }
+        self.request_checkpoint_if_due(context, horizons);
+        self.compact_log(context, horizons);
+        // Until its first record is durable, the group depends on the records of its predecessor.
+        let Some(record) = self.durability.record_location else { return 0 };
+        if horizons.may_rewrite && context.writer.is_durable(self.durability.record_batch) {
+            self.rewrite_old_records(context, horizons.retention_position, record.position);
+        }
+        let log = self.raft.store();
+        log.get_location(log.get_start_index() + 1).map_or(record.sequence, |entry| entry.sequence.min(record.sequence))
+    }
+
+    fn request_checkpoint_if_due(&mut self, context: &Context, horizons: &mut Horizons) {
+        let checkpoints = &mut self.checkpoints;
+        let (checkpoint_index, applied_index) = (checkpoints.newest.index, self.handle.get_applied_index());
+        if checkpoints.is_running || applied_index <= checkpoint_index || horizons.checkpoint_budget == 0 {
+            return;
+        }
+        let oldest_entry = self.raft.store().get_location(checkpoint_index + 1);
+        let is_due = oldest_entry.is_some_and(|location| location.position < horizons.checkpoint_position)
+            || (checkpoint_index + 1..=applied_index).contains(&checkpoints.required_index);
+        if is_due && context.tick >= checkpoints.retry_tick && !self.handle.is_damaged() {
+            horizons.checkpoint_budget -= 1;
+            checkpoints.is_running = true;
+            self.handle.is_checkpoint_requested.store(true, Release);
+            self.handle.work.notify_one();
+        }
+    }
+
+    fn compact_log(&mut self, context: &Context, horizons: &Horizons) {
+        let log = self.raft.store();
+        let mut index = log.find_last_index_below(horizons.retention_position);
+        if index > log.get_start_index()
+            && let Some(leadership) = &self.leadership
+        {
+            // A live follower's matched index stays low while it fetches a snapshot, which pins the log.
+            let live_followers =
+                leadership.followers.iter().filter(|follower| context.peers.is_reachable(&follower.member));
+            let progresses = live_followers.filter_map(|follower| self.raft.prs().get(follower.member.replica));
+            index = progresses.map(|progress| progress.matched).fold(index, LogIndex::min);
+            index = index.max(log.find_last_index_below(horizons.limit_position));
+        }
+        index = index.max(self.checkpoints.unreadable_index).min(self.checkpoints.newest.index);
+        self.raft.mut_store().compact_through(index);
+    }
+
+    /// Writes again what no checkpoint can replace: the replica record, and entries that stay unapplied.
+    fn rewrite_old_records(&mut self, context: &mut Context, retention_position: u64, record_position: u64) {
+        if record_position < retention_position {
+            self.write_replica_record(context, false);
+        }
+        let first_index = self.checkpoints.newest.index + 1;
+        let is_old = |group: &Self| {
+            group.raft.store().get_location(first_index).is_some_and(|location| location.position < retention_position)
+        };
+        if is_old(self) && first_index >= self.raft.store().get_first_cached_index() {
+            self.write_changes(context);
+            for (index, entry) in self.raft.store().iter_cached(first_index) {
+                self.write_entry(context, index, entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Heartbeats, and the timeouts of a follower.
+//!
+//! A heartbeat names its group and term, so a follower never stays attached to a former leader just because that
+//! leader's node is alive. For an idle group, a heartbeat costs a few comparisons and does not reach `raft-rs`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, ProgressState, StateRole};
+use raftsearch_transport::Lane;
+
+use super::{Action, Context, Group};
+use crate::handle::ABSENT;
+use crate::wire::{Body, Position, SnapshotAdvice};
+use crate::{Member, ReplicaId};
+
+impl Group {
+    /// Tells the followers a new commit index at once, in order with their entries.
+    pub(super) fn announce_commit_index(&mut self, context: &mut Context, informed_followers: &[ReplicaId]) {
+        let commit_index = self.raft.raft_log.committed;
+        let Some(leadership) = &mut self.leadership else { return };
+        if std::mem::replace(&mut leadership.announced_commit_index, commit_index) == commit_index {
+            return;
+        }
+        let commit = self.get_commit_position();
+        for member in self.configuration.iter_members().filter(|member| member.replica != self.raft.id) {
+            let progress = self.raft.prs().get(member.replica);
+            if !informed_followers.contains(&member.replica)
+                && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
+            {
+                self.send_now(context, member, Lane::Replication, Body::Heartbeat { commit, snapshot: None });
+            }
+        }
+    }
+
+    pub(super) fn send_heartbeats(&self, context: &mut Context) {
+        let commit = self.get_commit_position();
+        for follower in self.leadership.iter().flat_map(|leadership| &leadership.followers) {
+            let min_index = self.raft.store().get_start_index();
+            let progress = self.raft.prs().get(follower.member.replica);
+            let is_required = progress.is_some_and(|progress| progress.next_idx <= min_index);
+            let snapshot = (is_required || !follower.has_answered).then(|| SnapshotAdvice {
+                min_index,
+                source: self.select_snapshot_source(context, &follower.member),
+                is_required,
+            });
+            self.send_now(context, &follower.member, Lane::Control, Body::Heartbeat { commit, snapshot });
+        }
+    }
+
+    /// Returns whether the group must be processed.
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        context: &mut Context,
+        leader: Member,
+        term: u64,
+        commit: Position,
+        snapshot: Option<SnapshotAdvice>,
+    ) -> bool {
+        if self.halt_if_diverged(context, &leader, commit) {
+            return true;
+        }
+        if term < self.raft.term {
+            // The newer term makes the sender step down.
+            self.send_heartbeat_response(context, &leader);
+            return false;
+        }
+        let mut has_changed = self.raft.leader_id != leader.replica;
+        if term > self.raft.term || self.raft.state != StateRole::Follower {
+            self.raft.become_follower(term, leader.replica);
+            has_changed = true;
+        }
+        self.raft.leader_id = leader.replica;
+        self.election.silent_ticks = 0;
+        has_changed |= self.raft.raft_log.maybe_commit(commit.index, commit.term);
+
+        let commit_index = self.raft.raft_log.committed;
+        // Only a leader that has committed in its own term knows the whole committed log.
+        let is_caught_up = commit.term == term && commit_index >= commit.index;
+        if is_caught_up && self.handle.ready_index.load(Relaxed) == ABSENT && !self.is_removed() {
+            self.set_ready_index(context, commit.index);
+        }
+        match snapshot.filter(|advice| advice.is_required) {
+            Some(advice) if commit_index < advice.min_index => {
+                self.set_ready_index(context, ABSENT);
+                context.actions.push((self.id, Action::FetchSnapshot(advice)));
+            }
+            Some(_) => {
+                // The snapshot is installed, so the leader can continue from the commit index.
+                let msg_type = MessageType::MsgAppendResponse;
+                let (from, to, index) = (self.raft.id, leader.replica, commit_index);
+                self.raft.msgs.push(Message { msg_type, from, to, term, index, commit: index, ..Message::default() });
+                has_changed = true;
+            }
+            None => {}
+        }
+        has_changed
+    }
+
+    fn send_heartbeat_response(&self, context: &mut Context, leader: &Member) {
+        let body = Body::HeartbeatResponse { commit: self.get_commit_position(), is_ready: self.handle.is_ready() };
+        self.send_now(context, leader, Lane::Control, body);
+    }
+
+    /// Returns whether the group must be processed.
+    pub(super) fn handle_heartbeat_response(
+        &mut self,
+        context: &mut Context,
+        sender: Member,
+        term: u64,
+        commit: Position,
+        is_ready: bool,
+    ) -> bool {
+        if self.halt_if_diverged(context, &sender, commit) {
+            return true;
+        }
+        if term > self.raft.term {
+            self.raft.become_follower(term, INVALID_ID);
+            return true;
+        }
+        let Some(follower) = self.find_follower(term, sender.replica) else { return false };
+        (follower.silent_ticks, follower.has_answered) = (0, true);
+        (follower.is_ready, follower.commit_index) = (is_ready, commit.index);
+        self.retransmit_if_stalled(sender.replica)
+    }
+
+    /// Halts the group if `commit`, which `peer` has committed, contradicts the local committed log. Only the use of a
+    /// rolled-back disk that no peer could detect in time leads there.
+    fn halt_if_diverged(&mut self, context: &mut Context, peer: &Member, commit: Position) -> bool {
+        let own = self.get_commit_position();
+        let has_diverged = if commit.index >= own.index {
+            commit.term < own.term || (commit.index == own.index && commit.term != own.term)
+        } else {
+            let log = self.raft.store();
+            // The terms of entries that are not yet in the log's store are compared at the next heartbeat.
+            let is_stored = commit.index < self.raft.raft_log.unstable.offset;
+            commit.term > own.term || (is_stored && log.get_term(commit.index).is_some_and(|term| term != commit.term))
+        };
+        if has_diverged {
+            self.halt(context, &format!("node {} has committed {commit:?}, which contradicts {own:?}", peer.node));
+        }
+        has_diverged
+    }
+
+    pub(super) fn tick_follower(&mut self, context: &mut Context) {
+        if let Some(leader) = self.find_route(self.raft.leader_id)
+            && self.election.silent_ticks <= 1
+        {
+            self.send_heartbeat_response(context, leader);
+        }
+        self.election.silent_ticks += 1;
+        if self.raft.leader_id != INVALID_ID && self.election.silent_ticks > context.election_ticks {
+            tracing::debug!(group = %self.id, term = self.raft.term, "the leader timed out");
+            context.metrics.leader_timeouts.increment(1);
+            self.suspect_leader();
+        }
+        if self.election.silent_ticks.is_multiple_of(context.election_ticks + 3) {
+            self.inquire_about_removal(context);
+        }
+    }
+
+    pub(super) fn tick_halted(&mut self, context: &mut Context) {
+        for member in self.configuration.iter_members().filter(|member| member.replica != self.raft.id) {
+            self.send_now(context, member, Lane::Control, Body::Halt);
+        }
+        if context.tick.is_multiple_of(context.quorum_ticks) {
+            self.inquire_about_removal(context);
+        }
+    }
+}

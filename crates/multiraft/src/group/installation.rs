@@ -1,0 +1,106 @@
+//! Replaces a replica's state: by a snapshot, after damage, or in a forced recovery.
+
+use std::sync::Arc;
+
+use raftsearch_model::{EPOCH_SHIFT, LogIndex, get_epoch};
+
+use super::{Action, Context, Group};
+use crate::log::ReplicaLog;
+use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
+use crate::wire::SnapshotAdvice;
+use crate::{Configuration, ForcedRecoveryError, Member};
+
+/// The replica ids of an epoch start at `epoch << REPLICA_EPOCH_SHIFT`, above any id that a lost leader has allocated.
+const REPLICA_EPOCH_SHIFT: u32 = 24;
+/// Keeps log indexes below 2^60.
+const MAX_EPOCH: u64 = 1 << (60 - EPOCH_SHIFT);
+
+impl Group {
+    /// Returns the lowest checkpoint index from which the entries in memory continue.
+    pub fn get_min_snapshot_index(&self) -> LogIndex {
+        self.handle.get_applied_index().max(self.get_checkpoint().index)
+    }
+
+    /// Asks for a snapshot from the live members in turn.
+    pub(super) fn request_repair(&self, context: &mut Context) {
+        let members = self.configuration.iter_members();
+        let sources: Vec<&Member> = members.filter(|member| context.peers.get_live_member(member).is_some()).collect();
+        if !sources.is_empty() && !self.handle.is_halted() {
+            let source = sources[(context.shared.runtime.random.generate_u64() % sources.len() as u64) as usize].node;
+            context
+                .actions
+                .push((self.id, Action::FetchSnapshot(SnapshotAdvice { min_index: 0, source, is_required: true })));
+        }
+    }
+
+    /// Returns the state that results from installing `checkpoint`, or `None` if that is useless. The group must be
+    /// closed after a success.
+    ///
+    /// A log that contains the checkpoint's entry is kept, because its later entries may have been acknowledged.
+    pub fn prepare_installation(
+        &mut self,
+        context: &mut Context,
+        checkpoint: Arc<StoredCheckpoint>,
+    ) -> Option<(ReplicaRecord, ReplicaLog)> {
+        let commit_index = self.raft.raft_log.committed;
+        let is_useful = checkpoint.index > commit_index
+            || (self.handle.is_damaged() && checkpoint.index >= self.get_min_snapshot_index());
+        if !is_useful || self.handle.is_halted() {
+            return None;
+        }
+        self.write_changes(context);
+        let keeps_log = self.raft.store().get_term(checkpoint.index) == Some(checkpoint.term);
+        if !keeps_log && checkpoint.index <= commit_index {
+            self.halt(context, "a peer's checkpoint contradicts the committed log");
+            return None;
+        }
+        let term = self.raft.term.max(checkpoint.term);
+        let vote = if term == self.raft.term { self.raft.vote } else { raft::INVALID_ID };
+        let hard_state = HardState { term, vote, commit_index: commit_index.max(checkpoint.index) };
+        let log = match keeps_log {
+            true => std::mem::take(self.raft.mut_store()),
+            false => ReplicaLog::new(checkpoint.index, checkpoint.term),
+        };
+        Some((ReplicaRecord { hard_state, checkpoint, ..self.create_replica_record(!keeps_log) }, log))
+    }
+
+    /// Halts the group, and applies and checkpoints its whole local log: any entry in it may have been acknowledged.
+    pub fn begin_forced_recovery(&mut self, context: &mut Context, epoch: u64) -> Result<(), ForcedRecoveryError> {
+        let current_epoch = get_epoch(self.raft.raft_log.last_index());
+        if epoch <= current_epoch || epoch >= MAX_EPOCH {
+            return Err(ForcedRecoveryError::InvalidEpoch { epoch, current_epoch });
+        }
+        if self.handle.is_damaged() {
+            return Err(ForcedRecoveryError::Damaged);
+        }
+        self.write_changes(context);
+        self.halt(context, "a forced recovery has begun");
+        let last_index = self.raft.raft_log.last_index();
+        self.raft.raft_log.commit_to(last_index);
+        self.require_checkpoint(last_index);
+        Ok(())
+    }
+
+    /// Once the checkpoint is complete, returns the record of a new replica that is the only voter of `epoch`.
+    pub fn prepare_next_epoch(&self, context: &Context, epoch: u64) -> Option<ReplicaRecord> {
+        let previous = self.get_checkpoint();
+        if previous.index < self.raft.raft_log.last_index() {
+            return None;
+        }
+        let (index, term, replica) = (epoch << EPOCH_SHIFT, self.raft.term + 1, epoch << REPLICA_EPOCH_SHIFT);
+        let configuration = Arc::new(Configuration {
+            index,
+            voters: vec![Member { replica, node: context.shared.node, disk: context.shared.disk }],
+            target: self.get_target().clone(),
+            next_replica: replica + 1,
+            ..Configuration::default()
+        });
+        Some(ReplicaRecord {
+            replica,
+            hard_state: HardState { term, vote: raft::INVALID_ID, commit_index: index },
+            checkpoint: Arc::new(StoredCheckpoint { index, term, configuration, state: previous.state.clone() }),
+            is_halted: false,
+            ..self.create_replica_record(true)
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! A leader's view of its followers, its quorum check, and leadership transfers.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, ProgressState};
+use raftsearch_model::{LogIndex, NodeId};
+
+use super::{Context, Group};
+use crate::driver::ReadSender;
+use crate::{Configuration, Member, ReplicaId};
+
+/// A follower counts as responsive while its last heartbeat response is at most this old.
+const RESPONSIVE_TICKS: u64 = 3;
+
+/// What the leader knows about one other member, besides its progress in `raft-rs`.
+pub(super) struct Follower {
+    pub member: Member,
+    /// The ticks since its last heartbeat response, or since this leadership began.
+    pub silent_ticks: u64,
+    pub has_answered: bool,
+    pub is_ready: bool,
+    pub commit_index: LogIndex,
+    /// Its matched index at its previous heartbeat response.
+    pub previous_matched_index: LogIndex,
+    /// The consecutive heartbeat responses at which it lagged and had made no progress.
+    pub stalled_count: u32,
+    /// Whether entries for it are being read from the WAL.
+    pub is_reading: bool,
+}
+
+impl Follower {
+    fn new(member: Member) -> Self {
+        Self {
+            member,
+            silent_ticks: 0,
+            has_answered: false,
+            is_ready: false,
+            commit_index: 0,
+            previous_matched_index: 0,
+            stalled_count: 0,
+            is_reading: false,
+        }
+    }
+}
+
+/// The state that lasts as long as one term of leadership.
+pub(super) struct Leadership {
+    pub term: u64,
+    pub followers: Vec<Follower>,
+    pub announced_commit_index: LogIndex,
+    /// The ReadIndex requests that wait for a majority, by context. A context is unique within the term.
+    pub reads: VecDeque<(u64, Vec<ReadSender>)>,
+    pub next_read_context: u64,
+    /// The commit index at the previous tick.
+    previous_commit_index: LogIndex,
+    transfer_tick: Option<u64>,
+}
+
+impl Leadership {
+    pub fn new(term: u64, configuration: &Configuration, leader: ReplicaId) -> Self {
+        let mut leadership = Self {
+            term,
+            followers: Vec::new(),
+            announced_commit_index: 0,
+            reads: VecDeque::new(),
+            next_read_context: 0,
+            previous_commit_index: 0,
+            transfer_tick: None,
+        };
+        leadership.update_followers(configuration, leader);
+        leadership
+    }
+
+    pub fn update_followers(&mut self, configuration: &Configuration, leader: ReplicaId) {
+        self.followers.retain(|follower| configuration.find_member(follower.member.replica).is_some());
+        for member in configuration.iter_members().filter(|member| member.replica != leader) {
+            if self.get_follower(member.replica).is_none() {
+                self.followers.push(Follower::new(*member));
+            }
+        }
+    }
+
+    pub fn get_follower(&self, replica: ReplicaId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.member.replica == replica)
+    }
+
+    /// Returns 0 for the leader itself.
+    pub fn count_silent_ticks(&self, replica: ReplicaId) -> u64 {
+        self.get_follower(replica).map_or(0, |follower| follower.silent_ticks)
+    }
+}
+
+impl Group {
+    /// Returns `replica` if this replica leads in `term`.
+    pub(super) fn find_follower(&mut self, term: u64, replica: ReplicaId) -> Option<&mut Follower> {
+        let is_current = self.is_leader() && self.raft.term == term;
+        let leadership = self.leadership.as_mut().filter(|leadership| is_current && leadership.term == term)?;
+        leadership.followers.iter_mut().find(|follower| follower.member.replica == replica)
+    }
+
+    /// Returns whether `replica` responds, is ready, and has the entries that were committed one tick ago.
+    pub(super) fn is_caught_up(&self, replica: ReplicaId) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let Some(follower) = leadership.get_follower(replica) else { return replica == self.raft.id };
+        follower.is_ready
+            && follower.silent_ticks <= RESPONSIVE_TICKS
+            && self.raft.prs().get(replica).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate && progress.matched >= leadership.previous_commit_index
+            })
+    }
+
+    /// Prefers a caught-up follower, so that the leader's disk and network stay free.
+    pub(super) fn select_snapshot_source(&self, context: &Context, recipient: &Member) -> NodeId {
+        let sources = self.configuration.iter_voters().filter(|voter| {
+            ![self.raft.id, recipient.replica].contains(&voter.replica)
+                && self.is_caught_up(voter.replica)
+                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+        });
+        sources.min_by_key(|voter| self.get_leader_rank(voter)).map_or(context.shared.node, |voter| voter.node)
+    }
+
+    pub(super) fn tick_leader(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.followers.iter_mut().for_each(|follower| follower.silent_ticks += 1);
+        if !self.configuration.has_quorum(|voter| leadership.count_silent_ticks(voter.replica) <= context.quorum_ticks)
+        {
+            tracing::debug!(group = %self.id, term = self.raft.term, "stepping down without a majority");
+            return self.raft.become_follower(self.raft.term, INVALID_ID);
+        }
+        let transfer_age = leadership.transfer_tick.map_or(u64::MAX, |tick| context.tick - tick);
+        if transfer_age > context.election_ticks {
+            self.raft.abort_leader_transfer();
+        }
+        if !leadership.reads.is_empty() {
+            // Repeats the newest read probe, which may have been lost.
+            self.raft.bcast_heartbeat();
+        }
+        self.send_heartbeats(context);
+        if transfer_age > 2 * context.quorum_ticks {
+            self.transfer_if_misplaced(context);
+        }
+        if self.raft.lead_transferee.is_none() {
+            self.propose_next_configuration(context);
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.previous_commit_index = self.raft.raft_log.committed;
+        }
+    }
+
+    /// Hands the leadership to the preferred leader, or to any fit voter if this replica should not keep it.
+    fn transfer_if_misplaced(&mut self, context: &mut Context) {
+        let is_outgoing = !self.configuration.voters.iter().any(|voter| voter.replica == self.raft.id);
+        let must_leave = is_outgoing || self.declines_leadership(context);
+        let preferred_leader = self.get_target().preferred_leader;
+        let is_preferred = preferred_leader.is_none_or(|node| node == context.shared.node);
+        if !must_leave && (is_preferred || context.transfer_budget == 0 || self.raft.has_pending_conf()) {
+            return;
+        }
+        let successors = self.configuration.voters.iter().filter(|voter| {
+            voter.replica != self.raft.id
+                && (must_leave || preferred_leader == Some(voter.node))
+                && self.is_caught_up(voter.replica)
+                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+        });
+        let Some(&successor) = successors.min_by_key(|voter| self.get_leader_rank(voter)) else { return };
+        tracing::debug!(group = %self.id, node = successor.node, "transferring the leadership");
+        context.transfer_budget = context.transfer_budget.saturating_sub(1);
+        context.metrics.transfers.increment(1);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.transfer_tick = Some(context.tick);
+        }
+        let msg_type = MessageType::MsgTransferLeader;
+        let _ = self.raft.step(Message { msg_type, from: successor.replica, ..Message::default() });
+    }
+
+    /// Returns whether this replica leads, and a live voter could take over.
+    pub fn has_possible_successor(&self, context: &Context) -> bool {
+        self.is_leader()
+            && self.has_quorum_contact(context)
+            && self
+                .configuration
+                .voters
+                .iter()
+                .any(|voter| context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership))
+    }
+
+    /// Returns whether this replica has just stepped down, and its proposals are not decided yet.
+    pub fn is_draining(&self) -> bool {
+        self.abandon_tick.is_some() && self.handle.update_tail(|tail| tail.has_proposals())
+    }
+}

@@ -1,0 +1,152 @@
+//! Routes a group's incoming and outgoing messages.
+
+use raft::ProgressState;
+use raftsearch_transport::Lane;
+use smallvec::SmallVec;
+
+use super::{Action, Context, Group};
+use crate::log::LogEntry;
+use crate::log_writer::BatchNumber;
+use crate::wire::{Body, Envelope};
+use crate::{Member, ReplicaId};
+
+const MAX_UNLISTED_SENDERS: usize = 8;
+/// A probe is likely to be rejected or repeated, so it carries no more entries than this.
+const MAX_PROBE_BYTES: u64 = 64 << 10;
+
+/// A message that waits for a WAL batch.
+pub(super) struct HeldMessage {
+    batch: BatchNumber,
+    recipient: Member,
+    envelope: Envelope,
+}
+
+/// Entries and everything that must stay in order with them use the replication lane.
+fn select_lane(body: &Body) -> Lane {
+    match body {
+        Body::Append { .. } | Body::AppendAccepted { .. } | Body::AppendRejected { .. } => Lane::Replication,
+        _ => Lane::Control,
+    }
+}
+
+impl Group {
+    pub(super) fn find_route(&self, replica: ReplicaId) -> Option<&Member> {
+        let find_unlisted = || self.unlisted_senders.iter().find(|member| member.replica == replica);
+        self.configuration.find_member(replica).or_else(find_unlisted)
+    }
+
+    /// Returns whether `sender` has the node and the disk that its replica id is bound to.
+    fn accept_sender(&mut self, sender: Member) -> bool {
+        if let Some(member) = self.find_route(sender.replica) {
+            return *member == sender;
+        }
+        if self.unlisted_senders.len() == MAX_UNLISTED_SENDERS {
+            self.unlisted_senders.remove(0);
+        }
+        self.unlisted_senders.push(sender);
+        true
+    }
+
+    /// Handles a message for this replica. Returns whether the group must be processed.
+    pub fn receive(&mut self, context: &mut Context, sender: Member, envelope: Envelope) -> bool {
+        if !self.accept_sender(sender) {
+            return false;
+        }
+        match envelope.body {
+            Body::Removed => context.actions.push((self.id, Action::Remove)),
+            _ if self.handle.is_halted() => {}
+            Body::Halt if self.configuration.is_removed(sender.replica) => {}
+            Body::Halt => self.halt(context, &format!("its replica on node {} is halted", sender.node)),
+            Body::Heartbeat { commit, snapshot } => {
+                return self.handle_heartbeat(context, sender, envelope.term, commit, snapshot);
+            }
+            Body::HeartbeatResponse { commit, is_ready } => {
+                return self.handle_heartbeat_response(context, sender, envelope.term, commit, is_ready);
+            }
+            Body::Append { .. } => self.handle_append(context, envelope),
+            Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(envelope),
+            Body::VoteRequest { last, .. } => {
+                self.step(envelope);
+                self.campaign_if_log_is_newer(context, last);
+            }
+            Body::TimeoutNow if !self.is_log_durable() && self.configuration.iter_voters().count() == 1 => {}
+            _ => self.step(envelope),
+        }
+        true
+    }
+
+    pub(super) fn step(&mut self, envelope: Envelope) {
+        if let Some(message) = envelope.into_raft()
+            && let Err(error) = self.raft.step(message)
+        {
+            tracing::debug!(group = %self.id, "a message was ignored: {error}");
+        }
+    }
+
+    pub(super) fn create_envelope(&self, to: ReplicaId, body: Body) -> Envelope {
+        Envelope { group: self.id, from: self.raft.id, to, term: self.raft.term, body }
+    }
+
+    /// Sends a message that depends on nothing in the WAL.
+    pub(super) fn send_now(&self, context: &mut Context, recipient: &Member, lane: Lane, body: Body) {
+        context.peers.send_to_member(recipient, lane, &self.create_envelope(recipient.replica, body));
+    }
+
+    /// Sends the messages of `raft-rs`, or holds them until the state that they report is durable.
+    pub(super) fn send_raft_messages(&mut self, context: &mut Context) {
+        let durable_batch = context.writer.get_durable_batch();
+        for held in self.held_messages.extract_if(.., |held| held.batch <= durable_batch) {
+            context.peers.send_to_member(&held.recipient, select_lane(&held.envelope.body), &held.envelope);
+        }
+        let mut informed_followers = SmallVec::<[ReplicaId; 4]>::new();
+        let mut messages = std::mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            let Some(mut envelope) = Envelope::from_raft(self.id, &message) else { continue };
+            let Some(&recipient) = self.find_route(envelope.to) else { continue };
+            let mut batch = self.durability.vote_batch;
+            match &mut envelope.body {
+                Body::Append { entries, commit_index, .. } => {
+                    let progress = self.raft.prs().get(recipient.replica);
+                    if progress.is_some_and(|progress| progress.state == ProgressState::Probe)
+                        && entries.iter().map(LogEntry::get_size).sum::<u64>() > MAX_PROBE_BYTES
+                    {
+                        entries.clear();
+                    }
+                    if *commit_index == self.raft.raft_log.committed {
+                        informed_followers.push(recipient.replica);
+                    }
+                }
+                Body::AppendAccepted { .. } => batch = self.durability.entry_batch,
+                Body::ReadProbe { .. } if !self.configuration.is_voter(recipient.replica) => continue,
+                _ => {}
+            }
+            if batch <= durable_batch {
+                context.peers.send_to_member(&recipient, select_lane(&envelope.body), &envelope);
+            } else {
+                self.hold_message(HeldMessage { batch, recipient, envelope });
+            }
+        }
+        self.raft.msgs = messages;
+        self.announce_commit_index(context, &informed_followers);
+    }
+
+    /// Keeps at most one message per kind, recipient and batch, which bounds the memory while the disk is stalled.
+    fn hold_message(&mut self, message: HeldMessage) {
+        let kind = std::mem::discriminant(&message.envelope.body);
+        let similar = self.held_messages.iter_mut().find(|held| {
+            (held.batch, held.recipient) == (message.batch, message.recipient)
+                && std::mem::discriminant(&held.envelope.body) == kind
+        });
+        let Some(held) = similar else { return self.held_messages.push(message) };
+        let get_rank = |envelope: &Envelope| match envelope.body {
+            Body::AppendAccepted { index, .. } => (envelope.term, index),
+            Body::VoteRequest { is_pre_vote, .. } | Body::VoteResponse { is_pre_vote, .. } => {
+                (envelope.term - u64::from(is_pre_vote), u64::from(!is_pre_vote))
+            }
+            _ => (envelope.term, 0),
+        };
+        if get_rank(&message.envelope) >= get_rank(&held.envelope) {
+            *held = message;
+        }
+    }
+}

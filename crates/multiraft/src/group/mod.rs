@@ -1,0 +1,309 @@
+//! The consensus state of one local replica.
+//!
+//! `raft-rs` decides votes, log matching and commitment. It is never ticked: timeouts, heartbeats, retransmission,
+//! reads from the WAL and snapshots are driven from here, so that they are per node and deterministic.
+
+mod compaction;
+mod election;
+mod heartbeat;
+mod installation;
+mod leadership;
+mod messages;
+mod persistence;
+mod reconfiguration;
+mod replication;
+mod requests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+
+use raft::{Raft, StateRole};
+use raftsearch_model::LogIndex;
+use raftsearch_runtime::Instant;
+
+use self::compaction::Checkpoints;
+pub(crate) use self::compaction::Horizons;
+use self::election::Election;
+use self::leadership::Leadership;
+use self::messages::HeldMessage;
+use self::persistence::Durability;
+use crate::driver::{Proposal, ReadSender};
+use crate::handle::ABSENT;
+use crate::log::ReplicaLog;
+use crate::log_writer::LogWriter;
+use crate::peers::Peers;
+use crate::record::ReplicaRecord;
+use crate::shared::Shared;
+use crate::wire::{Position, SnapshotAdvice};
+use crate::{Configuration, GroupId, Member, ReplicaHandle, ReplicaId, Target};
+
+const MAX_INFLIGHT_APPENDS: usize = 256;
+
+/// Something that a group needs the driver to do.
+pub(crate) enum Action {
+    /// The replica is durable, so its applier may start.
+    StartApplier,
+    /// The replica was removed from the group.
+    Remove,
+    FetchSnapshot(SnapshotAdvice),
+}
+
+/// The node-wide state that groups use.
+pub(crate) struct Context {
+    pub shared: Arc<Shared>,
+    pub writer: LogWriter,
+    pub peers: Peers,
+    pub now: Instant,
+    pub tick: u64,
+    pub election_ticks: u64,
+    pub quorum_ticks: u64,
+    /// The earliest campaign time of any group.
+    pub next_campaign_time: Option<Instant>,
+    /// The optional leadership transfers that may still start in this tick.
+    pub transfer_budget: usize,
+    /// The reads of old entries that are in flight.
+    pub wal_read_count: usize,
+    /// The groups that are processed again when such a read finishes.
+    pub groups_awaiting_wal_read: BTreeSet<GroupId>,
+    pub actions: Vec<(GroupId, Action)>,
+    /// The groups to report to subscribers.
+    pub changed_groups: Vec<GroupId>,
+    pub metrics: GroupMetrics,
+}
+
+pub(crate) struct GroupMetrics {
+    proposals: metrics::Counter,
+    refused_proposals: metrics::Counter,
+    elections_won: metrics::Counter,
+    leader_timeouts: metrics::Counter,
+    transfers: metrics::Counter,
+    checkpoints: metrics::Counter,
+}
+
+impl GroupMetrics {
+    pub fn register() -> Self {
+        Self {
+            proposals: metrics::counter!("raftsearch_raft_proposals_total"),
+            refused_proposals: metrics::counter!("raftsearch_raft_refused_proposals_total"),
+            elections_won: metrics::counter!("raftsearch_raft_elections_won_total"),
+            leader_timeouts: metrics::counter!("raftsearch_raft_leader_timeouts_total"),
+            transfers: metrics::counter!("raftsearch_raft_leadership_transfers_total"),
+            checkpoints: metrics::counter!("raftsearch_raft_checkpoints_total"),
+        }
+    }
+}
+
+pub(crate) struct Group {
+    pub id: GroupId,
+    pub handle: Arc<ReplicaHandle>,
+    /// Whether the group is in the driver's list of groups to process.
+    pub is_queued: bool,
+    /// Its applied index is the last entry that was handed to the applier, so a slow state machine delays neither
+    /// configuration changes nor elections.
+    raft: Raft<ReplicaLog>,
+    configuration: Arc<Configuration>,
+    /// The newest target that was set on this node.
+    local_target: Option<Target>,
+    /// Recent senders that `configuration` does not list, so that they can be answered.
+    unlisted_senders: Vec<Member>,
+    durability: Durability,
+    held_messages: Vec<HeldMessage>,
+    checkpoints: Checkpoints,
+    election: Election,
+    leadership: Option<Leadership>,
+    proposals: Vec<Proposal>,
+    reads: Vec<ReadSender>,
+    /// The tick at which proposals of a past leadership get the outcome `Unknown`.
+    abandon_tick: Option<u64>,
+    /// The applied index at the previous tick.
+    evictable_index: LogIndex,
+}
+
+impl Group {
+    /// Creates the group's state from `record` and `log`, whose cache must cover everything above the checkpoint.
+    pub fn new(context: &mut Context, record: &ReplicaRecord, mut log: ReplicaLog) -> raft::Result<Self> {
+        let checkpoint = &record.checkpoint;
+        let handle = Arc::new(ReplicaHandle::new(context.shared.clone(), record));
+        log.initial_state = reconfiguration::create_raft_state(record);
+        let config = raft::Config {
+            id: record.replica,
+            applied: checkpoint.index,
+            pre_vote: true,
+            // Without ticks, this only makes a replica that knows a leader ignore vote requests.
+            check_quorum: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: context.shared.tuning.max_append_bytes,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            ..raft::Config::default()
+        };
+        let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))?;
+        handle.update_tail(|tail| {
+            raft.store().iter_cached(checkpoint.index + 1).for_each(|(index, entry)| tail.append(index, entry.clone()));
+        });
+        let mut group = Self {
+            id: record.group,
+            handle,
+            is_queued: false,
+            raft,
+            configuration: checkpoint.configuration.clone(),
+            local_target: None,
+            unlisted_senders: Vec::new(),
+            durability: Durability::new(record.hard_state),
+            held_messages: Vec::new(),
+            checkpoints: Checkpoints::new(checkpoint.clone()),
+            election: Election::new(record.hard_state),
+            leadership: None,
+            proposals: Vec::new(),
+            reads: Vec::new(),
+            abandon_tick: None,
+            evictable_index: 0,
+        };
+        group.dispatch_committed(context);
+        group.schedule_first_campaign(context);
+        Ok(group)
+    }
+
+    pub fn get_replica_id(&self) -> ReplicaId {
+        self.raft.id
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    fn get_commit_position(&self) -> Position {
+        let (index, term) = self.raft.raft_log.commit_info();
+        Position { index, term }
+    }
+
+    /// Does all the work that the preceding commands, messages and WAL batch have caused.
+    pub fn process(&mut self, context: &mut Context) {
+        self.acknowledge_durable_entries();
+        self.observe_role(context);
+        self.append_proposals(context);
+        self.write_changes(context);
+        self.dispatch_committed(context);
+        self.observe_role(context);
+        self.start_reads();
+        self.serve_lagging_followers(context);
+        self.send_raft_messages(context);
+        self.finish_reads();
+        self.publish_status(context);
+    }
+
+    /// Runs the group's timeouts and sends its heartbeats. Returns whether it must be processed.
+    pub fn tick(&mut self, context: &mut Context) -> bool {
+        self.observe_role(context);
+        if self.handle.is_halted() {
+            self.tick_halted(context);
+        } else if self.is_leader() {
+            self.tick_leader(context);
+        } else {
+            self.tick_follower(context);
+        }
+        if self.handle.is_damaged() {
+            self.request_repair(context);
+        }
+        if self.abandon_tick.take_if(|tick| *tick <= context.tick).is_some() && !self.is_leader() {
+            self.handle.update_tail(|tail| tail.abandon_proposals_above(self.raft.raft_log.committed));
+        }
+        self.write_commit_index_if_idle(context);
+        self.observe_role(context);
+        self.publish_status(context);
+        !self.raft.msgs.is_empty()
+            || !self.proposals.is_empty()
+            || !self.reads.is_empty()
+            || !self.raft.raft_log.unstable_entries().is_empty()
+    }
+
+    /// Brings `leadership` and the campaign timer in line with the role in `raft-rs`.
+    fn observe_role(&mut self, context: &mut Context) {
+        let (is_leader, term) = (self.is_leader(), self.raft.term);
+        if self.leadership.take_if(|leadership| !is_leader || leadership.term != term).is_some() {
+            // The next leader usually decides the pending proposals within this time.
+            self.abandon_tick = Some(context.tick + context.election_ticks);
+        }
+        if is_leader && self.leadership.is_none() {
+            tracing::debug!(group = %self.id, term, "became the leader");
+            context.metrics.elections_won.increment(1);
+            self.leadership = Some(Leadership::new(term, &self.configuration, self.raft.id));
+        }
+        self.update_campaign_time(context);
+    }
+
+    /// Applies the configurations among the newly committed entries, and hands all of them to the applier.
+    fn dispatch_committed(&mut self, context: &mut Context) {
+        loop {
+            let log = &self.raft.raft_log;
+            let (first_index, last_index) = (log.applied + 1, log.committed.min(log.persisted));
+            if first_index > last_index {
+                return;
+            }
+            let entries = log.store.iter_cached(first_index).take_while(|&(index, _)| index <= last_index);
+            let changes: Vec<_> =
+                entries.filter(|(_, entry)| entry.is_configuration).map(|(_, entry)| entry.data.clone()).collect();
+            for data in changes {
+                if let Err(error) = self.apply_configuration(context, &data) {
+                    self.halt(context, &format!("a configuration entry cannot be applied: {error:#}"));
+                }
+            }
+            self.raft.commit_apply(last_index);
+            self.handle.update_tail(|tail| tail.commit_index = last_index);
+            self.handle.work.notify_one();
+        }
+    }
+
+    /// Copies the leader, the commit index and the quorum contact to the handle.
+    fn publish_status(&mut self, context: &mut Context) {
+        if self.is_leader() && self.handle.ready_index.load(Relaxed) == ABSENT && self.raft.commit_to_current_term() {
+            self.set_ready_index(context, self.raft.raft_log.committed);
+        }
+        let leader = self.find_route(self.raft.leader_id).map_or(ABSENT, |member| member.node);
+        let has_quorum_contact = self.has_quorum_contact(context);
+        let handle = &self.handle;
+        if handle.leader.load(Relaxed) != leader || handle.has_quorum_contact() != has_quorum_contact {
+            handle.leader.store(leader, Relaxed);
+            handle.has_quorum_contact.store(has_quorum_contact, Relaxed);
+            context.changed_groups.push(self.id);
+        }
+        if handle.get_commit_index() != self.raft.raft_log.committed {
+            handle.commit_index.store(self.raft.raft_log.committed, Relaxed);
+        }
+    }
+
+    fn set_ready_index(&mut self, context: &mut Context, index: LogIndex) {
+        if self.handle.ready_index.swap(index, Release) != index {
+            context.changed_groups.push(self.id);
+        }
+    }
+
+    fn has_quorum_contact(&self, context: &Context) -> bool {
+        let is_reachable = |member: &Member| member.replica == self.raft.id || context.peers.is_reachable(member);
+        match &self.leadership {
+            _ if self.handle.is_halted() => false,
+            Some(leadership) => self.configuration.has_quorum(|member| {
+                is_reachable(member) && leadership.count_silent_ticks(member.replica) <= context.quorum_ticks
+            }),
+            None => self.raft.leader_id != raft::INVALID_ID || self.configuration.has_quorum(is_reachable),
+        }
+    }
+
+    /// Stops the group on this node until a forced recovery, and tells the other replicas to do the same.
+    fn halt(&mut self, context: &mut Context, reason: &str) {
+        if self.handle.is_halted.swap(true, Release) {
+            return;
+        }
+        tracing::error!(group = %self.id, "the group is halted until a forced recovery, because {reason}");
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.set_ready_index(context, ABSENT);
+        self.handle.wake_all();
+        self.write_replica_record(context, false);
+    }
+
+    /// Closes the handle, and refuses the requests that were not appended.
+    pub fn close(&mut self) {
+        self.handle.close();
+        self.refuse_requests(None);
+    }
+}

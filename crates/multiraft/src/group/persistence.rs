@@ -1,0 +1,160 @@
+//! What a group writes to the WAL, and what it does once that is durable.
+
+use raftsearch_wal::RecordLocation;
+
+use super::{Action, Context, Group};
+use crate::log::LogEntry;
+use crate::log_writer::{BatchNumber, RecordOwner};
+use crate::record::{EntryHeader, HardState, ReplicaRecord, WalRecord};
+use crate::wire::Position;
+
+pub(super) struct Durability {
+    /// The state that a replay of all written records yields.
+    written: HardState,
+    /// The batch that created this state. Earlier batches belong to a predecessor.
+    first_batch: BatchNumber,
+    /// The last batch with a new term or vote. No message may precede it.
+    pub vote_batch: BatchNumber,
+    /// The last batch with new entries, a new term or a new vote. No acknowledgement of entries may precede it.
+    pub entry_batch: BatchNumber,
+    /// The last batch with a replica record.
+    pub record_batch: BatchNumber,
+    /// The newest durable replica record.
+    pub record_location: Option<RecordLocation>,
+    /// The last entry that became durable and that `raft-rs` has not been told of.
+    durable_entry: Option<Position>,
+    /// The commit index at the previous tick.
+    idle_commit_index: u64,
+}
+
+impl Durability {
+    pub fn new(written: HardState) -> Self {
+        Self {
+            written,
+            first_batch: 0,
+            vote_batch: 0,
+            entry_batch: 0,
+            record_batch: 0,
+            record_location: None,
+            durable_entry: None,
+            idle_commit_index: 0,
+        }
+    }
+}
+
+impl Group {
+    /// Starts a replica whose record was replayed from `location`.
+    pub fn start_restored(&mut self, context: &mut Context, location: RecordLocation) {
+        self.durability.record_location = Some(location);
+        context.actions.push((self.id, Action::StartApplier));
+    }
+
+    /// Writes the record of a new replica or an installed snapshot. Its applier starts once that is durable.
+    pub fn start_unwritten(&mut self, context: &mut Context, resets_log: bool) {
+        self.write_replica_record(context, resets_log);
+        let durability = &mut self.durability;
+        let batch = durability.record_batch;
+        (durability.first_batch, durability.vote_batch, durability.entry_batch) = (batch, batch, batch);
+    }
+
+    pub(super) fn create_replica_record(&self, resets_log: bool) -> ReplicaRecord {
+        ReplicaRecord {
+            group: self.id,
+            replica: self.raft.id,
+            descriptor: self.handle.get_descriptor().clone(),
+            hard_state: self.durability.written,
+            checkpoint: self.get_checkpoint().clone(),
+            resets_log,
+            is_halted: self.handle.is_halted(),
+        }
+    }
+
+    pub(super) fn write_replica_record(&mut self, context: &mut Context, resets_log: bool) {
+        self.durability.record_batch =
+            context.writer.write(&WalRecord::Replica(self.create_replica_record(resets_log)));
+    }
+
+    pub(super) fn write_entry(&self, context: &mut Context, index: u64, entry: &LogEntry) -> BatchNumber {
+        let header = EntryHeader {
+            group: self.id,
+            index,
+            term: entry.term,
+            commit_index: self.raft.raft_log.committed.min(index),
+            is_configuration: entry.is_configuration,
+        };
+        context.writer.write(&WalRecord::Entry(header, entry.data.clone()))
+    }
+
+    pub(super) fn write_hard_state(&mut self, context: &mut Context) {
+        let previous = self.durability.written;
+        let state =
+            HardState { term: self.raft.term, vote: self.raft.vote, commit_index: self.raft.raft_log.committed };
+        let batch = context.writer.write(&WalRecord::HardState(self.id, state));
+        self.durability.written = state;
+        if (state.term, state.vote) != (previous.term, previous.vote) {
+            (self.durability.vote_batch, self.durability.entry_batch) = (batch, batch);
+        }
+    }
+
+    /// Moves the new entries of `raft-rs` to the WAL batch, the log and the tail, and writes a changed term or vote.
+    pub(super) fn write_changes(&mut self, context: &mut Context) {
+        if let Some(last) = self.raft.raft_log.unstable_entries().last() {
+            let (last_index, last_term) = (last.index, last.term);
+            for entry in self.raft.raft_log.unstable_entries() {
+                self.durability.entry_batch = self.write_entry(context, entry.index, &LogEntry::from_raft(entry));
+            }
+            let log = &mut self.raft.raft_log;
+            self.handle.update_tail(|tail| {
+                for entry in &log.unstable.entries {
+                    tail.append(entry.index, LogEntry::from_raft(entry));
+                    log.store.append(entry.index, LogEntry::from_raft(entry));
+                }
+            });
+            log.stable_entries(last_index, last_term);
+            let written = &mut self.durability.written;
+            written.commit_index = written.commit_index.max(log.committed);
+        }
+        let written = self.durability.written;
+        if (self.raft.term, self.raft.vote) != (written.term, written.vote) {
+            self.write_hard_state(context);
+        }
+    }
+
+    /// Writes the commit index of a group that has become idle. In a busy group, each entry carries it.
+    pub(super) fn write_commit_index_if_idle(&mut self, context: &mut Context) {
+        let commit_index = self.raft.raft_log.committed;
+        let previous_index = std::mem::replace(&mut self.durability.idle_commit_index, commit_index);
+        if commit_index == previous_index && commit_index > self.durability.written.commit_index {
+            self.write_changes(context);
+            self.write_hard_state(context);
+        }
+    }
+
+    /// Notes one record of the batch that has just become durable.
+    pub fn handle_durable_record(&mut self, context: &mut Context, owner: RecordOwner, location: RecordLocation) {
+        let is_own_batch = context.writer.is_durable(self.durability.first_batch);
+        match owner {
+            RecordOwner::Entry { index, term, .. } => {
+                self.raft.mut_store().set_location(index, term, location);
+                if is_own_batch {
+                    self.durability.durable_entry = Some(Position { index, term });
+                }
+            }
+            RecordOwner::Replica(_) if is_own_batch => {
+                if self.durability.record_location.replace(location).is_none() {
+                    context.actions.push((self.id, Action::StartApplier));
+                }
+                if context.writer.is_durable(self.durability.record_batch) {
+                    self.release_superseded_checkpoints();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn acknowledge_durable_entries(&mut self) {
+        if let Some(Position { index, term }) = self.durability.durable_entry.take() {
+            self.raft.on_persist_entries(index, term);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Proposes and applies configuration changes, and tells removed replicas so.
+
+use std::sync::Arc;
+
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType,
+};
+use raft::{INVALID_ID, RaftState};
+use raftsearch_model::NodeId;
+use raftsearch_transport::Lane;
+
+use super::{Context, Group};
+use crate::handle::ABSENT;
+use crate::membership::{ClusterView, is_target_reached, plan_next_configuration};
+use crate::record::{ReplicaRecord, encode_value};
+use crate::wire::Body;
+use crate::{Configuration, DiskId, Member, ReplicaId, Target};
+
+pub(super) fn create_raft_state(record: &ReplicaRecord) -> RaftState {
+    let list_ids = |members: &[Member]| members.iter().map(|member| member.replica).collect();
+    let (configuration, state) = (&record.checkpoint.configuration, record.hard_state);
+    RaftState {
+        hard_state: raft::eraftpb::HardState {
+            term: state.term,
+            vote: state.vote,
+            commit: state.commit_index,
+            ..Default::default()
+        },
+        conf_state: ConfState {
+            voters: list_ids(&configuration.voters),
+            voters_outgoing: list_ids(&configuration.outgoing_voters),
+            learners: list_ids(&configuration.learners),
+            ..ConfState::default()
+        },
+    }
+}
+
+/// Returns the changes that take `raft-rs` from `current` to `next`, which must be one step apart.
+fn list_raft_changes(current: &Configuration, next: &Configuration) -> Vec<ConfChangeV2> {
+    let list_missing = |members: &[Member], others: &[Member], change_type| -> Vec<ConfChangeSingle> {
+        let missing = members.iter().filter(|member| !others.contains(member));
+        missing.map(|member| ConfChangeSingle { change_type, node_id: member.replica, ..Default::default() }).collect()
+    };
+    let create_change = |transition, changes: Vec<ConfChangeSingle>| ConfChangeV2 {
+        transition,
+        changes: changes.into(),
+        ..ConfChangeV2::default()
+    };
+    if next.is_joint() {
+        let mut changes = list_missing(&next.voters, &current.voters, ConfChangeType::AddNode);
+        changes.extend(list_missing(&current.voters, &next.voters, ConfChangeType::RemoveNode));
+        return vec![create_change(ConfChangeTransition::Explicit, changes)];
+    }
+    let mut learner_changes = list_missing(&current.learners, &next.learners, ConfChangeType::RemoveNode);
+    learner_changes.extend(list_missing(&next.learners, &current.learners, ConfChangeType::AddLearnerNode));
+    // An empty change leaves the joint configuration.
+    let leave_joint = current.is_joint().then(ConfChangeV2::default);
+    let simple_changes =
+        learner_changes.into_iter().map(|change| create_change(ConfChangeTransition::Auto, vec![change]));
+    leave_joint.into_iter().chain(simple_changes).collect()
+}
+
+struct LeaderView<'a> {
+    group: &'a Group,
+    context: &'a Context,
+}
+
+impl ClusterView for LeaderView<'_> {
+    fn get_disk(&self, node: NodeId) -> Option<DiskId> {
+        if node == self.context.shared.node {
+            return Some(self.context.shared.disk);
+        }
+        self.context.peers.get_live_peer(node).map(|peer| peer.disk)
+    }
+
+    fn is_caught_up(&self, member: &Member) -> bool {
+        self.group.is_caught_up(member.replica)
+    }
+}
+
+impl Group {
+    pub fn set_target(&mut self, mut target: Target) {
+        target.learners.retain(|node| !target.voters.contains(node));
+        let is_newer = self.local_target.as_ref().is_none_or(|current| target.version >= current.version);
+        if is_newer && !target.voters.is_empty() {
+            self.local_target = Some(target);
+        }
+    }
+
+    pub fn take_local_target(&mut self) -> Option<Target> {
+        self.local_target.take()
+    }
+
+    /// Returns the newer of the local target and the one in the log.
+    pub(super) fn get_target(&self) -> &Target {
+        let logged = &self.configuration.target;
+        self.local_target.as_ref().filter(|local| local.version >= logged.version).unwrap_or(logged)
+    }
+
+    pub(super) fn is_removed(&self) -> bool {
+        self.configuration.is_removed(self.raft.id)
+    }
+
+    pub(super) fn propose_next_configuration(&mut self, context: &Context) {
+        let view = LeaderView { group: self, context };
+        if is_target_reached(&self.configuration, self.get_target(), &view)
+            || self.raft.has_pending_conf()
+            || !self.raft.commit_to_current_term()
+        {
+            return;
+        }
+        let Some(mut next) = plan_next_configuration(&self.configuration, self.get_target(), &view) else { return };
+        next.index = self.raft.raft_log.last_index() + 1;
+        tracing::debug!(group = %self.id, "proposing {next:?}");
+        self.raft.pending_conf_index = next.index;
+        // The data is not a protobuf message. `raft-rs` parses it only in a proposal message, which this bypasses.
+        let data = encode_value(&next).into();
+        self.append_entries(&mut [Entry { entry_type: EntryType::EntryConfChangeV2, data, ..Entry::default() }]);
+    }
+
+    pub(super) fn apply_configuration(&mut self, context: &mut Context, data: &[u8]) -> anyhow::Result<()> {
+        let next = Arc::new(Configuration::decode(data)?);
+        if self.is_leader() && !next.is_voter(self.raft.id) {
+            self.resign_to(context, &next.voters);
+        }
+        for change in list_raft_changes(&self.configuration, &next) {
+            self.raft.apply_conf_change(&change)?;
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.update_followers(&next, self.raft.id);
+        }
+        self.handle.configuration.store(next.clone());
+        self.configuration = next;
+        if self.is_removed() {
+            self.set_ready_index(context, ABSENT);
+        }
+        context.changed_groups.push(self.id);
+        Ok(())
+    }
+
+    /// Steps down, and lets the voter with the longest log campaign at once.
+    fn resign_to(&mut self, context: &mut Context, voters: &[Member]) {
+        self.send_heartbeats(context);
+        let get_matched_index = |voter: &&Member| self.raft.prs().get(voter.replica).map(|progress| progress.matched);
+        if let Some(successor) = voters.iter().max_by_key(get_matched_index) {
+            self.send_now(context, successor, Lane::Control, Body::TimeoutNow);
+        }
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+    }
+
+    /// Asks every node that may lead the group. A leader sends nothing to a replica that it has removed.
+    pub(super) fn inquire_about_removal(&self, context: &mut Context) {
+        let mut nodes: Vec<NodeId> = self.configuration.iter_members().map(|member| member.node).collect();
+        nodes.extend(&self.get_target().voters);
+        nodes.sort_unstable();
+        nodes.dedup();
+        let envelope = self.create_envelope(INVALID_ID, Body::RemovalInquiry);
+        for node in nodes {
+            if context.peers.get_live_peer(node).is_some() {
+                context.peers.send_to_node(node, Lane::Control, &envelope);
+            }
+        }
+    }
+
+    /// Confirms a removal once a majority knows of it. Until then, an election may need the removed replica's vote.
+    pub fn answer_removal_inquiry(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
+        let Some(leadership) = &self.leadership else { return };
+        let knows_configuration = |voter: &Member| {
+            leadership
+                .get_follower(voter.replica)
+                .is_none_or(|follower| follower.commit_index >= self.configuration.index)
+        };
+        if self.configuration.is_removed(replica) && self.configuration.has_quorum(knows_configuration) {
+            context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, Body::Removed));
+        }
+    }
+}

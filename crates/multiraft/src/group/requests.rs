@@ -1,0 +1,116 @@
+//! Proposals and ReadIndex requests.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use raft::eraftpb::{Entry, Message, MessageType};
+use raftsearch_model::NodeId;
+
+use super::{Context, Group};
+use crate::driver::{Proposal, ReadSender};
+use crate::wire::{Position, decode_read_context, encode_read_context};
+use crate::{GroupId, Member, ProposeError, ReadError};
+
+impl Group {
+    pub fn enqueue_proposal(&mut self, proposal: Proposal) {
+        self.proposals.push(proposal);
+    }
+
+    pub fn enqueue_read(&mut self, sender: ReadSender) {
+        self.reads.push(sender);
+    }
+
+    /// Returns the leader if it is another replica, else the replica that this one has just voted for.
+    fn get_leader_hint(&self) -> Option<NodeId> {
+        let replica = if self.raft.leader_id != raft::INVALID_ID { self.raft.leader_id } else { self.raft.vote };
+        let is_recent = self.raft.leader_id != raft::INVALID_ID || self.abandon_tick.is_some();
+        self.find_route(replica).filter(|_| is_recent && replica != self.raft.id).map(|member| member.node)
+    }
+
+    pub(super) fn refuse_requests(&mut self, hint: Option<NodeId>) {
+        for proposal in self.proposals.drain(..) {
+            let _ = proposal.sender.send(Err(ProposeError::NotLeader { hint }));
+        }
+        for sender in self.reads.drain(..) {
+            let _ = sender.send(Err(ReadError::NotLeader { hint }));
+        }
+    }
+
+    fn find_refusal(&self, context: &Context) -> Option<ProposeError> {
+        let has_space =
+            |voter: &Member| context.peers.get_live_member(voter).is_none_or(|peer| !peer.health.is_disk_full);
+        // The metadata group's few entries use the WAL's reserve, so that the cluster can still be repaired.
+        let needs_space = self.id != GroupId::METADATA;
+        if !self.has_quorum_contact(context) {
+            Some(ProposeError::NoQuorum)
+        } else if !self.is_leader() || self.handle.is_damaged() {
+            Some(ProposeError::NotLeader { hint: self.get_leader_hint() })
+        } else if needs_space && (context.peers.own_health.is_disk_full || !self.configuration.has_quorum(has_space)) {
+            Some(ProposeError::DiskFull)
+        } else if self.handle.is_under_pressure.load(Relaxed) || self.is_backlogged(context, 1) {
+            Some(ProposeError::Overloaded)
+        } else {
+            None
+        }
+    }
+
+    /// Appends all queued proposals as one batch. During a leadership transfer they wait for its result.
+    pub(super) fn append_proposals(&mut self, context: &mut Context) {
+        if self.proposals.is_empty() || self.raft.lead_transferee.is_some() {
+            return;
+        }
+        if let Some(error) = self.find_refusal(context) {
+            context.metrics.refused_proposals.increment(self.proposals.len() as u64);
+            return self.proposals.drain(..).for_each(|proposal| drop(proposal.sender.send(Err(error))));
+        }
+        context.metrics.proposals.increment(self.proposals.len() as u64);
+        let (first_index, term) = (self.raft.raft_log.last_index() + 1, self.raft.term);
+        let mut entries = Vec::with_capacity(self.proposals.len());
+        self.handle.update_tail(|tail| {
+            for (index, proposal) in (first_index..).zip(self.proposals.drain(..)) {
+                tail.add_proposal(Position { index, term }, proposal.sender);
+                entries.push(Entry { data: proposal.data, ..Entry::default() });
+            }
+        });
+        self.append_entries(&mut entries);
+    }
+
+    /// Appends `entries` to the leader's log and sends them.
+    pub(super) fn append_entries(&mut self, entries: &mut [Entry]) {
+        let is_appended = self.raft.append_entry(entries);
+        assert!(is_appended, "raft-rs has no limit on uncommitted bytes configured");
+        self.raft.bcast_append();
+    }
+
+    /// Starts one round of read probes for all queued reads.
+    pub(super) fn start_reads(&mut self) {
+        if self.reads.is_empty() {
+            return;
+        }
+        let hint = self.get_leader_hint();
+        let error = match &mut self.leadership {
+            _ if !self.handle.has_quorum_contact() => ReadError::NoQuorum,
+            None => ReadError::NotLeader { hint },
+            // Until then, the leader does not know which entries are committed.
+            Some(_) if !self.raft.commit_to_current_term() => return self.reads.retain(|sender| !sender.is_closed()),
+            Some(leadership) => {
+                let context = leadership.next_read_context;
+                leadership.next_read_context += 1;
+                leadership.reads.push_back((context, std::mem::take(&mut self.reads)));
+                let entries = vec![Entry { data: encode_read_context(context), ..Entry::default() }].into();
+                let _ = self.raft.step(Message { msg_type: MessageType::MsgReadIndex, entries, ..Message::default() });
+                return;
+            }
+        };
+        self.reads.drain(..).for_each(|sender| _ = sender.send(Err(error)));
+    }
+
+    pub(super) fn finish_reads(&mut self) {
+        for state in self.raft.read_states.drain(..) {
+            let context = decode_read_context(&state.request_ctx);
+            let Some(leadership) = &mut self.leadership else { continue };
+            if let Some((_, senders)) = leadership.reads.pop_front_if(|(pending, _)| Some(*pending) == context) {
+                senders.into_iter().for_each(|sender| _ = sender.send(Ok(state.index)));
+            }
+        }
+    }
+}

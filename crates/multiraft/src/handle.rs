@@ -1,0 +1,295 @@
+//! The interface to one local replica.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use event_listener::Event;
+use parking_lot::Mutex;
+use raftsearch_model::{LogIndex, NodeId};
+use smallvec::SmallVec;
+use tokio::sync::{Notify, oneshot};
+
+use crate::driver::{Command, Proposal};
+use crate::record::ReplicaRecord;
+use crate::shared::Shared;
+use crate::tail::Tail;
+use crate::wire::Position;
+use crate::{ClosedError, Configuration, GroupId, MAX_ENTRY_BYTES, ProposeError, ReadError, Reader, ReplicaId};
+
+/// The stored form of an absent leader, and of a ready index that is not known yet.
+pub(crate) const ABSENT: u64 = u64::MAX;
+
+/// A committed and published proposal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// The entry's log index.
+    pub index: LogIndex,
+    /// What the state machine returned for the entry.
+    pub output: Bytes,
+}
+
+/// What a voter reports along with its tail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TailSummary {
+    /// The replica's id.
+    pub replica: ReplicaId,
+    /// The index of the newest configuration entry, applied or in the tail.
+    pub configuration_index: LogIndex,
+    /// The index of the last entry of the log.
+    pub last_index: LogIndex,
+    /// The term of the last entry of the log.
+    pub last_term: u64,
+}
+
+/// One local replica. Its getters are atomic loads that do not involve the driver.
+///
+/// A handle belongs to one state machine. Installing a snapshot closes it and registers a new one.
+pub struct ReplicaHandle {
+    pub(crate) shared: Arc<Shared>,
+    group: GroupId,
+    replica: ReplicaId,
+    descriptor: Bytes,
+    pub(crate) reader: OnceLock<Reader>,
+    pub(crate) configuration: ArcSwap<Configuration>,
+    pub(crate) leader: AtomicU64,
+    pub(crate) commit_index: AtomicU64,
+    pub(crate) applied_index: AtomicU64,
+    pub(crate) applied_term: AtomicU64,
+    /// The applied index from which the replica counts as caught up.
+    pub(crate) ready_index: AtomicU64,
+    pub(crate) has_quorum_contact: AtomicBool,
+    pub(crate) is_under_pressure: AtomicBool,
+    pub(crate) is_halted: AtomicBool,
+    is_damaged: AtomicBool,
+    is_closed: AtomicBool,
+    pub(crate) is_checkpoint_requested: AtomicBool,
+    pub(crate) is_cleanup_requested: AtomicBool,
+    tail: Mutex<Tail>,
+    pub(crate) tail_bytes: AtomicU64,
+    /// Wakes the applier.
+    pub(crate) work: Notify,
+    /// Wakes those who wait for the applied index.
+    pub(crate) progress: Event,
+}
+
+impl ReplicaHandle {
+    pub(crate) fn new(shared: Arc<Shared>, record: &ReplicaRecord) -> Self {
+        let checkpoint = &record.checkpoint;
+        Self {
+            shared,
+            group: record.group,
+            replica: record.replica,
+            descriptor: record.descriptor.clone(),
+            reader: OnceLock::new(),
+            configuration: ArcSwap::new(checkpoint.configuration.clone()),
+            leader: AtomicU64::new(ABSENT),
+            commit_index: AtomicU64::new(checkpoint.index),
+            applied_index: AtomicU64::new(0),
+            applied_term: AtomicU64::new(0),
+            ready_index: AtomicU64::new(ABSENT),
+            has_quorum_contact: AtomicBool::new(false),
+            is_under_pressure: AtomicBool::new(false),
+            is_halted: AtomicBool::new(record.is_halted),
+            is_damaged: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
+            is_checkpoint_requested: AtomicBool::new(false),
+            is_cleanup_requested: AtomicBool::new(false),
+            tail: Mutex::new(Tail::new(Position { index: checkpoint.index, term: checkpoint.term })),
+            tail_bytes: AtomicU64::new(0),
+            work: Notify::new(),
+            progress: Event::new(),
+        }
+    }
+
+    /// Returns the group's id.
+    pub fn get_group(&self) -> GroupId {
+        self.group
+    }
+
+    /// Returns the replica's id within the group.
+    pub fn get_replica_id(&self) -> ReplicaId {
+        self.replica
+    }
+
+    /// Returns the descriptor that the group was created with.
+    pub fn get_descriptor(&self) -> &Bytes {
+        &self.descriptor
+    }
+
+    /// Returns the state machine's read side, which never changes. It is `None` until the state machine is open, and
+    /// always `Some` once the replica is ready or a wait for an index has succeeded.
+    pub fn get_reader(&self) -> Option<&Reader> {
+        self.reader.get()
+    }
+
+    /// Returns the node that this replica believes to lead the group.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        Some(self.leader.load(Relaxed)).filter(|&node| node != ABSENT)
+    }
+
+    /// Returns whether this replica believes that it leads the group.
+    pub fn is_leader(&self) -> bool {
+        self.get_leader() == Some(self.shared.node)
+    }
+
+    /// Returns the last index that the state machine has published, or 0 until it is open.
+    pub fn get_applied_index(&self) -> LogIndex {
+        self.applied_index.load(Acquire)
+    }
+
+    /// Returns the last index that this replica knows to be committed.
+    pub fn get_commit_index(&self) -> LogIndex {
+        self.commit_index.load(Relaxed)
+    }
+
+    /// Returns whether the replica has caught up with a leader since its start, and is neither waiting for a snapshot
+    /// nor damaged, halted, removed or closed.
+    pub fn is_ready(&self) -> bool {
+        self.get_applied_index() >= self.ready_index.load(Acquire) && !self.is_damaged()
+    }
+
+    /// Returns whether the replica has lately heard from a leader or from a majority of the voters.
+    pub fn has_quorum_contact(&self) -> bool {
+        self.has_quorum_contact.load(Relaxed)
+    }
+
+    /// Returns whether the replica was removed, or replaced by another handle.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Acquire)
+    }
+
+    /// Returns whether the state machine is damaged and waits to be rebuilt from a peer.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Acquire)
+    }
+
+    /// Returns whether the group stopped because its replicas have diverged. Only a forced recovery resumes it.
+    pub fn is_halted(&self) -> bool {
+        self.is_halted.load(Acquire)
+    }
+
+    /// Returns the newest configuration that this replica knows to be committed.
+    pub fn get_configuration(&self) -> Arc<Configuration> {
+        self.configuration.load_full()
+    }
+
+    /// Waits until the state machine has published `index`.
+    pub async fn wait_until_applied(&self, index: LogIndex) -> Result<(), ClosedError> {
+        self.wait_until_barrier(u64::MAX, index).await
+    }
+
+    /// Waits until the state machine has published `index`, or an entry with a term above `term`.
+    pub async fn wait_until_barrier(&self, term: u64, index: LogIndex) -> Result<(), ClosedError> {
+        let poll_result = || {
+            if self.is_closed() || self.is_damaged() || self.is_halted() {
+                return Some(Err(ClosedError));
+            }
+            let is_reached = self.get_applied_index() >= index || self.applied_term.load(Acquire) > term;
+            (is_reached && self.reader.get().is_some()).then_some(Ok(()))
+        };
+        loop {
+            if let Some(result) = poll_result() {
+                return result;
+            }
+            let listener = self.progress.listen();
+            if let Some(result) = poll_result() {
+                return result;
+            }
+            listener.await;
+        }
+    }
+
+    /// Appends `data` to the log if this replica leads the group, and returns once the entry is published locally.
+    ///
+    /// The proposal is enqueued before the future is polled, and is never forwarded. Dropping the future leaves the
+    /// outcome unknown.
+    pub fn propose(&self, data: Bytes) -> impl Future<Output = Result<Applied, ProposeError>> + Send + use<> {
+        let receiver = self.enqueue_proposal(data);
+        async move { receiver?.await.unwrap_or(Err(ProposeError::Unknown)) }
+    }
+
+    fn enqueue_proposal(&self, data: Bytes) -> Result<oneshot::Receiver<Result<Applied, ProposeError>>, ProposeError> {
+        if data.is_empty() || data.len() > MAX_ENTRY_BYTES {
+            return Err(ProposeError::InvalidSize);
+        }
+        let reservation = self.shared.queued_proposals.reserve(data.len()).ok_or(ProposeError::Overloaded)?;
+        let (sender, receiver) = oneshot::channel();
+        let command = Command::Propose(self.group, Proposal { data, sender, _reservation: reservation });
+        self.shared.commands.send(command).map_err(|_| ProposeError::NotLeader { hint: None })?;
+        Ok(receiver)
+    }
+
+    /// Returns an index that covers every entry committed before the call, if this replica leads the group. The caller
+    /// then waits until some replica has applied that index.
+    pub fn read_index(&self) -> impl Future<Output = Result<LogIndex, ReadError>> + Send + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::ReadIndex(self.group, sender));
+        async move { receiver.await.unwrap_or(Err(ReadError::NotLeader { hint: None })) }
+    }
+
+    /// Stops the state machine, which is then rebuilt from a peer. The replica keeps its log and its vote.
+    pub fn report_corruption(&self) {
+        if !self.is_damaged.swap(true, Release) {
+            tracing::error!(group = %self.group, "the replica is damaged and will be rebuilt from a peer");
+            metrics::counter!("raftsearch_raft_damaged_replicas_total").increment(1);
+            self.wake_all();
+            self.shared.subscribers.notify(&[self.group], false);
+        }
+    }
+
+    /// Visits every command above the published applied index, which includes all that this replica has acknowledged
+    /// and not published. The caller must take the state machine's view after this call, because an entry leaves the
+    /// tail only once it is published.
+    ///
+    /// Returns `None` if the replica must abstain, because it is not a voter, or is not open, damaged, halted or closed.
+    pub fn inspect_tail(&self, mut visit: impl FnMut(LogIndex, &Bytes)) -> Option<TailSummary> {
+        let tail = self.tail.lock();
+        let configuration = self.configuration.load();
+        let is_usable = self.reader.get().is_some() && !self.is_closed() && !self.is_damaged() && !self.is_halted();
+        if !is_usable || !configuration.is_voter(self.replica) {
+            return None;
+        }
+        let mut configuration_index = configuration.index;
+        let mut commands = SmallVec::<[(LogIndex, Bytes); 8]>::new();
+        for (index, entry) in tail.iter_entries() {
+            if entry.is_configuration {
+                configuration_index = configuration_index.max(index);
+            } else if entry.is_command() {
+                commands.push((index, entry.data.clone()));
+            }
+        }
+        let last = tail.get_last_position();
+        drop(tail);
+        commands.iter().for_each(|(index, data)| visit(*index, data));
+        Some(TailSummary { replica: self.replica, configuration_index, last_index: last.index, last_term: last.term })
+    }
+
+    /// Runs `update` on the locked tail, and accounts for the change of its size.
+    pub(crate) fn update_tail<T>(&self, update: impl FnOnce(&mut Tail) -> T) -> T {
+        let mut tail = self.tail.lock();
+        let previous_bytes = tail.get_bytes();
+        let result = update(&mut tail);
+        if tail.get_bytes() != previous_bytes {
+            self.tail_bytes.store(tail.get_bytes(), Relaxed);
+            self.shared.unapplied_bytes.fetch_add(tail.get_bytes().wrapping_sub(previous_bytes), Relaxed);
+        }
+        result
+    }
+
+    pub(crate) fn close(&self) {
+        self.is_closed.store(true, Release);
+        self.ready_index.store(ABSENT, Release);
+        self.leader.store(ABSENT, Relaxed);
+        self.has_quorum_contact.store(false, Relaxed);
+        self.update_tail(Tail::clear);
+        self.wake_all();
+    }
+
+    pub(crate) fn wake_all(&self) {
+        self.work.notify_one();
+        self.progress.notify(usize::MAX);
+    }
+}

@@ -1,0 +1,233 @@
+//! The entry point: starts the driver, and gives access to the replicas.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use raftsearch_model::{LogIndex, NodeId};
+use raftsearch_recovery::{Recovery, RecoveryConfig};
+use raftsearch_runtime::Runtime;
+use raftsearch_transport::{PeerEvent, Transport};
+use raftsearch_wal::WalConfig;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::driver::{Command, Driver};
+use crate::replay::replay_records;
+use crate::shared::{ByteBudget, Registry, Shared};
+use crate::snapshot::register_snapshot_service;
+use crate::subscription::Subscribers;
+use crate::wire::FRAME_SERVICE;
+use crate::{
+    Configuration, DiskId, ForcedRecoveryError, GroupId, ReplicaHandle, StateMachineFactory, Subscription, Target,
+    Tuning,
+};
+
+/// The bytes of proposals, and separately of frames, that may wait for the driver.
+const MAX_QUEUED_BYTES: u64 = 256 << 20;
+
+/// The settings of one node.
+#[derive(Clone, Debug, Default)]
+pub struct MultiRaftConfig {
+    /// This node's id.
+    pub node_id: NodeId,
+    /// The directory with the WAL and all replicas' files.
+    pub data_directory: PathBuf,
+    /// The address on which the node listens for peers.
+    pub listen_address: String,
+    /// The address that peers dial. By default, this node's entry of `initial_cluster`, else `listen_address`.
+    pub advertise_address: Option<String>,
+    /// The addresses of the cluster's founders. It is empty for a node that joins.
+    pub initial_cluster: BTreeMap<NodeId, String>,
+    /// The addresses of members through which the node joins.
+    pub join_addresses: Vec<String>,
+    /// Timeouts and limits.
+    pub tuning: Tuning,
+}
+
+/// A node that has locked its directory and listens, but has not joined its cluster yet.
+pub struct Startup {
+    runtime: Runtime,
+    node: NodeId,
+    tuning: Tuning,
+    recovery: raftsearch_recovery::Startup,
+}
+
+impl Startup {
+    /// Locks the data directory, reads the WAL and listens. It does not wait for peers.
+    pub async fn open(runtime: Runtime, config: MultiRaftConfig) -> anyhow::Result<Self> {
+        #[allow(clippy::needless_update)]
+        let recovery_config = RecoveryConfig {
+            node_id: config.node_id,
+            data_directory: config.data_directory,
+            listen_address: config.listen_address,
+            advertise_address: config.advertise_address,
+            initial_cluster: config.initial_cluster,
+            join_addresses: config.join_addresses,
+            wal: WalConfig { segment_bytes: config.tuning.wal_segment_bytes, ..WalConfig::default() },
+            ..RecoveryConfig::default()
+        };
+        let recovery = raftsearch_recovery::Startup::open(runtime.clone(), recovery_config).await?;
+        Ok(Self { runtime, node: config.node_id, tuning: config.tuning, recovery })
+    }
+
+    /// Returns the transport, on which further services may be registered.
+    pub fn get_transport(&self) -> &Transport {
+        self.recovery.get_transport()
+    }
+
+    /// Waits until the cluster is founded or joined, then starts the replicas that are on the disk.
+    pub async fn finish(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
+        let (recovery, records) = self.recovery.finish().await?;
+        let restored = replay_records(records)?;
+        let (commands, inbox) = mpsc::unbounded_channel();
+        let shared = Arc::new(Shared {
+            runtime: self.runtime,
+            tuning: self.tuning,
+            node: self.node,
+            disk: recovery.get_disk_id(),
+            directory: recovery.get_directory().to_owned(),
+            factory,
+            commands,
+            queued_proposals: ByteBudget::new(MAX_QUEUED_BYTES),
+            unapplied_bytes: AtomicU64::new(0),
+            subscribers: Subscribers::default(),
+        });
+        let registry = Arc::<Registry>::default();
+        let mut driver = Driver::new(shared.clone(), registry.clone(), &recovery);
+        driver.restore(restored).await?;
+        register_snapshot_service(shared.clone(), recovery.get_transport());
+        forward_peer_traffic(&recovery, &shared.commands);
+        recovery.get_transport().spawn_on_io_thread(driver.run(inbox));
+        Ok(MultiRaft { shared, registry, recovery })
+    }
+}
+
+fn forward_peer_traffic(recovery: &Recovery, commands: &mpsc::UnboundedSender<Command>) {
+    let transport = recovery.get_transport();
+    let (frame_commands, budget) = (commands.clone(), ByteBudget::new(MAX_QUEUED_BYTES));
+    transport.register_service(FRAME_SERVICE, move |request| {
+        if let Some(_reservation) = budget.reserve(request.payload.len()) {
+            let _ = frame_commands.send(Command::ReceiveFrame {
+                node: request.sender,
+                frame: request.payload,
+                _reservation,
+            });
+        }
+    });
+    let event_commands = commands.clone();
+    transport.subscribe(move |event| {
+        let _ = event_commands.send(match event {
+            PeerEvent::Connected(node) => Command::PeerConnected(node),
+            PeerEvent::Disconnected(node) => Command::PeerDisconnected(node),
+        });
+    });
+    let handshake_commands = commands.clone();
+    recovery.subscribe(move |node, _| drop(handshake_commands.send(Command::PeerConnected(node))));
+    for node in transport.list_connected_peers() {
+        let _ = commands.send(Command::PeerConnected(node));
+    }
+}
+
+/// All replicas of one node. Cloning is cheap.
+#[derive(Clone)]
+pub struct MultiRaft {
+    shared: Arc<Shared>,
+    registry: Arc<Registry>,
+    recovery: Recovery,
+}
+
+impl MultiRaft {
+    /// Runs [`Startup::open`] and [`Startup::finish`].
+    pub async fn start(
+        runtime: Runtime,
+        config: MultiRaftConfig,
+        factory: Arc<dyn StateMachineFactory>,
+    ) -> anyhow::Result<Self> {
+        Startup::open(runtime, config).await?.finish(factory).await
+    }
+
+    /// Returns this node's id.
+    pub fn get_node_id(&self) -> NodeId {
+        self.shared.node
+    }
+
+    /// Returns the transport, on which further services may be registered.
+    pub fn get_transport(&self) -> &Transport {
+        self.recovery.get_transport()
+    }
+
+    /// Returns the source of the genesis, disk ids and peer addresses.
+    pub fn get_recovery(&self) -> &Recovery {
+        &self.recovery
+    }
+
+    /// Returns true for this node, and for a connected peer that was heard within the election timeout.
+    pub fn is_node_alive(&self, node: NodeId) -> bool {
+        node == self.shared.node || self.registry.live_peers.load().contains(&node)
+    }
+
+    /// Enqueues the creation of the local replica of a new group, whose `members` must be equal on all nodes.
+    ///
+    /// It may be repeated at any time, and does nothing unless this disk is among `members` and never had the replica.
+    pub fn create_group(
+        &self,
+        group: GroupId,
+        descriptor: Bytes,
+        members: &[(NodeId, DiskId)],
+        preferred_leader: Option<NodeId>,
+    ) {
+        let configuration = Arc::new(Configuration::create_initial(members, preferred_leader));
+        self.shared.send(Command::CreateGroup { group, descriptor, configuration });
+    }
+
+    /// Enqueues the removal of the local replica and its files. This disk never holds a replica of `group` again.
+    pub fn destroy_group(&self, group: GroupId) {
+        self.shared.send(Command::DestroyGroup(group));
+    }
+
+    /// Sets the membership that the local replica works toward whenever it leads. An older version is ignored.
+    ///
+    /// The target is not durable and needs an existing replica, so every node sets it after a restart and whenever a
+    /// replica appears.
+    pub fn set_target(&self, group: GroupId, target: Target) {
+        self.shared.send(Command::SetTarget(group, Box::new(target)));
+    }
+
+    /// Makes the local replica the only voter of `group`, after the permanent loss of a majority or a divergence.
+    ///
+    /// The whole local log is applied, and the log continues at the first index of `epoch`. Entries that this replica
+    /// lacks are lost, and all other replicas are replaced. Returns the last index of the old epoch that was kept. The
+    /// caller must run this on one node only, with an epoch that the group has never had.
+    pub async fn force_recovery(&self, group: GroupId, epoch: u64) -> Result<LogIndex, ForcedRecoveryError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::ForceRecovery { group, epoch, sender });
+        receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
+    }
+
+    /// Returns the groups with a local replica, in ascending order.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        let mut groups: Vec<GroupId> = self.registry.replicas.load().keys().copied().collect();
+        groups.sort_unstable();
+        groups
+    }
+
+    /// Returns the local replica of `group`, without locking. A handle may be cached until it is closed.
+    pub fn get_replica(&self, group: GroupId) -> Option<Arc<ReplicaHandle>> {
+        self.registry.replicas.load().get(&group).cloned()
+    }
+
+    /// Returns a receiver of the changes after this call.
+    pub fn subscribe(&self) -> Subscription {
+        self.shared.subscribers.subscribe()
+    }
+
+    /// Transfers the leaderships, closes all replicas and the transport, and unlocks the data directory.
+    pub async fn shutdown(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::Shutdown(sender));
+        let _ = receiver.await;
+        self.recovery.shutdown().await;
+    }
+}

@@ -1,0 +1,165 @@
+//! The liveness of other nodes, and the frames that are being assembled for them.
+
+use raftsearch_model::NodeId;
+use raftsearch_recovery::Recovery;
+use raftsearch_runtime::{HashMap, HashSet};
+use raftsearch_transport::Lane;
+
+use crate::wire::{Envelope, FRAME_HEADER_BYTES, FRAME_SERVICE, FrameHeader, NodeHealth};
+use crate::{DiskId, Member, Tuning};
+
+/// A frame is sent at once when it reaches this size.
+const FRAME_FLUSH_BYTES: usize = 1 << 20;
+/// A peer that shares no group gets a heartbeat frame only once in this many ticks.
+const IDLE_HEARTBEAT_TICKS: u64 = 3;
+
+/// A connected peer from which a frame has arrived.
+pub(crate) struct Peer {
+    pub disk: DiskId,
+    pub health: NodeHealth,
+    /// The ticks since the last frame. Counting ticks instead of time keeps a stall of this node from being blamed on
+    /// its peers.
+    silent_ticks: u64,
+}
+
+#[derive(Default)]
+struct Outbox {
+    control: Vec<u8>,
+    replication: Vec<u8>,
+}
+
+pub(crate) struct Peers {
+    recovery: Recovery,
+    peers: HashMap<NodeId, Peer>,
+    outboxes: HashMap<NodeId, Outbox>,
+    /// The frames that are not empty. It may contain duplicates.
+    pending_frames: Vec<(NodeId, Lane)>,
+    alive_ticks: u64,
+    reachable_ticks: u64,
+    /// What this node reports about itself.
+    pub own_health: NodeHealth,
+    pub has_liveness_changed: bool,
+    frame_counter: metrics::Counter,
+    message_counter: metrics::Counter,
+}
+
+impl Peers {
+    pub fn new(recovery: Recovery, tuning: &Tuning) -> Self {
+        Self {
+            recovery,
+            peers: HashMap::default(),
+            outboxes: HashMap::default(),
+            pending_frames: Vec::new(),
+            alive_ticks: tuning.count_ticks(tuning.election_timeout),
+            reachable_ticks: tuning.count_ticks(tuning.quorum_timeout),
+            own_health: NodeHealth::default(),
+            has_liveness_changed: false,
+            frame_counter: metrics::counter!("raftsearch_raft_frames_sent_total"),
+            message_counter: metrics::counter!("raftsearch_raft_messages_sent_total"),
+        }
+    }
+
+    /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
+    pub fn accept_frame(&mut self, node: NodeId, header: &FrameHeader) -> Option<DiskId> {
+        let disk = self.recovery.accept_watermark(node, &header.watermark)?;
+        let previous = self.peers.insert(node, Peer { disk, health: header.health, silent_ticks: 0 });
+        self.has_liveness_changed |= previous.is_none_or(|peer| peer.silent_ticks > self.alive_ticks);
+        Some(disk)
+    }
+
+    pub fn mark_disconnected(&mut self, node: NodeId) {
+        self.outboxes.remove(&node);
+        self.has_liveness_changed |= self.peers.remove(&node).is_some();
+    }
+
+    /// Returns `node` if it was heard within the election timeout.
+    pub fn get_live_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node).filter(|peer| peer.silent_ticks <= self.alive_ticks)
+    }
+
+    /// Returns the node of `member` if it is live and still has the member's disk.
+    pub fn get_live_member(&self, member: &Member) -> Option<&Peer> {
+        self.get_live_peer(member.node).filter(|peer| peer.disk == member.disk)
+    }
+
+    /// Returns whether the node of `member` was heard within the quorum timeout and still has the member's disk.
+    pub fn is_reachable(&self, member: &Member) -> bool {
+        self.peers
+            .get(&member.node)
+            .is_some_and(|peer| peer.silent_ticks <= self.reachable_ticks && peer.disk == member.disk)
+    }
+
+    pub fn list_live_peers(&self) -> HashSet<NodeId> {
+        self.peers.keys().copied().filter(|&node| self.get_live_peer(node).is_some()).collect()
+    }
+
+    pub fn advance_tick(&mut self, tick: u64) {
+        for peer in self.peers.values_mut() {
+            self.has_liveness_changed |= peer.silent_ticks == self.alive_ticks;
+            peer.silent_ticks += 1;
+        }
+        if tick.is_multiple_of(IDLE_HEARTBEAT_TICKS) {
+            for node in self.recovery.get_transport().list_connected_peers() {
+                self.send_empty_frame(node);
+            }
+        }
+    }
+
+    /// Makes the next flush send a control frame to `node`, even one without messages.
+    pub fn send_empty_frame(&mut self, node: NodeId) {
+        self.open_frame(node, Lane::Control);
+    }
+
+    /// Adds `envelope` to the next frame for the node of `recipient`, unless that node has another disk now.
+    pub fn send_to_member(&mut self, recipient: &Member, lane: Lane, envelope: &Envelope) {
+        if self.peers.get(&recipient.node).is_none_or(|peer| peer.disk == recipient.disk) {
+            self.send_to_node(recipient.node, lane, envelope);
+        }
+    }
+
+    pub fn send_to_node(&mut self, node: NodeId, lane: Lane, envelope: &Envelope) {
+        self.message_counter.increment(1);
+        let frame = self.open_frame(node, lane);
+        envelope.encode_into(frame);
+        if frame.len() >= FRAME_FLUSH_BYTES {
+            self.send_frame(node, lane);
+        }
+    }
+
+    /// Sends every frame that is not empty.
+    pub fn flush(&mut self) {
+        while let Some((node, lane)) = self.pending_frames.pop() {
+            self.send_frame(node, lane);
+        }
+    }
+
+    fn open_frame(&mut self, node: NodeId, lane: Lane) -> &mut Vec<u8> {
+        let frame = self.outboxes.entry(node).or_default().get_frame(lane);
+        if frame.is_empty() {
+            frame.resize(FRAME_HEADER_BYTES, 0);
+            self.pending_frames.push((node, lane));
+        }
+        frame
+    }
+
+    fn send_frame(&mut self, node: NodeId, lane: Lane) {
+        let Some(frame) = self.outboxes.get_mut(&node).map(|outbox| outbox.get_frame(lane)) else { return };
+        if !frame.is_empty()
+            && let Some(watermark) = self.recovery.create_watermark(node)
+        {
+            FrameHeader { watermark, health: self.own_health }.encode_into(frame);
+            // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
+            if self.recovery.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
+                self.frame_counter.increment(1);
+            }
+        }
+        frame.clear();
+        frame.shrink_to(2 * FRAME_FLUSH_BYTES);
+    }
+}
+
+impl Outbox {
+    fn get_frame(&mut self, lane: Lane) -> &mut Vec<u8> {
+        if lane == Lane::Control { &mut self.control } else { &mut self.replication }
+    }
+}

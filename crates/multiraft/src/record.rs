@@ -1,0 +1,127 @@
+//! The records that groups store in the WAL. The WAL's own version covers their format.
+
+use std::sync::Arc;
+
+use anyhow::bail;
+use bytes::Bytes;
+use raftsearch_model::LogIndex;
+use raftsearch_wal::Batch;
+use serde::{Deserialize, Serialize};
+
+use crate::log::LogEntry;
+use crate::{Checkpoint, Configuration, GroupId, ReplicaId};
+
+const ENTRY_KIND: u8 = 1;
+const HARD_STATE_KIND: u8 = 2;
+const REPLICA_KIND: u8 = 3;
+const TOMBSTONES_KIND: u8 = 4;
+
+/// The longest encoding of an [`EntryHeader`].
+const MAX_ENTRY_HEADER_BYTES: usize = 41;
+
+/// A state machine's checkpoint with its position in the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredCheckpoint {
+    pub index: LogIndex,
+    pub term: u64,
+    /// The configuration at `index`.
+    pub configuration: Arc<Configuration>,
+    /// `None` for the empty state.
+    pub state: Option<Checkpoint>,
+}
+
+impl StoredCheckpoint {
+    pub fn get_files(&self) -> &[String] {
+        self.state.as_ref().map_or(&[], |state| &state.files)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    pub vote: ReplicaId,
+    /// A lower bound of the commit index.
+    pub commit_index: LogIndex,
+}
+
+/// Everything about a replica except its log entries. The newest one supersedes all earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplicaRecord {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    pub descriptor: Bytes,
+    pub hard_state: HardState,
+    pub checkpoint: Arc<StoredCheckpoint>,
+    /// Whether the group's earlier entry records are void.
+    pub resets_log: bool,
+    /// Whether the group's replicas were found to have diverged.
+    pub is_halted: bool,
+}
+
+/// The part of an entry record before the entry's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryHeader {
+    pub group: GroupId,
+    pub index: LogIndex,
+    pub term: u64,
+    /// A lower bound of the commit index, at most `index`.
+    pub commit_index: LogIndex,
+    pub is_configuration: bool,
+}
+
+impl EntryHeader {
+    pub fn create_entry(&self, data: Bytes) -> LogEntry {
+        LogEntry { term: self.term, is_configuration: self.is_configuration, data }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum WalRecord {
+    Entry(EntryHeader, Bytes),
+    HardState(GroupId, HardState),
+    Replica(ReplicaRecord),
+    /// For each group, the highest replica id that must never again exist on this disk.
+    Tombstones(Vec<(GroupId, ReplicaId)>),
+}
+
+/// Encodes a value of this crate with `postcard`.
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the types of this crate can be encoded")
+}
+
+impl WalRecord {
+    pub fn encode_into(&self, batch: &mut Batch) {
+        match self {
+            Self::Entry(header, data) => {
+                let mut buffer = [0; MAX_ENTRY_HEADER_BYTES];
+                let header = postcard::to_slice(header, &mut buffer).expect("the buffer holds the longest header");
+                batch.push(ENTRY_KIND, &[header, data]);
+            }
+            Self::HardState(group, state) => batch.push(HARD_STATE_KIND, &[&encode_value(&(group, state))]),
+            Self::Replica(record) => batch.push(REPLICA_KIND, &[&encode_value(record)]),
+            Self::Tombstones(tombstones) => batch.push(TOMBSTONES_KIND, &[&encode_value(tombstones)]),
+        }
+    }
+
+    pub fn decode(kind: u8, payload: &Bytes) -> anyhow::Result<Self> {
+        Ok(match kind {
+            ENTRY_KIND => {
+                let (header, data) = decode_entry(payload)?;
+                Self::Entry(header, data)
+            }
+            HARD_STATE_KIND => {
+                let (group, state) = postcard::from_bytes(payload)?;
+                Self::HardState(group, state)
+            }
+            REPLICA_KIND => Self::Replica(postcard::from_bytes(payload)?),
+            TOMBSTONES_KIND => Self::Tombstones(postcard::from_bytes(payload)?),
+            _ => bail!("the record kind {kind} is unknown"),
+        })
+    }
+}
+
+/// Decodes the payload of an entry record.
+pub(crate) fn decode_entry(payload: &Bytes) -> anyhow::Result<(EntryHeader, Bytes)> {
+    let (header, data) = postcard::take_from_bytes(payload)?;
+    Ok((header, payload.slice_ref(data)))
+}

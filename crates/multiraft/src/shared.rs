@@ -1,0 +1,92 @@
+//! The state that the driver shares with handles, appliers and snapshot transfers.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use raftsearch_model::NodeId;
+use raftsearch_runtime::{HashMap, HashSet, Runtime};
+use tokio::sync::mpsc;
+
+use crate::driver::Command;
+use crate::subscription::Subscribers;
+use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
+
+/// The subdirectory with one directory of state machine files per group.
+pub(crate) const GROUPS_DIRECTORY: &str = "groups";
+/// The subdirectory with one directory of received snapshot files per group.
+pub(crate) const INCOMING_DIRECTORY: &str = "incoming";
+
+/// The node's identity, settings and queues. It refers to no handle, so that handles can refer to it.
+pub(crate) struct Shared {
+    pub runtime: Runtime,
+    pub tuning: Tuning,
+    pub node: NodeId,
+    pub disk: DiskId,
+    pub directory: PathBuf,
+    pub factory: Arc<dyn StateMachineFactory>,
+    /// The driver's inbox. Proposals and frames hold a [`Reservation`] while they are in it.
+    pub commands: mpsc::UnboundedSender<Command>,
+    pub queued_proposals: Arc<ByteBudget>,
+    /// The sum of all tails' sizes.
+    pub unapplied_bytes: AtomicU64,
+    pub subscribers: Subscribers,
+}
+
+impl Shared {
+    /// Enqueues `command`, or drops it if the driver has stopped.
+    pub fn send(&self, command: Command) {
+        let _ = self.commands.send(command);
+    }
+
+    pub fn get_group_directory(&self, group: GroupId) -> PathBuf {
+        self.directory.join(GROUPS_DIRECTORY).join(group.to_string())
+    }
+
+    pub fn get_incoming_directory(&self, group: GroupId) -> PathBuf {
+        self.directory.join(INCOMING_DIRECTORY).join(group.to_string())
+    }
+}
+
+/// What the driver publishes for lock-free reads.
+#[derive(Default)]
+pub(crate) struct Registry {
+    pub replicas: ArcSwap<HashMap<GroupId, Arc<ReplicaHandle>>>,
+    pub live_peers: ArcSwap<HashSet<NodeId>>,
+}
+
+/// A bound on the bytes in a queue.
+pub(crate) struct ByteBudget {
+    used: AtomicU64,
+    limit: u64,
+}
+
+impl ByteBudget {
+    /// The bytes that are charged for an item besides its payload.
+    const ITEM_OVERHEAD: u64 = 128;
+
+    pub fn new(limit: u64) -> Arc<Self> {
+        Arc::new(Self { used: AtomicU64::new(0), limit })
+    }
+
+    /// Charges one item. It succeeds while the budget is not yet exceeded, so an item of any size can pass.
+    pub fn reserve(self: &Arc<Self>, payload_bytes: usize) -> Option<Reservation> {
+        let bytes = payload_bytes as u64 + Self::ITEM_OVERHEAD;
+        let used_before = self.used.fetch_add(bytes, Ordering::Relaxed);
+        let reservation = Reservation { budget: self.clone(), bytes };
+        (used_before < self.limit).then_some(reservation)
+    }
+}
+
+/// Bytes that return to their budget when this is dropped.
+pub(crate) struct Reservation {
+    budget: Arc<ByteBudget>,
+    bytes: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.used.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,169 @@
+//! The receiving side of snapshot transfers.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use raftsearch_model::{LogIndex, NodeId};
+use raftsearch_runtime::{File, Pool};
+use raftsearch_transport::{Lane, Transport};
+use serde::de::DeserializeOwned;
+
+use super::files::{PARTIAL_SUFFIX, is_plain_file_name, open_partial_file, prepare_incoming_directory};
+use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_versioned, encode_versioned};
+use crate::record::StoredCheckpoint;
+use crate::shared::Shared;
+use crate::wire::{Position, SNAPSHOT_SERVICE};
+use crate::{GroupId, ReplicaId};
+
+/// The first attempt of a call times out after the quorum timeout, and each further one after twice the previous.
+const CALL_ATTEMPT_COUNT: u32 = 4;
+/// Syncing this often keeps the kernel from flushing a whole file at once, which would stall the WAL.
+const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+
+/// The files in the group's directory that need not be fetched.
+pub(crate) enum LocalFiles {
+    Absent,
+    /// Those of this checkpoint. Holding it keeps them on the disk.
+    Checkpoint(Arc<StoredCheckpoint>),
+    /// Any file that passes verification, because the replica is damaged.
+    Unverified,
+}
+
+/// One attempt to fetch a snapshot.
+pub(crate) struct Fetch {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    /// The nodes to try, in order.
+    pub sources: Vec<NodeId>,
+    pub min_index: LogIndex,
+    pub local_files: LocalFiles,
+}
+
+pub(crate) struct Fetcher {
+    shared: Arc<Shared>,
+    transport: Transport,
+    limiter: RateLimiter,
+    received_bytes: metrics::Counter,
+}
+
+impl Fetcher {
+    pub fn new(shared: Arc<Shared>, transport: Transport) -> Self {
+        let limiter = RateLimiter::new(shared.tuning.snapshot_bytes_per_second);
+        let received_bytes = metrics::counter!("raftsearch_raft_snapshot_received_bytes_total");
+        Self { shared, transport, limiter, received_bytes }
+    }
+
+    /// Returns a snapshot whose files are all durable in the group's directory or in its incoming directory.
+    pub async fn fetch_snapshot(&self, fetch: &Fetch) -> anyhow::Result<Snapshot> {
+        let (source, snapshot) = self.lease_snapshot(fetch).await?;
+        let checkpoint = snapshot.checkpoint.clone();
+        if checkpoint.get_files().is_empty() {
+            return Ok(snapshot);
+        }
+        let (shared, group) = (self.shared.clone(), fetch.group);
+        let received =
+            self.run_on_disk(move || prepare_incoming_directory(&shared, group, checkpoint.get_files())).await?;
+        let directory = self.shared.get_incoming_directory(group);
+        for name in snapshot.checkpoint.get_files() {
+            let is_present = match &fetch.local_files {
+                _ if received.contains(name) => self.verify_file(group, directory.join(name)).await.is_ok(),
+                LocalFiles::Absent => false,
+                LocalFiles::Checkpoint(local) => local.get_files().contains(name),
+                LocalFiles::Unverified => self.adopt_file(group, name).await.is_ok(),
+            };
+            if !is_present {
+                self.fetch_file(fetch, source, &directory, name).await.with_context(|| format!("file {name}"))?;
+            }
+        }
+        let disk = self.shared.runtime.disk.clone();
+        self.run_on_disk(move || disk.sync_directory(&directory)).await?;
+        Ok(snapshot)
+    }
+
+    async fn lease_snapshot(&self, fetch: &Fetch) -> anyhow::Result<(NodeId, Snapshot)> {
+        for &source in &fetch.sources {
+            let operation = Operation::Lease { disk: self.shared.disk, min_index: fetch.min_index };
+            let Ok(snapshot) = self.call::<Snapshot>(fetch, source, operation).await else { continue };
+            let checkpoint = &snapshot.checkpoint;
+            checkpoint.configuration.validate()?;
+            let is_valid = Position { index: checkpoint.index, term: checkpoint.term }.is_valid()
+                && checkpoint.get_files().iter().all(|name| is_plain_file_name(name));
+            ensure!(is_valid, "node {source} offers a checkpoint with an invalid position or file name");
+            return Ok((source, snapshot));
+        }
+        bail!("none of the nodes {:?} offers a checkpoint at or above index {}", fetch.sources, fetch.min_index)
+    }
+
+    async fn fetch_file(&self, fetch: &Fetch, source: NodeId, directory: &Path, name: &str) -> anyhow::Result<()> {
+        let disk = self.shared.runtime.disk.clone();
+        let (path, final_path) = (directory.join(format!("{name}{PARTIAL_SUFFIX}")), directory.join(name));
+        let (opening_disk, opened_path) = (disk.clone(), path.clone());
+        let (file, mut offset) = self.run_on_disk(move || open_partial_file(&*opening_disk, &opened_path)).await?;
+        let file: Arc<dyn File> = file.into();
+        loop {
+            let chunk: Chunk = self.call(fetch, source, Operation::Read { file: name.to_owned(), offset }).await?;
+            let (byte_count, end_offset) = (chunk.data.len(), offset + chunk.data.len() as u64);
+            let is_last = end_offset >= chunk.file_length || byte_count == 0;
+            let must_sync = is_last || end_offset / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES;
+            let file = file.clone();
+            let write = move || {
+                file.write_all_at(&chunk.data, offset).and_then(|()| if must_sync { file.sync() } else { Ok(()) })
+            };
+            self.run_on_disk(write).await?;
+            self.received_bytes.increment(byte_count as u64);
+            self.limiter.acquire(&self.shared.runtime, byte_count).await;
+            offset = end_offset;
+            if is_last {
+                break;
+            }
+        }
+        if let Err(error) = self.verify_file(fetch.group, path.clone()).await {
+            // Either a crash damaged the resumed part, or the source's file is damaged.
+            self.run_on_disk(move || disk.remove_file(&path)).await?;
+            let _ = self.call::<()>(fetch, source, Operation::Verify { file: name.to_owned() }).await;
+            return Err(error);
+        }
+        Ok(self.run_on_disk(move || disk.rename(&path, &final_path)).await?)
+    }
+
+    /// Verifies a file in the group's directory, and makes it durable, which it need not be if no checkpoint names it.
+    async fn adopt_file(&self, group: GroupId, name: &str) -> anyhow::Result<()> {
+        let directory = self.shared.get_group_directory(group);
+        let (disk, path) = (self.shared.runtime.disk.clone(), directory.join(name));
+        self.verify_file(group, path.clone()).await?;
+        Ok(self
+            .run_on_disk(move || disk.open_file(&path)?.sync().and_then(|()| disk.sync_directory(&directory)))
+            .await?)
+    }
+
+    async fn verify_file(&self, group: GroupId, path: PathBuf) -> anyhow::Result<()> {
+        let factory = self.shared.factory.clone();
+        self.run_on_disk(move || factory.verify_file(group, &path)).await
+    }
+
+    async fn run_on_disk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.shared.runtime.run_blocking(Pool::Disk, job).await
+    }
+
+    /// Calls `source`, again after each timeout for as long as it is connected.
+    async fn call<T: DeserializeOwned>(
+        &self,
+        fetch: &Fetch,
+        source: NodeId,
+        operation: Operation,
+    ) -> anyhow::Result<T> {
+        let payload = encode_versioned(&SnapshotCall { group: fetch.group, replica: fetch.replica, operation });
+        let mut timeout: Duration = self.shared.tuning.quorum_timeout;
+        for _ in 0..CALL_ATTEMPT_COUNT {
+            let deadline = self.shared.runtime.now() + timeout;
+            match self.transport.call(source, Lane::Bulk, SNAPSHOT_SERVICE, &payload, deadline).await {
+                Ok(response) => return decode_versioned::<Option<T>>(&response)?.context("the source has refused"),
+                Err(raftsearch_transport::CallError::Timeout) => timeout *= 2,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        bail!("node {source} does not answer")
+    }
+}

@@ -1,0 +1,75 @@
+//! The disk operations of a snapshot transfer. All of them block.
+
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use raftsearch_runtime::{Disk, File};
+
+use super::Chunk;
+use crate::GroupId;
+use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY, Shared};
+
+/// Marks a received file that is not yet complete, durable and verified.
+pub(super) const PARTIAL_SUFFIX: &str = ".partial";
+
+/// Returns whether `name` can only name a file directly inside a directory.
+pub(super) fn is_plain_file_name(name: &str) -> bool {
+    Path::new(name).file_name().is_some_and(|file_name| file_name == name) && !name.ends_with(PARTIAL_SUFFIX)
+}
+
+pub(super) fn list_directory_if_present(disk: &dyn Disk, directory: &Path) -> io::Result<Vec<String>> {
+    match disk.list_directory(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => result,
+    }
+}
+
+/// Creates the incoming directory and removes what does not belong to `files`. Returns the names that remain.
+pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files: &[String]) -> io::Result<Vec<String>> {
+    let (disk, directory) = (&shared.runtime.disk, shared.get_incoming_directory(group));
+    disk.create_directory(&directory)?;
+    disk.sync_directory(&shared.directory.join(INCOMING_DIRECTORY))?;
+    let is_needed = |name: &String| files.iter().any(|file| file == name.strip_suffix(PARTIAL_SUFFIX).unwrap_or(name));
+    let (needed, unneeded): (Vec<_>, Vec<_>) = disk.list_directory(&directory)?.into_iter().partition(is_needed);
+    unneeded.iter().try_for_each(|name| disk.remove_file(&directory.join(name)))?;
+    Ok(needed)
+}
+
+/// Opens or creates a partly received file, and returns it with its length.
+pub(super) fn open_partial_file(disk: &dyn Disk, path: &Path) -> io::Result<(Box<dyn File>, u64)> {
+    let file = match disk.open_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(path)?,
+        result => result?,
+    };
+    let length = file.get_length()?;
+    Ok((file, length))
+}
+
+pub(super) fn read_chunk(disk: &dyn Disk, path: &Path, offset: u64, max_bytes: u32) -> io::Result<Chunk> {
+    let file = disk.open_file(path)?;
+    let file_length = file.get_length()?;
+    let mut data = vec![0; file_length.saturating_sub(offset).min(max_bytes.into()) as usize];
+    if !data.is_empty() {
+        file.read_exact_at(&mut data, offset)?;
+    }
+    Ok(Chunk { file_length, data: Bytes::from(data) })
+}
+
+/// Moves those of `files` that were received into the group's directory. It can be repeated after a crash.
+pub(crate) fn move_received_files(shared: &Shared, group: GroupId, files: &[String]) -> io::Result<()> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    let disk = &*shared.runtime.disk;
+    let (source, target) = (shared.get_incoming_directory(group), shared.get_group_directory(group));
+    let mut received = list_directory_if_present(disk, &source)?;
+    received.retain(|name| files.contains(name));
+    if received.is_empty() {
+        return Ok(());
+    }
+    disk.sync_directory(&shared.directory.join(GROUPS_DIRECTORY))?;
+    received.iter().try_for_each(|name| disk.rename(&source.join(name), &target.join(name)))?;
+    disk.sync_directory(&target)?;
+    disk.sync_directory(&source)
+}

@@ -1,0 +1,96 @@
+//! Transfers checkpoints between nodes.
+//!
+//! The recipient drives a transfer: it leases a checkpoint from any member, then reads the files that it lacks, one
+//! chunk per call. The files collect in the group's incoming directory, where an interrupted transfer resumes. They move
+//! to the group's directory when the state machine opens, after the WAL has recorded the checkpoint.
+
+mod fetcher;
+mod files;
+mod server;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use raftsearch_model::LogIndex;
+use raftsearch_runtime::{Instant, Runtime};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::fetcher::{Fetch, Fetcher, LocalFiles};
+pub(crate) use self::files::move_received_files;
+pub(crate) use self::server::register_snapshot_service;
+use crate::record::{StoredCheckpoint, encode_value};
+use crate::wire::WIRE_VERSION;
+use crate::{DiskId, GroupId, ReplicaId};
+
+/// Everything that is needed to create a replica, except the checkpoint's files.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub descriptor: Bytes,
+    pub checkpoint: Arc<StoredCheckpoint>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SnapshotCall {
+    group: GroupId,
+    /// The recipient of the snapshot.
+    replica: ReplicaId,
+    operation: Operation,
+}
+
+/// Each response is an `Option`, which is `None` if the source cannot serve the call now.
+#[derive(Serialize, Deserialize)]
+enum Operation {
+    /// Returns a [`Snapshot`].
+    Lease { disk: DiskId, min_index: LogIndex },
+    /// Returns a [`Chunk`].
+    Read { file: String, offset: u64 },
+    /// Makes the source verify a file that arrived damaged. Returns `()`.
+    Verify { file: String },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    file_length: u64,
+    data: Bytes,
+}
+
+fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
+    encode_value(&(WIRE_VERSION, value))
+}
+
+fn decode_versioned<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
+    let (&version, body) = payload.split_first().context("the payload is empty")?;
+    ensure!(version == WIRE_VERSION, "the payload has version {version}, expected {WIRE_VERSION}");
+    Ok(postcard::from_bytes(body)?)
+}
+
+/// Spaces out the chunks of all transfers in one direction.
+struct RateLimiter {
+    bytes_per_second: u64,
+    next_time: Mutex<Instant>,
+}
+
+impl RateLimiter {
+    fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second: bytes_per_second.max(1), next_time: Mutex::default() }
+    }
+
+    /// Waits until the earlier chunks' time has passed, and charges `byte_count`.
+    async fn acquire(&self, runtime: &Runtime, byte_count: usize) {
+        let now = runtime.now();
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        let start_time = {
+            let mut next_time = self.next_time.lock();
+            let start_time = now.max(*next_time);
+            *next_time = start_time + duration;
+            start_time
+        };
+        if start_time > now {
+            runtime.clock.sleep_until(start_time).await;
+        }
+    }
+}
