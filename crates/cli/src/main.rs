@@ -1,6 +1,7 @@
 //! The `raftsearch` command: a node, a local cluster, a demo, and tools that talk to a running cluster.
 
 mod connection;
+mod credentials;
 mod demo;
 mod local_cluster;
 mod node;
@@ -34,6 +35,8 @@ enum Command {
     LocalCluster(local_cluster::Arguments),
     /// Start three nodes, load sample tickets, search them, and kill a node.
     Demo,
+    /// Create or renew the certificates and keys of a cluster.
+    CreateCredentials(credentials::Arguments),
     /// Show the nodes and collections of a cluster.
     Status(status::Arguments),
     /// Search a collection.
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
         Command::Bench(arguments) => raftsearch_bench::run(*arguments),
         Command::Demo => run_async(demo::run()),
+        Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),
     };

@@ -6,9 +6,11 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use raftsearch_credentials::Credentials;
 use raftsearch_model::NodeId;
 use raftsearch_node::{Node, NodeConfig, StopReason, Tuning};
 use raftsearch_runtime::system::create_runtime;
@@ -50,6 +52,9 @@ pub struct Arguments {
     /// How long another node must be down before its replicas are rebuilt elsewhere.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().replacement_delay.as_secs() as u32)]
     replacement_delay: u32,
+    /// The `node` directory that `raftsearch create-credentials` wrote. Peers then use mutual TLS.
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
     /// Listen on addresses other than loopback without credentials. Anyone who reaches them controls the data.
     #[arg(long)]
     insecure: bool,
@@ -58,6 +63,11 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     check_exposure(&arguments)?;
     let http_address = arguments.http_addr;
+    let credentials = arguments.credentials.as_ref().map(Credentials::new);
+    let mut runtime = create_runtime();
+    if let Some(credentials) = &credentials {
+        runtime.network = Arc::new(credentials.load_peer_network()?);
+    }
     let config = create_config(arguments)?;
     let id = config.id;
 
@@ -69,7 +79,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let mut signals = StopSignals::install()?;
     let listener = raftsearch_server::bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
-    let node = Node::start(create_runtime(), config).await?;
+    let node = Node::start(runtime, config).await?;
     tracing::info!(id, %http_address, "the node has started");
 
     let stop = async {
@@ -103,7 +113,8 @@ fn restart_process() -> anyhow::Error {
 
 /// Refuses to be reachable from other machines without credentials.
 fn check_exposure(arguments: &Arguments) -> Result<()> {
-    for (flag, address) in [("--http-addr", arguments.http_addr), ("--peer-addr", arguments.peer_addr)] {
+    let peer_address = arguments.credentials.is_none().then_some(("--peer-addr", arguments.peer_addr));
+    for (flag, address) in [("--http-addr", arguments.http_addr)].into_iter().chain(peer_address) {
         ensure!(
             address.ip().to_canonical().is_loopback() || arguments.insecure,
             "{flag} is {address}, which is not a loopback address, and the node has no credentials; \

@@ -25,7 +25,7 @@ pub trait FrameReceiver: Send {
     fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>>;
 }
 
-/// A connection. Dropping it, or its sending half, ends the stream of frames that the peer receives.
+/// A connection. Dropping it, or both of its halves, closes it. Dropping the sending half alone may do so too.
 pub trait Connection: FrameSender + FrameReceiver {
     /// Splits the connection, and moves its I/O to the executor of the calling task.
     fn split(self: Box<Self>) -> io::Result<(Box<dyn FrameSender>, Box<dyn FrameReceiver>)>;

@@ -2,10 +2,14 @@
 
 mod clock;
 mod disk;
+mod framing;
 mod network;
 mod tasks;
+mod tls;
 
 use std::sync::Arc;
+
+pub use tls::{TlsNetwork, create_crypto_provider};
 
 use crate::{Random, Runtime};
 

@@ -1,0 +1,35 @@
+//! `raftsearch create-credentials`.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use raftsearch_credentials::{ADMIN_KEY_FILE, AUTHORITY_FILE, NODE_DIRECTORY, create_credentials};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output directory. If it holds credentials already, their certificates are renewed.
+    #[arg(value_name = "DIR")]
+    output_directory: PathBuf,
+    /// The DNS names (also *.DOMAIN) and IP addresses that clients use for the nodes, separated by commas. Loopback is
+    /// always included.
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
+    host: Vec<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let hosts: Vec<_> = arguments.host.iter().map(|host| host.trim().to_owned()).collect();
+    create_credentials(&arguments.output_directory, &hosts)?;
+    let node_directory = arguments.output_directory.join(NODE_DIRECTORY);
+    writeln!(
+        std::io::stdout(),
+        "Copy {} to every node and pass it to `raftsearch node --credentials`.\n\
+         Clients trust {} and send an API key; the first one is in {}.\n\
+         Keep {} private: running this command on it again renews the certificates.",
+        node_directory.display(),
+        node_directory.join(AUTHORITY_FILE).display(),
+        node_directory.join(ADMIN_KEY_FILE).display(),
+        arguments.output_directory.display(),
+    )?;
+    Ok(())
+}
