@@ -1,0 +1,132 @@
+"""OpenSearch from conda-forge. That build has no k-NN plugin, so it runs only the keyword ranking."""
+
+import os
+import shutil
+import time
+from contextlib import AbstractContextManager
+from pathlib import Path
+
+import orjson
+
+from peers.base import NODE_COUNT, Client, HttpClient, ServerPeer
+from workload import LIMIT, Json, Search, Workload, flatten_put
+
+BATCH_SIZE = 5000
+HEAP = "5g"
+UNPRIVILEGED_USER = "nobody"
+MAPPINGS = {
+    "properties": {
+        "tenant": {"type": "keyword"},
+        "text": {"type": "text", "index_options": "freqs"},
+        "status": {"type": "keyword"},
+        "priority": {"type": "byte"},
+        "created_at": {"type": "long"},
+    }
+}
+
+
+def to_source(document: Json) -> Json:
+    return {name: document[name] for name in MAPPINGS["properties"]}
+
+
+class OpenSearch(ServerPeer):
+    """Documents are spread over the shards by id, so a search covers every shard."""
+
+    has_vectors = False
+    is_routed = False
+
+    def start_node(self, node: int, directory: Path) -> AbstractContextManager[int]:
+        if self.settings.installation is None:
+            raise ValueError("OpenSearch needs --opensearch-prefix")
+        home = self.settings.installation / "libexec/opensearch"
+        (home / "plugins").mkdir(exist_ok=True)
+        shutil.copytree(home / "config", directory / "config", dirs_exist_ok=True)
+        options_path = directory / "config/jvm.options"
+        options_path.write_text(options_path.read_text().replace("logs/", f"{directory}/"))
+        options = {
+            "node.name": f"node-{node}",
+            "path.data": directory / "data",
+            "path.logs": directory,
+            "network.host": "127.0.0.1",
+            "http.port": self.settings.first_port + node,
+            "transport.port": self.get_peer_port(node),
+            "discovery.seed_hosts": ",".join(f"127.0.0.1:{self.get_peer_port(other)}" for other in range(NODE_COUNT)),
+            "cluster.initial_cluster_manager_nodes": ",".join(f"node-{other}" for other in range(NODE_COUNT)),
+            "cluster.routing.allocation.disk.threshold_enabled": "false",
+            "search.default_allow_partial_results": "false",
+        }
+        environment = {
+            "OPENSEARCH_JAVA_HOME": str(self.settings.installation / "lib/jvm"),
+            "OPENSEARCH_PATH_CONF": str(directory / "config"),
+            "OPENSEARCH_TMPDIR": str(directory),
+            "OPENSEARCH_JAVA_OPTS": f"-Xms{HEAP} -Xmx{HEAP}",
+        }
+        # OpenSearch requires an unprivileged user.
+        user = UNPRIVILEGED_USER if os.geteuid() == 0 else None
+        if user:
+            shutil.chown(directory, user)
+            shutil.chown(directory / "config", user)
+        command = [str(home / "bin/opensearch"), *(f"-E{name}={value}" for name, value in options.items())]
+        return self.run_process(command, directory, environment, user)
+
+    def is_cluster_ready(self) -> bool:
+        health = self.send("GET", "/_cluster/health")
+        return bool(health["number_of_nodes"] == NODE_COUNT and health["status"] == "green")
+
+    def load(self, workload: Workload) -> float:
+        batches = workload.documents.drop_columns("vector").to_batches(BATCH_SIZE)
+        bodies = [b"".join(map(self._encode_bulk_item, batch.to_pylist())) for batch in batches]
+        settings = {
+            "number_of_shards": self.settings.shard_count,
+            "number_of_replicas": NODE_COUNT - 1,
+            "refresh_interval": "-1",
+            "sort.field": "tenant",
+        }
+        self.send("PUT", "/bench?wait_for_active_shards=all&timeout=5m", {"settings": settings, "mappings": MAPPINGS})
+        start = time.monotonic()
+        if any(response["errors"] for response in self.send_batches("POST", "/bench/_bulk?filter_path=errors", bodies)):
+            raise RuntimeError("a bulk request had errors")
+        self.send("POST", "/bench/_refresh")
+        seconds = time.monotonic() - start
+        self.send("POST", "/bench/_forcemerge?max_num_segments=1")
+        self.send("PUT", "/bench/_settings", {"refresh_interval": "1s"})
+        return seconds
+
+    def _encode_bulk_item(self, document: Json) -> bytes:
+        action = {"_id": str(document["id"])} | ({"routing": document["tenant"]} if self.is_routed else {})
+        return orjson.dumps({"index": action}) + b"\n" + orjson.dumps(to_source(document)) + b"\n"
+
+    async def connect(self, workload: Workload) -> Client:
+        return OpenSearchClient(self)
+
+
+class RoutedOpenSearch(OpenSearch):
+    """Each tenant lives in one shard, so a search covers only that shard."""
+
+    is_routed = True
+
+
+class OpenSearchClient(HttpClient):
+    def __init__(self, peer: OpenSearch) -> None:
+        super().__init__(peer)
+        self._is_routed = peer.is_routed
+
+    def _format_routing(self, tenant: str) -> str:
+        return f"&routing={tenant}" if self._is_routed else ""
+
+    async def search(self, search: Search) -> list[Json]:
+        filters = [{"term": {"tenant": search.tenant}}] + [{"term": {"status": "open"}}] * search.is_filtered
+        query = {"bool": {"must": {"match": {"text": search.text}}, "filter": filters}}
+        path = f"/bench/_search?request_cache=false{self._format_routing(search.tenant)}"
+        response = await self.send("POST", path, {"query": query, "size": LIMIT, "track_total_hits": False})
+        return list(response["hits"]["hits"])
+
+    async def write(self, write: Json) -> None:
+        target = f"{write['id']}?refresh=false{self._format_routing(write['tenant'])}"
+        if write["op"] == "put":
+            await self.send("PUT", f"/bench/_doc/{target}", to_source(flatten_put(write)))
+        elif write["op"] == "patch":
+            path = f"/bench/_update/{target}&retry_on_conflict=10"
+            await self.send("POST", path, {"doc": write["metadata"]}, allows_missing=True)
+        else:
+            await self.send("DELETE", f"/bench/_doc/{target}", allows_missing=True)
