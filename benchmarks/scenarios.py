@@ -1,0 +1,150 @@
+"""Runs failures, membership changes and overload under load, plots each, and compares it with its targets.
+
+Further arguments, such as `--cpus 0-7`, go to `raftsearch bench`. The exit status is 1 if a target is missed.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from statistics import mean, median
+
+from plot import NODE_METRICS, Json, get_last_phase, list_values, plot_timeline
+
+LOAD_FRACTION = 0.7
+EVENT_SECOND = 5
+OVERLOAD_END_SECOND = 15
+
+
+@dataclass(frozen=True)
+class Target:
+    """A figure of the phase with the events, and its upper limit."""
+
+    name: str
+    limit: float
+    measure: Callable[[Json], float]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    node_count: int
+    seconds: int
+    events: str
+    targets: list[Target]
+
+
+def count_failures(phase: Json, kind: str) -> float:
+    return sum(list_values(phase, kind, "failed", "count"))
+
+
+def compute_p99_ratio(phase: Json) -> float:
+    """Returns the median one-second search p99 while the disturbance lasts, divided by the one before it."""
+    p99s = list_values(phase, "search", "succeeded", "p99_ms")
+    end_second = min(len(p99s), int(phase["events"][-1]["end_seconds"]) + 1)
+    return median(p99s[EVENT_SECOND:end_second]) / median(p99s[:EVENT_SECOND])
+
+
+def compute_goodput_loss(phase: Json) -> float:
+    goodput = mean(list_values(phase, "search", "succeeded", "count")[EVENT_SECOND:OVERLOAD_END_SECOND])
+    return max(0.0, 100 - 100 * goodput * LOAD_FRACTION / float(phase["offered_rate"]))
+
+
+def count_other_errors(phase: Json) -> float:
+    errors = (outcomes["errors"] for outcomes in phase["summary"]["requests"].values())
+    return float(sum(count for counts in errors for name, count in counts.items() if name != "overloaded"))
+
+
+def get_recovered_p99(phase: Json) -> float:
+    return max(list_values(phase, "search", "succeeded", "p99_ms")[OVERLOAD_END_SECOND + 1 :])
+
+
+def limit_write_stall(limit_ms: float) -> Target:
+    """Covers the 3 seconds around the first event."""
+    window = slice(EVENT_SECOND - 1, EVENT_SECOND + 2)
+    return Target("longest write, ms", limit_ms, lambda p: max(list_values(p, "write", "succeeded", "max_ms")[window]))
+
+
+def limit_search_p99(limit_ms: float) -> Target:
+    return Target("worst 1 s search p99, ms", limit_ms, lambda p: p["summary"]["worst_second_p99_ms"]["search"])
+
+
+def create_scenarios(capacity: float, node_count: int, document_count: int) -> dict[str, Scenario]:
+    start, end = EVENT_SECOND, OVERLOAD_END_SECOND
+    no_failures = [
+        Target("failed searches", 0, lambda phase: count_failures(phase, "search")),
+        Target("failed writes", 0, lambda phase: count_failures(phase, "write")),
+    ]
+    invisible = [*no_failures, limit_search_p99(100)]
+    isolated = [*no_failures, Target("other tenants' p99, times the usual", 2, compute_p99_ratio)]
+    restarts = ",".join(f"{start}:restart:{node},{start}:wait" for node in range(1, node_count + 1))
+    overload_targets = [
+        Target("goodput below capacity, %", 10, compute_goodput_loss),
+        Target("errors other than 429", 0, count_other_errors),
+        Target("worst 1 s search p99 from 1 s afterward, ms", 25, get_recovered_p99),
+    ]
+    return {
+        "kill": Scenario(node_count, 25, f"{start}:kill:1,12:start:1,12:wait", [*invisible, limit_write_stall(100)]),
+        "pause": Scenario(node_count, 25, f"{start}:pause:1,12:resume:1,12:wait", [*invisible, limit_write_stall(500)]),
+        "replace": Scenario(node_count, 30, f"{start}:replace:1,{start}:wait", invisible),
+        "rolling-restart": Scenario(node_count, 30, restarts, invisible),
+        "drain": Scenario(node_count, 40, f"{start}:drain:{node_count}", invisible),
+        "join": Scenario(3, 60, f"{start}:join:6,59:wait", no_failures),
+        "overload": Scenario(
+            node_count, 22, f"{start}:rate:{3 * capacity},{end}:rate:{LOAD_FRACTION * capacity}", overload_targets
+        ),
+        "flood": Scenario(node_count, 20, f"{start}:flood:{2 * capacity},{end}:flood:0", isolated),
+        "import": Scenario(node_count, 20, f"{start}:import:{document_count}", isolated),
+    }
+
+
+def run_bench(command: list[str], report_path: Path, **options: object) -> tuple[Json, bool]:
+    """Returns the report, and whether every answer was right."""
+    report_path.unlink(missing_ok=True)
+    arguments = [text for name, value in options.items() for text in (f"--{name}", str(value))]
+    process = subprocess.run([*command, *arguments, "--json", report_path], check=False)
+    if not report_path.exists():
+        sys.exit(f"`raftsearch bench` exited with status {process.returncode} and wrote no report")
+    return json.loads(report_path.read_text()), process.returncode == 0
+
+
+def main() -> None:
+    names = list(create_scenarios(1, 1, 1))
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--scenario", action="append", choices=names, help="repeatable; by default all")
+    parser.add_argument("--directory", type=Path, required=True, help="for reports and plots")
+    parser.add_argument("--binary", type=Path, default=Path(__file__).parents[1] / "target/release/raftsearch")
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--shards", type=int, default=512)
+    parser.add_argument("--documents", type=int, default=300_000)
+    parser.add_argument("--capacity", type=float, help="searches/s; by default measured with one node fewer")
+    arguments, bench_arguments = parser.parse_known_args()
+    directory: Path = arguments.directory
+    directory.mkdir(parents=True, exist_ok=True)
+    command = [str(arguments.binary), "bench", f"--shards={arguments.shards}", f"--documents={arguments.documents}"]
+    command += [f"--metrics={','.join(NODE_METRICS)}", *bench_arguments]
+
+    capacity = arguments.capacity
+    if capacity is None:
+        report, _ = run_bench(command, directory / "capacity.json", nodes=arguments.nodes - 1, phases="load,max-rate")
+        capacity = report["max_rate"] or sys.exit("no rate was sustained")
+    rows = ["| Scenario | Figure | Measured | Limit | |", "|---|---|---:|---:|---|"]
+    scenarios = create_scenarios(capacity, arguments.nodes, arguments.documents)
+    for name in arguments.scenario or names:
+        scenario, rate, path = scenarios[name], round(LOAD_FRACTION * capacity), directory / f"{name}.json"
+        report, is_right = run_bench(
+            command, path, nodes=scenario.node_count, rate=rate, duration=scenario.seconds, events=scenario.events
+        )
+        title = f"{name}: {scenario.node_count} nodes, {arguments.shards} shards, {rate:,} searches/s"
+        plot_timeline(report, title, path.with_suffix(".png"))
+        figures = [(target.name, target.measure(get_last_phase(report)), target.limit) for target in scenario.targets]
+        for figure, value, limit in [("failed checks", float(not is_right), 0), *figures]:
+            rows.append(f"| {name} | {figure} | {round(value, 1):g} | {limit} | {'missed' if value > limit else ''} |")
+    print("\n".join(rows))
+    sys.exit(any("missed" in row for row in rows))
+
+
+if __name__ == "__main__":
+    main()
