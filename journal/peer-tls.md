@@ -1,0 +1,24 @@
+# Authentication between peers
+
+## Problem
+
+Whoever reaches the peer port can read and change everything. Peers may be reached through TCP proxies, and nodes are
+added and moved without an operator issuing anything.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A certificate per node, checked against the dialed host | Fails through proxies, and each new node needs the authority's key |
+| A certificate per node id | Limits nothing: any member can lead a shard and write what it likes |
+| A shared secret with a protocol of our own | Cryptography that nobody has reviewed |
+| **One peer certificate per cluster, for a fixed name, over TLS 1.3** | Chosen |
+
+Both sides check the name, so an organization's own authority can be used although it issues other client certificates.
+The cost of this choice is that one node's key cannot be revoked alone: a leak means new credentials for the cluster.
+
+TLS sits below the framing, in the production network of `runtime`, so the transport's batching also batches TLS records,
+and the simulator is unaffected. Handshakes run concurrently inside the listener, with a timeout and a bound, so a client
+that connects and stays silent delays nobody.
+
+The provider is `ring`, which builds with a C compiler alone. It has no post-quantum key exchange.
