@@ -16,6 +16,9 @@ use raftsearch_vector::{
 use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
 use rand::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// helpdesk, single-tenant or uniform.
@@ -47,12 +50,12 @@ struct Arguments {
     /// The share of the rows that a filter matches.
     #[arg(long, default_value_t = 0.1)]
     selectivity: f64,
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 3000)]
     queries: usize,
     /// The number of searches that are compared with an exact search.
     #[arg(long, default_value_t = 300)]
     checked_queries: usize,
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 10)]
     repeats: usize,
     /// avx512, avx2, neon or scalar. The default is the fastest that the CPU supports.
     #[arg(long)]
@@ -222,22 +225,33 @@ fn print_recall(node: &Node, queries: &[Query], limit: usize) {
     println!();
 }
 
-fn print_search_times(node: &Node, queries: &[Query], limit: usize) {
+/// Prints the mean time of each pass over `queries`, and statistics of each query's fastest time, which is less
+/// sensitive to other load on the machine.
+fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
     let mut totals = [0; 3];
-    let mut times: Vec<f64> = Vec::with_capacity(queries.len());
-    for query in queries {
-        let start_time = Instant::now();
-        let (_, counters) = node.run_search(query, limit, false);
-        times.push(start_time.elapsed().as_secs_f64() * 1e6);
-        totals =
-            [totals[0] + counters.code_count, totals[1] + counters.byte_row_count, totals[2] + counters.vector_count];
+    let mut fastest_times = vec![f64::INFINITY; queries.len()];
+    print!("mean µs of each pass:");
+    for _ in 0..arguments.repeats {
+        let mut total_time = 0.0;
+        for (query, fastest_time) in queries.iter().zip(&mut fastest_times) {
+            let start_time = Instant::now();
+            let (_, counters) = node.run_search(query, arguments.limit, false);
+            let time = start_time.elapsed().as_secs_f64() * 1e6;
+            (total_time, *fastest_time) = (total_time + time, fastest_time.min(time));
+            totals = [
+                totals[0] + counters.code_count,
+                totals[1] + counters.byte_row_count,
+                totals[2] + counters.vector_count,
+            ];
+        }
+        print!(" {:.1}", total_time / queries.len() as f64);
     }
-    times.sort_by(f64::total_cmp);
-    let mean = times.iter().sum::<f64>() / times.len() as f64;
-    let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
-    let [codes, byte_rows, vectors] = totals.map(|total| total / queries.len());
+    fastest_times.sort_by(f64::total_cmp);
+    let mean = fastest_times.iter().sum::<f64>() / queries.len() as f64;
+    let [median, p99] = [50, 99].map(|percent| fastest_times[queries.len() * percent / 100]);
+    let [codes, byte_rows, vectors] = totals.map(|total| total / (queries.len() * arguments.repeats.max(1)));
     println!(
-        "mean {mean:.1} µs, p50 {median:.1}, p99 {p99:.1}; {codes} codes, {byte_rows} byte rows, {vectors} vectors"
+        "\nfastest µs: mean {mean:.1}, p50 {median:.1}, p99 {p99:.1}; {codes} codes, {byte_rows} byte rows, {vectors} vectors"
     );
 }
 
@@ -256,8 +270,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     let node = Node::build(space, &tenants, &arguments)?;
     drop(tenants);
     print_recall(&node, &queries[..arguments.checked_queries.min(queries.len())], arguments.limit);
-    for _ in 0..arguments.repeats {
-        print_search_times(&node, &queries, arguments.limit);
-    }
+    print_search_times(&node, &queries, &arguments);
     Ok(())
 }

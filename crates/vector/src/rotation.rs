@@ -51,6 +51,8 @@ pub(crate) fn rotate_vector(vector: &mut [f32]) {
 fn apply_hadamard(chunks: &mut [Lanes], signs: &[Lanes]) {
     let scale = 1.0 / ((chunks.len() * LANES) as f32).sqrt();
     for (chunk, signs) in chunks.iter_mut().zip(signs) {
+        // Without this barrier, LLVM vectorizes across chunks with gathers instead of within each chunk.
+        std::hint::black_box(());
         let flipped = array::from_fn(|lane| chunk[lane] * (signs[lane] * scale));
         *chunk = mix_lanes::<8>(mix_lanes::<4>(mix_lanes::<2>(mix_lanes::<1>(flipped))));
     }

@@ -1,5 +1,7 @@
 //! The dimensions and metric of a collection, and the exact score.
 
+use std::array;
+
 use raftsearch_model::Metric;
 
 use crate::kernels::{InstructionSet, SLICE_DIMENSIONS};
@@ -110,11 +112,9 @@ fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f64, f64) -> f64
         }
     }
     // Without this barrier, LLVM vectorizes the loop above at the width of the last steps of the reduction.
-    let mut sums = std::hint::black_box(sums);
-    for width in [8, 4, 2, 1] {
-        for lane in 0..width {
-            sums[lane] += sums[lane + width];
-        }
-    }
-    left_tail.iter().zip(right_tail).fold(sums[0], |sum, (&left, &right)| sum + compute_term(left.into(), right.into()))
+    let sums = std::hint::black_box(sums);
+    let sums: [f64; 8] = array::from_fn(|lane| sums[lane] + sums[lane + 8]);
+    let sums: [f64; 4] = array::from_fn(|lane| sums[lane] + sums[lane + 4]);
+    let sum = (sums[0] + sums[2]) + (sums[1] + sums[3]);
+    left_tail.iter().zip(right_tail).fold(sum, |sum, (&left, &right)| sum + compute_term(left.into(), right.into()))
 }

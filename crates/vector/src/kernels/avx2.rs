@@ -5,7 +5,8 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::candidates::Appender;
-use super::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, get_query_word, scalar};
+use super::simd::{self, BlockOperations, Positions, Scores};
+use super::{Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
 
 const LANES: usize = 8;
 
@@ -34,32 +35,66 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
 pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
-    let mut appender = candidates.create_appender(scan.masks.len() * BLOCK_ROWS);
-    let (formula, threshold) = (scan.formula, _mm256_set1_ps(scan.threshold));
-    let lane_indexes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
-    scan.visit_blocks(
-        #[inline(always)]
-        |query, block| {
-            let mut products = [_mm256_setzero_si256(); 2];
-            for (lines, query) in block.codes.iter().zip(query) {
-                for (half, products) in products.iter_mut().enumerate() {
-                    *products = _mm256_add_epi32(*products, multiply_codes(lines, half, query));
-                }
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::scan_codes::<Avx2>(scan, candidates) }
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::select_candidates::<Avx2>(input, minimum, limit, output) }
+}
+
+struct Avx2;
+
+impl BlockOperations for Avx2 {
+    #[inline]
+    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+    unsafe fn compute_scores(
+        codes: &[CodeSlice],
+        query: &[QuerySlice],
+        norms: &Scores,
+        formula: &ScoreFormula,
+    ) -> Scores {
+        let mut products = [_mm256_setzero_si256(); 2];
+        for (lines, query) in codes.iter().zip(query) {
+            for (half, products) in products.iter_mut().enumerate() {
+                *products = _mm256_add_epi32(*products, multiply_codes(lines, half, query));
             }
-            for (half, products) in products.into_iter().enumerate() {
-                let norms = cast(block.norms.as_chunks::<LANES>().0[half]);
-                let mut scores = _mm256_mul_ps(_mm256_cvtepi32_ps(products), _mm256_set1_ps(formula.product_weight));
-                scores = _mm256_add_ps(scores, _mm256_set1_ps(formula.norm_weight));
-                scores = _mm256_add_ps(scores, _mm256_mul_ps(norms, _mm256_set1_ps(formula.squared_norm_weight)));
-                scores = _mm256_add_ps(_mm256_mul_ps(scores, norms), _mm256_set1_ps(formula.constant));
-                let mask = _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(scores, threshold)) as u8;
-                let first_position = block.first_position + (half * LANES) as u32;
-                let positions = _mm256_add_epi32(lane_indexes, _mm256_set1_epi32(first_position as i32));
-                // SAFETY: the appender has room for every row of every block.
-                unsafe { append_masked(&mut appender, mask & block.mask.to_le_bytes()[half], scores, positions) };
-            }
-        },
-    );
+        }
+        let mut halves: [__m256; 2] = cast(*norms);
+        for (half, products) in halves.iter_mut().zip(products) {
+            let norms = *half;
+            let mut scores = _mm256_mul_ps(_mm256_cvtepi32_ps(products), _mm256_set1_ps(formula.product_weight));
+            scores = _mm256_add_ps(scores, _mm256_set1_ps(formula.norm_weight));
+            scores = _mm256_add_ps(scores, _mm256_mul_ps(norms, _mm256_set1_ps(formula.squared_norm_weight)));
+            *half = _mm256_add_ps(_mm256_mul_ps(scores, norms), _mm256_set1_ps(formula.constant));
+        }
+        cast(halves)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+    unsafe fn compare_scores(scores: &Scores, minimum: f32) -> u16 {
+        let mut mask = 0;
+        for (half, scores) in cast::<_, [__m256; 2]>(*scores).into_iter().enumerate() {
+            mask |= _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(scores, _mm256_set1_ps(minimum))) << (half * LANES);
+        }
+        mask as u16
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+    unsafe fn append_masked(appender: &mut Appender<'_>, mask: u16, scores: &Scores, positions: &Positions) {
+        let (scores, positions): ([__m256; 2], [__m256i; 2]) = (cast(*scores), cast(*positions));
+        for (half, mask) in mask.to_le_bytes().into_iter().enumerate() {
+            let indexes = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BIT_INDEXES[usize::from(mask)] as i64));
+            let scores = _mm256_permutevar8x32_ps(scores[half], indexes);
+            let positions = _mm256_permutevar8x32_epi32(positions[half], indexes);
+            // SAFETY: guaranteed by the caller.
+            unsafe { appender.append_lanes::<LANES>(cast(scores), cast(positions), mask.count_ones() as usize) };
+        }
+    }
 }
 
 /// Returns the dot products of `query` with the first or second 8 rows of `lines`.
@@ -91,32 +126,4 @@ pub(super) fn multiply_bytes(byte_row: &[[u8; SLICE_DIMENSIONS]], query: &[Query
         }
     }
     cast::<_, [i32; LANES]>(sum).iter().sum()
-}
-
-#[target_feature(enable = "avx2,popcnt")]
-pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
-    let mut appender = output.create_appender(input.len());
-    let score_chunks = input.get_scores().as_chunks::<LANES>().0;
-    for (&scores, &positions) in score_chunks.iter().zip(input.get_positions().as_chunks::<LANES>().0) {
-        let is_selected = _mm256_and_ps(
-            _mm256_cmp_ps::<_CMP_GE_OQ>(cast(scores), _mm256_set1_ps(minimum)),
-            _mm256_cmp_ps::<_CMP_LT_OQ>(cast(scores), _mm256_set1_ps(limit)),
-        );
-        // SAFETY: the appender has room for all of `input`.
-        unsafe { append_masked(&mut appender, _mm256_movemask_ps(is_selected) as u8, cast(scores), cast(positions)) };
-    }
-    drop(appender);
-    scalar::select_candidates_from(score_chunks.len() * LANES, input, minimum, limit, output);
-}
-
-/// # Safety
-/// `appender` has room for the lanes in `mask`.
-#[inline]
-#[target_feature(enable = "avx2,popcnt")]
-unsafe fn append_masked(appender: &mut Appender<'_>, mask: u8, scores: __m256, positions: __m256i) {
-    let indexes = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BIT_INDEXES[usize::from(mask)] as i64));
-    let (scores, positions) =
-        (_mm256_permutevar8x32_ps(scores, indexes), _mm256_permutevar8x32_epi32(positions, indexes));
-    // SAFETY: guaranteed by the caller.
-    unsafe { appender.append_lanes::<LANES>(cast(scores), cast(positions), mask.count_ones() as usize) };
 }

@@ -15,6 +15,8 @@ mod candidates;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod scalar;
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+mod simd;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +29,9 @@ pub(crate) const BLOCK_ROWS: usize = 16;
 pub(crate) const LINE_BYTES: usize = 64;
 pub(crate) const SLICE_DIMENSIONS: usize = 64;
 pub(crate) const SLICE_LINES: usize = 4;
+
+/// The most blocks in one [`CodeScan`].
+pub(crate) const MAX_SCAN_BLOCKS: usize = 64;
 
 /// A byte row stores each signed component plus this.
 pub(crate) const BYTE_BIAS: u8 = 128;
@@ -75,7 +80,7 @@ struct CodeBlock<'a> {
     codes: &'a [CodeSlice],
     mask: u16,
     norms: &'a [f32; BLOCK_ROWS],
-    first_position: u32,
+    index: usize,
 }
 
 impl CodeScan<'_> {
@@ -91,7 +96,7 @@ impl CodeScan<'_> {
 
     #[inline(always)]
     fn visit_blocks_with(&self, query: &[QuerySlice], visit: &mut impl FnMut(&[QuerySlice], CodeBlock<'_>)) {
-        let (all_codes, all_norms, first_position) = (self.codes, self.norms, self.first_position);
+        let (all_codes, all_norms) = (self.codes, self.norms);
         for (block_index, &mask) in self.masks.iter().enumerate() {
             let first_slice = block_index * query.len();
             let ahead = first_slice + PREFETCH_BYTES / size_of::<CodeSlice>();
@@ -103,8 +108,7 @@ impl CodeScan<'_> {
             if mask != 0 {
                 let codes = &all_codes[first_slice..][..query.len()];
                 let norms = all_norms.map_or(&[1.0; BLOCK_ROWS], |norms| &norms[block_index]);
-                let first_position = first_position + (block_index * BLOCK_ROWS) as u32;
-                visit(query, CodeBlock { codes, mask, norms, first_position });
+                visit(query, CodeBlock { codes, mask, norms, index: block_index });
             }
         }
     }

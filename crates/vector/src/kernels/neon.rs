@@ -5,7 +5,8 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 use super::candidates::Appender;
-use super::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, get_query_word, scalar};
+use super::simd::{self, BlockOperations, Positions, Scores};
+use super::{Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
 
 const LANES: usize = 4;
 
@@ -31,28 +32,64 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 
 #[target_feature(enable = "neon")]
 pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
-    let mut appender = candidates.create_appender(scan.masks.len() * BLOCK_ROWS);
-    let (formula, threshold) = (scan.formula, vdupq_n_f32(scan.threshold));
-    scan.visit_blocks(
-        #[inline(always)]
-        |query, block| {
-            for (quarter, &norms) in block.norms.as_chunks::<LANES>().0.iter().enumerate() {
-                let mut products = vdupq_n_s32(0);
-                for (lines, query) in block.codes.iter().zip(query) {
-                    products = vpadalq_s16(products, multiply_codes(lines, quarter, query));
-                }
-                let mut scores = vmulq_n_f32(vcvtq_f32_s32(products), formula.product_weight);
-                scores = vaddq_f32(scores, vdupq_n_f32(formula.norm_weight));
-                scores = vaddq_f32(scores, vmulq_n_f32(cast(norms), formula.squared_norm_weight));
-                scores = vaddq_f32(vmulq_f32(scores, cast(norms)), vdupq_n_f32(formula.constant));
-                let mask = extract_mask(vcgeq_f32(scores, threshold)) & u32::from(block.mask) >> (quarter * LANES);
-                let first_position = block.first_position + (quarter * LANES) as u32;
-                let positions = vaddq_u32(cast([0u32, 1, 2, 3]), vdupq_n_u32(first_position));
-                // SAFETY: the appender has room for every row of every block.
-                unsafe { append_masked(&mut appender, mask, scores, positions) };
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::scan_codes::<Neon>(scan, candidates) }
+}
+
+#[target_feature(enable = "neon")]
+pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::select_candidates::<Neon>(input, minimum, limit, output) }
+}
+
+struct Neon;
+
+impl BlockOperations for Neon {
+    #[inline]
+    #[target_feature(enable = "neon")]
+    unsafe fn compute_scores(
+        codes: &[CodeSlice],
+        query: &[QuerySlice],
+        norms: &Scores,
+        formula: &ScoreFormula,
+    ) -> Scores {
+        let mut quarters: [float32x4_t; 4] = cast(*norms);
+        for (index, quarter) in quarters.iter_mut().enumerate() {
+            let (norms, mut products) = (*quarter, vdupq_n_s32(0));
+            for (lines, query) in codes.iter().zip(query) {
+                products = vpadalq_s16(products, multiply_codes(lines, index, query));
             }
-        },
-    );
+            let mut scores = vmulq_n_f32(vcvtq_f32_s32(products), formula.product_weight);
+            scores = vaddq_f32(scores, vdupq_n_f32(formula.norm_weight));
+            scores = vaddq_f32(scores, vmulq_n_f32(norms, formula.squared_norm_weight));
+            *quarter = vaddq_f32(vmulq_f32(scores, norms), vdupq_n_f32(formula.constant));
+        }
+        cast(quarters)
+    }
+
+    #[inline]
+    #[target_feature(enable = "neon")]
+    unsafe fn compare_scores(scores: &Scores, minimum: f32) -> u16 {
+        let mut bits = vdupq_n_u32(0);
+        for (quarter, scores) in cast::<_, [float32x4_t; 4]>(*scores).into_iter().enumerate() {
+            let lane_bits = cast([1u32, 2, 4, 8].map(|bit| bit << (quarter * LANES)));
+            bits = vorrq_u32(bits, vandq_u32(vcgeq_f32(scores, vdupq_n_f32(minimum)), lane_bits));
+        }
+        vaddvq_u32(bits) as u16
+    }
+
+    #[inline]
+    #[target_feature(enable = "neon")]
+    unsafe fn append_masked(appender: &mut Appender<'_>, mask: u16, scores: &Scores, positions: &Positions) {
+        let (scores, positions): ([uint8x16_t; 4], [uint8x16_t; 4]) = (cast(*scores), cast(*positions));
+        for quarter in 0..4 {
+            let mask = mask >> (quarter * LANES) & 15;
+            let indexes = cast(COMPRESS_INDEXES[usize::from(mask)]);
+            let (scores, positions) = (vqtbl1q_u8(scores[quarter], indexes), vqtbl1q_u8(positions[quarter], indexes));
+            // SAFETY: guaranteed by the caller.
+            unsafe { appender.append_lanes::<LANES>(cast(scores), cast(positions), mask.count_ones() as usize) };
+        }
+    }
 }
 
 /// Returns two partial dot products of `query` with each of 4 rows of `lines`.
@@ -83,37 +120,4 @@ pub(super) fn multiply_bytes(byte_row: &[[u8; SLICE_DIMENSIONS]], query: &[Query
         }
     }
     vaddvq_s32(sum)
-}
-
-#[target_feature(enable = "neon")]
-pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
-    let mut appender = output.create_appender(input.len());
-    let score_chunks = input.get_scores().as_chunks::<LANES>().0;
-    for (&scores, &positions) in score_chunks.iter().zip(input.get_positions().as_chunks::<LANES>().0) {
-        let scores = cast(scores);
-        let mask =
-            extract_mask(vandq_u32(vcgeq_f32(scores, vdupq_n_f32(minimum)), vcltq_f32(scores, vdupq_n_f32(limit))));
-        // SAFETY: the appender has room for all of `input`.
-        unsafe { append_masked(&mut appender, mask, scores, cast(positions)) };
-    }
-    drop(appender);
-    scalar::select_candidates_from(score_chunks.len() * LANES, input, minimum, limit, output);
-}
-
-/// Returns one bit for each lane of a comparison's result.
-#[inline]
-#[target_feature(enable = "neon")]
-fn extract_mask(comparison: uint32x4_t) -> u32 {
-    vaddvq_u32(vandq_u32(comparison, cast([1u32, 2, 4, 8])))
-}
-
-/// # Safety
-/// `appender` has room for the lanes in `mask`.
-#[inline]
-#[target_feature(enable = "neon")]
-unsafe fn append_masked(appender: &mut Appender<'_>, mask: u32, scores: float32x4_t, positions: uint32x4_t) {
-    let indexes = cast(COMPRESS_INDEXES[mask as usize]);
-    let (scores, positions) = (vqtbl1q_u8(cast(scores), indexes), vqtbl1q_u8(cast(positions), indexes));
-    // SAFETY: guaranteed by the caller.
-    unsafe { appender.append_lanes::<LANES>(cast(scores), cast(positions), mask.count_ones() as usize) };
 }

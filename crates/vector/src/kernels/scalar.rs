@@ -18,7 +18,7 @@ pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
             }
             let score = scan.formula.evaluate(product, block.norms[lane]);
             if score >= scan.threshold {
-                candidates.push(score, block.first_position + lane as u32);
+                candidates.push(score, scan.first_position + (block.index * BLOCK_ROWS + lane) as u32);
             }
         }
     });

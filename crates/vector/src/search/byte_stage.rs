@@ -3,14 +3,21 @@
 use raftsearch_blockfile::prefetch;
 
 use super::query::QueryForms;
+use super::row_mask::iterate_set_bits;
 use super::selection::find_cutoff;
 use super::{BATCH_BYTES, RowFilter, prefetch_slice};
 use crate::encoding::ABSENT_BYTE;
 use crate::kernels::InstructionSet;
 use crate::space::VectorSpace;
 
+/// Loops collect a mask of this many rows before they move any, for the reason given in `kernels::simd`.
+const MASK_BITS: usize = u64::BITS as usize;
+
+/// The number of survivors that a search with a usual limit does not exceed.
+const INITIAL_CAPACITY: usize = 320;
+
 /// A row, with the tag of its source and the index of that source in the search.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct RowReference {
     pub source: u32,
     pub source_index: u32,
@@ -48,15 +55,15 @@ pub(super) struct ByteStage<'a> {
 impl<'a> ByteStage<'a> {
     /// `limit` is positive.
     pub fn new(space: &VectorSpace, forms: QueryForms, limit: usize) -> Self {
-        let batch_length = (BATCH_BYTES / space.padded_dimensions).clamp(1, 128);
+        let batch_length = (BATCH_BYTES / space.padded_dimensions).clamp(1, MASK_BITS);
         Self {
             forms,
             instruction_set: space.instruction_set,
             limit,
             batch_length,
             batch: Vec::with_capacity(batch_length),
-            survivors: Vec::new(),
-            lower_bounds: Vec::new(),
+            survivors: Vec::with_capacity(INITIAL_CAPACITY),
+            lower_bounds: Vec::with_capacity(INITIAL_CAPACITY),
             threshold: f32::NEG_INFINITY,
             prune_length: 3 * limit + 64,
             row_filter: None,
@@ -99,15 +106,19 @@ impl<'a> ByteStage<'a> {
         self.prune_length = 3 * self.survivors.len().max(self.limit) + 64;
     }
 
-    /// Removes the survivors from index `start` on that fail `is_retained`, without a branch.
+    /// Removes the survivors from index `start` on that fail `is_retained`.
     fn retain_survivors(&mut self, start: usize, is_retained: impl Fn(f32, RowReference) -> bool) {
         let (survivors, lower_bounds, mut length) = (&mut self.survivors[..], &mut self.lower_bounds[..], start);
-        for index in start..survivors.len() {
-            let survivor = survivors[index];
-            (survivors[length], lower_bounds[length]) = (survivor, lower_bounds[index]);
-            length += usize::from(is_retained(survivor.0, survivor.1));
+        for chunk_start in (start..survivors.len()).step_by(MASK_BITS) {
+            let chunk = survivors[chunk_start..].iter().take(MASK_BITS).rev();
+            let mask = chunk.fold(0, |mask, &(bound, reference)| mask << 1 | u64::from(is_retained(bound, reference)));
+            for index in iterate_set_bits(mask).map(|bit| chunk_start + bit) {
+                (survivors[length], lower_bounds[length]) = (survivors[index], lower_bounds[index]);
+                length += 1;
+            }
         }
-        self.resize_survivors(length);
+        self.survivors.truncate(length);
+        self.lower_bounds.truncate(length);
     }
 
     /// Returns the rows that need an exact score.
@@ -117,32 +128,29 @@ impl<'a> ByteStage<'a> {
     }
 
     fn bound_batch(&mut self) {
-        let mut length = self.survivors.len();
-        self.resize_survivors(length + self.batch.len());
         let (instruction_set, threshold) = (self.instruction_set, self.threshold);
-        let (survivors, lower_bounds) = (&mut self.survivors[..], &mut self.lower_bounds[..]);
         let (batch, forms) = (&self.batch[..], &self.forms);
-        length = instruction_set.vectorize(
+        let mut bounds = [(0.0, 0.0); MASK_BITS];
+        let mask = instruction_set.vectorize(
             #[inline(always)]
-            move || {
-                for row in batch {
-                    let (query, bounds) = forms.get_form(row.form_index);
-                    let product = instruction_set.multiply_bytes(row.byte_row, query) - bounds.byte_bias;
-                    let upper_bound = bounds.byte_upper.evaluate(product, *row.norm);
-                    survivors[length] = (upper_bound, row.reference);
-                    lower_bounds[length] = bounds.byte_lower.evaluate(product, *row.norm);
-                    length += usize::from((upper_bound >= threshold) & (row.byte_row[0] != ABSENT_BYTE));
+            || {
+                let (mut mask, mut form_index, mut form) = (0, 0, forms.get_form(0));
+                for (index, (row, bounds)) in batch.iter().zip(&mut bounds).enumerate() {
+                    if row.form_index != form_index {
+                        (form_index, form) = (row.form_index, forms.get_form(row.form_index));
+                    }
+                    let (query, formulas) = form;
+                    let product = instruction_set.multiply_bytes(row.byte_row, query) - formulas.byte_bias;
+                    let upper_bound = formulas.byte_upper.evaluate(product, *row.norm);
+                    *bounds = (upper_bound, formulas.byte_lower.evaluate(product, *row.norm));
+                    mask |= u64::from((upper_bound >= threshold) & (row.byte_row[0] != ABSENT_BYTE)) << index;
                 }
-                length
+                mask
             },
         );
-        self.resize_survivors(length);
+        self.survivors.extend(iterate_set_bits(mask).map(|index| (bounds[index].0, batch[index].reference)));
+        self.lower_bounds.extend(iterate_set_bits(mask).map(|index| bounds[index].1));
         self.row_count += self.batch.len();
         self.batch.clear();
-    }
-
-    fn resize_survivors(&mut self, length: usize) {
-        self.survivors.resize(length, Default::default());
-        self.lower_bounds.resize(length, 0.0);
     }
 }

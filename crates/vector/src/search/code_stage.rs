@@ -8,11 +8,10 @@ use std::ops::Range;
 use super::byte_stage::{ByteStage, PendingRow, RowReference};
 use super::selection::find_cutoff;
 use super::{SourceCorruption, prefetch_slice};
-use crate::kernels::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, InstructionSet, PREFETCH_BYTES};
+use crate::kernels::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, InstructionSet, MAX_SCAN_BLOCKS, PREFETCH_BYTES};
 use crate::segment::{GROUP_ROWS, SegmentVectors};
 
-/// The most blocks in a [`BlockRun`].
-pub(super) const RUN_BLOCKS: usize = GROUP_ROWS / BLOCK_ROWS;
+const _: () = assert!(GROUP_ROWS == MAX_SCAN_BLOCKS * BLOCK_ROWS);
 
 /// Consecutive blocks of one partition and group of a segment.
 pub(super) struct BlockRun<'a> {
@@ -82,7 +81,7 @@ impl<'a> CodeStage<'a> {
             let scan = CodeScan {
                 query,
                 codes,
-                masks: masks.clone().map_or(&[u16::MAX; RUN_BLOCKS], |range| &self.block_masks[range]),
+                masks: masks.clone().map_or(&[u16::MAX; MAX_SCAN_BLOCKS], |range| &self.block_masks[range]),
                 norms: run.norms,
                 formula: bounds.code_upper,
                 threshold: byte_stage.get_threshold(),

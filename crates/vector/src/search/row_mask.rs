@@ -44,11 +44,20 @@ impl RowMask<'_> {
 #[inline(always)]
 pub(super) fn visit_set_bits<E>(block_masks: &[u16], mut visit: impl FnMut(u32) -> Result<(), E>) -> Result<(), E> {
     for (word_index, masks) in block_masks.chunks(4).enumerate() {
-        let mut word = masks.iter().rev().fold(0, |word, &mask| word << BLOCK_ROWS | u64::from(mask));
-        while word != 0 {
-            visit(word_index as u32 * 64 + word.trailing_zeros())?;
-            word &= word - 1;
+        let word = masks.iter().rev().fold(0, |word, &mask| word << BLOCK_ROWS | u64::from(mask));
+        for bit in iterate_set_bits(word) {
+            visit((word_index * 64 + bit) as u32)?;
         }
     }
     Ok(())
+}
+
+/// Returns the indexes of the set bits of `word`, in ascending order.
+#[inline(always)]
+pub(super) fn iterate_set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    (0..word.count_ones()).map(move |_| {
+        let index = word.trailing_zeros() as usize;
+        word &= word - 1;
+        index
+    })
 }

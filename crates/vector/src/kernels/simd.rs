@@ -1,0 +1,95 @@
+//! The loops that all SIMD instruction sets share.
+//!
+//! Each loop first computes masks, and only then appends the selected lanes. That shortens the dependency chain of
+//! each iteration, and most blocks have nothing to append.
+
+use std::array;
+use std::mem::MaybeUninit;
+
+use super::candidates::Appender;
+use super::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, MAX_SCAN_BLOCKS, QuerySlice, ScoreFormula, scalar};
+
+pub(super) type Scores = [f32; BLOCK_ROWS];
+pub(super) type Positions = [u32; BLOCK_ROWS];
+
+/// The operations on one block that an instruction set provides.
+///
+/// Safety of every method: the CPU supports the instruction set.
+pub(super) trait BlockOperations {
+    /// Returns `formula` of the dot product of `query` with each row of `codes`.
+    unsafe fn compute_scores(
+        codes: &[CodeSlice],
+        query: &[QuerySlice],
+        norms: &Scores,
+        formula: &ScoreFormula,
+    ) -> Scores;
+
+    /// Returns one bit for each score that is at least `minimum`.
+    unsafe fn compare_scores(scores: &Scores, minimum: f32) -> u16;
+
+    /// Appends the lanes in `mask`, for which `appender` must have room.
+    unsafe fn append_masked(appender: &mut Appender<'_>, mask: u16, scores: &Scores, positions: &Positions);
+}
+
+/// # Safety
+/// The CPU supports the instruction set of `T`.
+#[inline(always)]
+pub(super) unsafe fn scan_codes<T: BlockOperations>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
+    #[repr(align(64))]
+    struct AlignedScores([MaybeUninit<Scores>; MAX_SCAN_BLOCKS]);
+    let mut block_scores = AlignedScores([MaybeUninit::uninit(); MAX_SCAN_BLOCKS]);
+    let mut masks = [0; MAX_SCAN_BLOCKS];
+    let mut selected_blocks = 0u64;
+    let (formula, threshold) = (scan.formula, scan.threshold);
+    scan.visit_blocks(
+        #[inline(always)]
+        |query, block| {
+            // SAFETY: guaranteed by the caller.
+            let scores = unsafe { T::compute_scores(block.codes, query, block.norms, &formula) };
+            // SAFETY: as above.
+            let mask = block.mask & unsafe { T::compare_scores(&scores, threshold) };
+            block_scores.0[block.index].write(scores);
+            masks[block.index] = mask;
+            selected_blocks |= u64::from(mask != 0) << block.index;
+        },
+    );
+    let mut appender = candidates.create_appender(scan.masks.len() * BLOCK_ROWS);
+    while selected_blocks != 0 {
+        let index = selected_blocks.trailing_zeros() as usize;
+        selected_blocks &= selected_blocks - 1;
+        let first_position = scan.first_position + (index * BLOCK_ROWS) as u32;
+        let positions = array::from_fn(|lane| first_position + lane as u32);
+        // SAFETY: the scores of a selected block are initialized, and the appender has room for every row.
+        unsafe { T::append_masked(&mut appender, masks[index], block_scores.0[index].assume_init_ref(), &positions) };
+    }
+}
+
+/// # Safety
+/// The CPU supports the instruction set of `T`.
+#[inline(always)]
+pub(super) unsafe fn select_candidates<T: BlockOperations>(
+    input: &Candidates,
+    minimum: f32,
+    limit: f32,
+    output: &mut Candidates,
+) {
+    const STEP_BLOCKS: usize = 4;
+    let scores = input.get_scores().as_chunks::<BLOCK_ROWS>().0;
+    let positions = input.get_positions().as_chunks::<BLOCK_ROWS>().0;
+    let mut appender = output.create_appender(input.len());
+    for (scores, positions) in scores.chunks(STEP_BLOCKS).zip(positions.chunks(STEP_BLOCKS)) {
+        let mut masks = 0u64;
+        for scores in scores.iter().rev() {
+            // SAFETY: guaranteed by the caller.
+            let mask = unsafe { T::compare_scores(scores, minimum) & !T::compare_scores(scores, limit) };
+            masks = masks << BLOCK_ROWS | u64::from(mask);
+        }
+        for (scores, positions) in scores.iter().zip(positions) {
+            // SAFETY: the appender has room for all of `input`.
+            unsafe { T::append_masked(&mut appender, masks as u16, scores, positions) };
+            masks >>= BLOCK_ROWS;
+        }
+    }
+    drop(appender);
+    scalar::select_candidates_from(scores.len() * BLOCK_ROWS, input, minimum, limit, output);
+}
