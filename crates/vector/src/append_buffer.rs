@@ -7,6 +7,7 @@
 use std::cell::UnsafeCell;
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{ptr, slice};
@@ -15,7 +16,7 @@ use bytemuck::Pod;
 use parking_lot::Mutex;
 
 /// Chunk `i` holds this many rows times 2^`i`, so rows never move.
-const FIRST_CHUNK_ROWS: usize = 64;
+pub(crate) const FIRST_CHUNK_ROWS: usize = 64;
 const CHUNK_COUNT: usize = (u32::BITS - FIRST_CHUNK_ROWS.ilog2()) as usize;
 
 #[repr(align(64))]
@@ -72,15 +73,30 @@ impl<T: Pod> AppendBuffer<T> {
     /// Returns the values of `row`, or `None` if it has not been appended.
     #[inline(always)]
     pub fn get_row(&self, row: u32) -> Option<&[T]> {
-        if row as usize >= self.row_count.load(Ordering::Acquire) {
+        self.get_rows(&(row as usize..row as usize + 1))
+    }
+
+    /// Returns the values of `rows`, or `None` unless they have been appended to one chunk. Rows between two
+    /// consecutive multiples of [`FIRST_CHUNK_ROWS`] share a chunk.
+    #[inline(always)]
+    pub fn get_rows(&self, rows: &Range<usize>) -> Option<&[T]> {
+        if rows.is_empty() || rows.end > self.get_row_count() {
             return None;
         }
-        let (chunk_index, row_in_chunk) = locate_row(row as usize);
-        let chunk = self.chunks[chunk_index].get()?;
-        // SAFETY: the row is below `row_count`, so it is inside the chunk, initialized and immutable.
+        let (chunk_index, row_in_chunk) = locate_row(rows.start);
+        let chunk = self.chunks[chunk_index].get().filter(|_| locate_row(rows.end - 1).0 == chunk_index)?;
+        // SAFETY: the rows are below `row_count` and inside the chunk, so they are initialized and immutable.
         Some(unsafe {
-            slice::from_raw_parts(chunk.as_ptr().cast::<T>().add(row_in_chunk * self.row_length), self.row_length)
+            slice::from_raw_parts(
+                chunk.as_ptr().cast::<T>().add(row_in_chunk * self.row_length),
+                rows.len() * self.row_length,
+            )
         })
+    }
+
+    #[inline(always)]
+    pub fn get_row_count(&self) -> usize {
+        self.row_count.load(Ordering::Acquire)
     }
 
     /// Returns the size of the appended rows in bytes.
@@ -115,5 +131,7 @@ mod tests {
             }
         });
         assert_eq!(buffer.get_row(ROW_COUNT), None);
+        assert_eq!(buffer.get_rows(&(64..128)).map(<[u32]>::len), Some(64 * 5));
+        assert_eq!(buffer.get_rows(&(63..65)), None);
     }
 }

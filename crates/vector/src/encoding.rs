@@ -2,7 +2,7 @@
 
 use raftsearch_model::Metric;
 
-use crate::kernels::{BYTE_BIAS, LINE_BYTES, SLICE_DIMENSIONS, SLICE_LINES};
+use crate::kernels::{BYTE_BIAS, CodeWidth, Line, SLICE_DIMENSIONS};
 use crate::rotation::rotate_vector;
 use crate::space::{VectorSpace, compute_squared_norm};
 
@@ -12,11 +12,23 @@ pub(crate) const BYTE_DEVIATION: f32 = 127.0 / 4.5;
 /// The first byte of the byte row of a row without a vector. No quantized component has this value.
 pub(crate) const ABSENT_BYTE: u8 = 0;
 
-/// The mean of (code - 1.5) × component over standard normal components, for the best uniform 2-bit quantizer.
-pub(crate) const CODE_GAIN: f32 = 0.885;
+/// How codes relate to the standard normal components that they quantize.
+pub(crate) struct CodeModel {
+    pub mean: f32,
+    /// The mean of (code - `mean`) × component.
+    pub gain: f32,
+    /// The standard deviation of the estimated dot product of two orthogonal unit vectors, times √dimensions. It
+    /// includes the rounding of the query.
+    pub error: f32,
+}
 
-/// The standard deviation of a code's estimate of the dot product of two unit vectors, times √dimensions.
-pub(crate) const CODE_ERROR: f32 = 0.37;
+/// Returns the model of the sign, or of the best uniform 2-bit quantizer.
+pub(crate) const fn get_code_model(width: CodeWidth) -> CodeModel {
+    match width {
+        CodeWidth::OneBit => CodeModel { mean: 0.5, gain: 0.399, error: 0.77 },
+        CodeWidth::TwoBits => CodeModel { mean: 1.5, gain: 0.885, error: 0.37 },
+    }
+}
 
 /// Score bounds are `f32`, and could overflow for vectors with a larger norm.
 const MAX_BOUNDED_NORM: f64 = 1e15;
@@ -61,32 +73,48 @@ pub(crate) fn encode_byte_row(space: &VectorSpace, residual: &mut [f32], byte_ro
 
 /// Writes the code of `byte_row` to row `lane` of `block`, in the layout that [`crate::kernels`] describes.
 #[inline(always)]
-pub(crate) fn encode_code(byte_row: &[u8], lane: usize, block: &mut [u8]) {
+pub(crate) fn encode_code(width: CodeWidth, byte_row: &[u8], lane: usize, block: &mut [Line]) {
     let slices = byte_row.as_chunks::<SLICE_DIMENSIONS>().0;
-    let step = choose_code_step(slices);
-    let boundaries = [BYTE_BIAS - step, BYTE_BIAS - 1, BYTE_BIAS + step - 1];
-    for (slice, lines) in slices.iter().zip(block.as_chunks_mut::<{ SLICE_LINES * LINE_BYTES }>().0) {
-        let mut packed = [0u8; 16];
-        for (field, bytes) in slice.as_chunks::<16>().0.iter().enumerate() {
-            for (packed, &byte) in packed.iter_mut().zip(bytes) {
-                let code =
-                    u8::from(byte > boundaries[0]) + u8::from(byte > boundaries[1]) + u8::from(byte > boundaries[2]);
-                *packed |= code << (2 * field);
-            }
-        }
-        for (line, word) in lines.as_chunks_mut::<LINE_BYTES>().0.iter_mut().zip(packed.as_chunks::<4>().0) {
-            line[lane * 4..][..4].copy_from_slice(word);
+    match width {
+        CodeWidth::OneBit => pack_codes::<8>(slices, &[BYTE_BIAS], lane, block),
+        CodeWidth::TwoBits => {
+            let step = choose_code_step(slices);
+            pack_codes::<16>(slices, &[BYTE_BIAS - step + 1, BYTE_BIAS, BYTE_BIAS + step], lane, block);
         }
     }
 }
 
-/// Returns the largest quantizer step at which the row's own gain reaches [`CODE_GAIN`].
+/// A component's code is the number of `boundaries` that it reaches. The codes of a slice take `BYTES` bytes.
+#[inline(always)]
+fn pack_codes<const BYTES: usize>(
+    slices: &[[u8; SLICE_DIMENSIONS]],
+    boundaries: &[u8],
+    lane: usize,
+    block: &mut [Line],
+) {
+    for (slice, lines) in slices.iter().zip(block.chunks_exact_mut(BYTES / 4)) {
+        let mut codes = [0u8; SLICE_DIMENSIONS];
+        for boundary in boundaries {
+            codes.iter_mut().zip(slice).for_each(|(code, byte)| *code += u8::from(byte >= boundary));
+        }
+        for (line_index, line) in lines.iter_mut().enumerate() {
+            let mut word = 0;
+            for field in 0..SLICE_DIMENSIONS / BYTES {
+                word |= u32::from_le_bytes(codes.as_chunks().0[field * BYTES / 4 + line_index]) << (field * BYTES / 8);
+            }
+            line.as_chunks_mut().0[lane] = word.to_le_bytes();
+        }
+    }
+}
+
+/// Returns the largest quantizer step at which the row's own gain reaches that of the model.
 ///
 /// With one step for all rows, a code would be a few percent too short or too long along its own row. All rows of a
 /// tight cluster would share that error for every query near them, and an unlucky cluster would never be found.
 #[inline(always)]
 fn choose_code_step(slices: &[[u8; SLICE_DIMENSIONS]]) -> u8 {
-    let target = (CODE_GAIN * BYTE_DEVIATION * (slices.len() * SLICE_DIMENSIONS) as f32) as u32;
+    let target =
+        (get_code_model(CodeWidth::TwoBits).gain * BYTE_DEVIATION * (slices.len() * SLICE_DIMENSIONS) as f32) as u32;
     let outer_target = target.saturating_sub(sum_magnitudes_from(slices, 0) / 2);
     let mut step = 12;
     for increment in [16, 8, 4, 2, 1] {

@@ -1,18 +1,24 @@
 //! The vectors of a memtable.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use raftsearch_blockfile::Corruption;
 use raftsearch_model::Metric;
 
-use crate::append_buffer::AppendBuffer;
-use crate::encoding::{ABSENT_BYTE, encode_byte_row, prepare_vector};
+use crate::append_buffer::{AppendBuffer, FIRST_CHUNK_ROWS};
+use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
+use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line, MAX_SCAN_BLOCKS};
 use crate::space::{ABSENT_COMPONENT, VectorSpace, filter_present};
+
+// The blocks of one scan must be contiguous.
+const _: () = assert!(FIRST_CHUNK_ROWS.is_multiple_of(MAX_SCAN_BLOCKS));
 
 /// An append-only list of optional vectors. Searches read it without locks while rows are appended.
 ///
-/// A tenant's rows are scattered over a memtable, so reading a code would cost the same cache miss as reading a byte
-/// row. A memtable therefore has no codes, and no center.
+/// Each row gets its byte row at once, and its codes when its block is complete. Only a search that matches a large
+/// share of the rows uses the codes. A memtable has no center.
 // The fields that every search reads come first, to share a cache line.
 #[repr(C)]
 pub struct MemtableVectors {
@@ -23,6 +29,10 @@ pub struct MemtableVectors {
     /// Empty under cosine, where every norm is 1.
     norms: AppendBuffer<f32>,
     vectors: AppendBuffer<f32>,
+    /// One row for each complete block. The 2-bit codes are appended last.
+    block_norms: AppendBuffer<f32>,
+    one_bit_codes: AppendBuffer<Line>,
+    two_bit_codes: AppendBuffer<Line>,
     scratch: Mutex<Scratch>,
 }
 
@@ -30,6 +40,7 @@ pub struct MemtableVectors {
 struct Scratch {
     residual: Vec<f32>,
     byte_row: Vec<u8>,
+    block: Vec<Line>,
 }
 
 impl MemtableVectors {
@@ -42,6 +53,9 @@ impl MemtableVectors {
             norms: AppendBuffer::new(1),
             vectors: AppendBuffer::new(space.dimensions),
             scratch: Mutex::default(),
+            block_norms: AppendBuffer::new(BLOCK_ROWS),
+            one_bit_codes: AppendBuffer::new(CodeWidth::OneBit.get_block_lines(space.padded_dimensions)),
+            two_bit_codes: AppendBuffer::new(CodeWidth::TwoBits.get_block_lines(space.padded_dimensions)),
         }
     }
 
@@ -52,11 +66,11 @@ impl MemtableVectors {
     pub fn push_row(&self, vector: Option<&[f32]>) -> u32 {
         let space = &self.space;
         vector.inspect(|vector| space.check_length(vector));
-        let Scratch { residual, byte_row } = &mut *self.scratch.lock();
+        let Scratch { residual, byte_row, block } = &mut *self.scratch.lock();
         residual.clear();
         byte_row.clear();
         byte_row.resize(space.padded_dimensions, ABSENT_BYTE);
-        let mut norm = 0.0;
+        let mut norm = ABSENT_COMPONENT;
         match vector {
             Some(vector) if space.is_quantized() => space.instruction_set.vectorize(
                 #[inline(always)]
@@ -75,17 +89,45 @@ impl MemtableVectors {
         if space.metric != Metric::Cosine {
             self.norms.push_row(&[norm]);
         }
-        self.vectors.push_row(vector.unwrap_or(residual))
+        let row = self.vectors.push_row(vector.unwrap_or(residual));
+        if space.is_quantized() && row as usize % BLOCK_ROWS == BLOCK_ROWS - 1 {
+            space.instruction_set.vectorize(
+                #[inline(always)]
+                || self.push_block(row as usize + 1 - BLOCK_ROWS..row as usize + 1, block),
+            );
+        }
+        row
+    }
+
+    #[inline(always)]
+    fn push_block(&self, rows: Range<usize>, block: &mut Vec<Line>) {
+        if let Some(norms) = self.norms.get_rows(&rows) {
+            self.block_norms.push_row(norms);
+        }
+        let byte_rows = self.byte_rows.get_rows(&rows).expect("a block lies in one chunk");
+        for width in [CodeWidth::OneBit, CodeWidth::TwoBits] {
+            block.resize(width.get_block_lines(self.space.padded_dimensions), [0; LINE_BYTES]);
+            for (lane, byte_row) in byte_rows.chunks_exact(self.space.padded_dimensions).enumerate() {
+                encode_code(width, byte_row, lane, block);
+            }
+            self.get_codes(width).push_row(block);
+        }
+    }
+
+    fn get_codes(&self, width: CodeWidth) -> &AppendBuffer<Line> {
+        if width == CodeWidth::OneBit { &self.one_bit_codes } else { &self.two_bit_codes }
     }
 
     /// Returns the vector of `row` as it was written, or `None` if the row has none or does not exist.
     pub fn get_vector(&self, row: u32) -> Option<&[f32]> {
-        self.get_stored_vector(row).and_then(filter_present)
+        self.vectors.get_row(row).and_then(filter_present)
     }
 
     /// Returns the bytes of memory that the rows occupy.
     pub fn get_heap_size(&self) -> usize {
-        self.byte_rows.get_byte_count() + self.norms.get_byte_count() + self.vectors.get_byte_count()
+        let code_bytes = self.one_bit_codes.get_byte_count() + self.two_bit_codes.get_byte_count();
+        let norm_bytes = self.norms.get_byte_count() + self.block_norms.get_byte_count();
+        code_bytes + norm_bytes + self.byte_rows.get_byte_count() + self.vectors.get_byte_count()
     }
 
     /// Returns whether byte rows bound the scores of all rows whose `push_row` happened before this call.
@@ -93,16 +135,46 @@ impl MemtableVectors {
         self.is_bounded.load(Ordering::Relaxed)
     }
 
-    /// Returns the vector of `row` or the marker of its absence, without loading it from memory.
-    #[inline(always)]
-    pub(crate) fn get_stored_vector(&self, row: u32) -> Option<&[f32]> {
-        self.vectors.get_row(row)
+    /// Returns the number of leading rows that have codes.
+    pub(crate) fn get_coded_row_count(&self) -> usize {
+        self.two_bit_codes.get_row_count() * BLOCK_ROWS
     }
 
-    /// Returns the byte row and norm of `row`, without loading them from memory.
     #[inline(always)]
-    pub(crate) fn get_byte_row(&self, row: u32) -> Option<(&[u8], &f32)> {
-        let norm = if self.space.metric == Metric::Cosine { &1.0 } else { self.norms.get_row(row)?.first()? };
-        Some((self.byte_rows.get_row(row)?, norm))
+    pub(crate) fn get_row_count(&self) -> usize {
+        self.byte_rows.get_row_count()
     }
+
+    /// Returns the vector of `row` or the marker of its absence.
+    #[inline(always)]
+    pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
+        self.vectors.get_row(row).ok_or_else(|| create_row_error(row as usize))
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_byte_row(&self, row: u32) -> Result<&[u8], Corruption> {
+        self.byte_rows.get_row(row).ok_or_else(|| create_row_error(row as usize))
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_norm(&self, row: u32) -> Result<&f32, Corruption> {
+        if self.space.metric == Metric::Cosine {
+            return Ok(&1.0);
+        }
+        self.norms.get_row(row).and_then(<[f32]>::first).ok_or_else(|| create_row_error(row as usize))
+    }
+
+    pub(crate) fn read_codes(&self, width: CodeWidth, blocks: &Range<usize>) -> Result<&[Line], Corruption> {
+        self.get_codes(width).get_rows(blocks).ok_or_else(|| create_row_error(blocks.end * BLOCK_ROWS - 1))
+    }
+
+    pub(crate) fn read_norms(&self, blocks: &Range<usize>) -> Result<&[[f32; BLOCK_ROWS]], Corruption> {
+        let norms = self.block_norms.get_rows(blocks).ok_or_else(|| create_row_error(blocks.end * BLOCK_ROWS - 1))?;
+        Ok(norms.as_chunks().0)
+    }
+}
+
+#[cold]
+fn create_row_error(row: usize) -> Corruption {
+    Corruption::new(format!("the memtable's vectors have no row {row}"))
 }

@@ -5,8 +5,8 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::candidates::Appender;
-use super::simd::{self, BlockOperations, Positions, Scores};
-use super::{Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
+use super::simd::{self, BlockOperations, Positions, Products, Scores};
+use super::{Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
 
 const LANES: usize = 8;
 
@@ -34,9 +34,16 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 }
 
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
+pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
     // SAFETY: this function requires the same target features.
-    unsafe { simd::scan_codes::<Avx2>(scan, candidates) }
+    unsafe {
+        simd::scan_codes::<Avx2, BITS, _>(
+            scan,
+            scan.query,
+            |codes, query| multiply_block::<BITS>(codes, query),
+            candidates,
+        )
+    }
 }
 
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
@@ -50,18 +57,8 @@ struct Avx2;
 impl BlockOperations for Avx2 {
     #[inline]
     #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-    unsafe fn compute_scores(
-        codes: &[CodeSlice],
-        query: &[QuerySlice],
-        norms: &Scores,
-        formula: &ScoreFormula,
-    ) -> Scores {
-        let mut products = [_mm256_setzero_si256(); 2];
-        for (lines, query) in codes.iter().zip(query) {
-            for (half, products) in products.iter_mut().enumerate() {
-                *products = _mm256_add_epi32(*products, multiply_codes(lines, half, query));
-            }
-        }
+    unsafe fn compute_scores(products: Products, norms: &Scores, formula: &ScoreFormula) -> Scores {
+        let products: [__m256i; 2] = cast(products);
         let mut halves: [__m256; 2] = cast(*norms);
         for (half, products) in halves.iter_mut().zip(products) {
             let norms = *half;
@@ -100,19 +97,23 @@ impl BlockOperations for Avx2 {
 /// Returns the dot products of `query` with the first or second 8 rows of `lines`.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn multiply_codes(lines: &CodeSlice, half: usize, query: &QuerySlice) -> __m256i {
-    // The odd fields are not shifted down, so their sum is too large by a factor of 4: at most 16 × 12 × 128.
+fn multiply_codes<const BITS: usize>(lines: &[Line], half: usize, query: &QuerySlice) -> __m256i {
+    // The odd fields are not shifted down, so their sum is too large by a factor of 2^BITS: at most 16 × 12 × 128.
     let mut sums = [_mm256_setzero_si256(); 2];
-    for (line_index, line) in lines.iter().enumerate() {
-        let low = cast(line.as_chunks::<32>().0[half]);
-        let high = _mm256_srli_epi16::<4>(low);
-        for (field, nibbles) in [low, low, high, high].into_iter().enumerate() {
-            let codes = _mm256_and_si256(nibbles, _mm256_set1_epi8(3 << (field % 2 * 2)));
-            let products = _mm256_maddubs_epi16(codes, _mm256_set1_epi32(get_query_word(query, field, line_index)));
+    for (line_index, line) in lines[..2 * BITS].iter().enumerate() {
+        let bytes = cast(line.as_chunks::<32>().0[half]);
+        for field in 0..8 / BITS {
+            let shifted = _mm256_srlv_epi32(bytes, _mm256_set1_epi32((field / 2 * 2 * BITS) as i32));
+            let codes = _mm256_and_si256(shifted, _mm256_set1_epi8(((1 << BITS) - 1) << (field % 2 * BITS)));
+            let products =
+                _mm256_maddubs_epi16(codes, _mm256_set1_epi32(get_query_word::<BITS>(query, field, line_index)));
             sums[field % 2] = _mm256_add_epi16(sums[field % 2], products);
         }
     }
-    _mm256_madd_epi16(_mm256_add_epi16(sums[0], _mm256_srai_epi16::<2>(sums[1])), _mm256_set1_epi16(1))
+    _mm256_madd_epi16(
+        _mm256_add_epi16(sums[0], _mm256_sra_epi16(sums[1], _mm_cvtsi32_si128(BITS as i32))),
+        _mm256_set1_epi16(1),
+    )
 }
 
 #[inline]
@@ -126,4 +127,16 @@ pub(super) fn multiply_bytes(byte_row: &[[u8; SLICE_DIMENSIONS]], query: &[Query
         }
     }
     cast::<_, [i32; LANES]>(sum).iter().sum()
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn multiply_block<const BITS: usize>(codes: &[Line], query: &[QuerySlice]) -> Products {
+    let mut products = [_mm256_setzero_si256(); 2];
+    for (lines, query) in codes.chunks_exact(2 * BITS).zip(query) {
+        for (half, products) in products.iter_mut().enumerate() {
+            *products = _mm256_add_epi32(*products, multiply_codes::<BITS>(lines, half, query));
+        }
+    }
+    cast(products)
 }

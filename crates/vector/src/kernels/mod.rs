@@ -1,9 +1,9 @@
 //! SIMD kernels and their selection at run time. All instruction sets give bit-identical results.
 //!
-//! Codes are stored in blocks of [`BLOCK_ROWS`] rows. A block has [`SLICE_LINES`] lines for each slice of
-//! [`SLICE_DIMENSIONS`] dimensions, and a line has 4 bytes for each row. Bits `2f..2f + 2` of byte `b` of a row in
-//! line `l` hold dimension `16f + 4l + b` of the slice. One mask and one 4-byte dot product instruction thus process
-//! 4 dimensions of 16 rows, and a query needs no lookup tables.
+//! Codes of `w` bits per dimension are stored in blocks of [`BLOCK_ROWS`] rows. A block has `2w` lines for each slice
+//! of [`SLICE_DIMENSIONS`] dimensions, and a line has 4 bytes for each row. Bit field `f` of byte `b` of a row in line
+//! `l` holds dimension `8wf + 4l + b` of the slice. One mask and one 4-byte dot product instruction thus process
+//! 4 dimensions of 16 rows.
 
 #![allow(unsafe_code)]
 
@@ -28,7 +28,6 @@ use raftsearch_blockfile::prefetch;
 pub(crate) const BLOCK_ROWS: usize = 16;
 pub(crate) const LINE_BYTES: usize = 64;
 pub(crate) const SLICE_DIMENSIONS: usize = 64;
-pub(crate) const SLICE_LINES: usize = 4;
 
 /// The most blocks in one [`CodeScan`].
 pub(crate) const MAX_SCAN_BLOCKS: usize = 64;
@@ -37,10 +36,30 @@ pub(crate) const MAX_SCAN_BLOCKS: usize = 64;
 pub(crate) const BYTE_BIAS: u8 = 128;
 
 /// How far ahead of a scan its codes are prefetched.
-pub(crate) const PREFETCH_BYTES: usize = 2048;
+pub(crate) const PREFETCH_LINES: usize = 48;
 
-pub(crate) type CodeSlice = [[u8; LINE_BYTES]; SLICE_LINES];
+pub(crate) type Line = [u8; LINE_BYTES];
 pub(crate) type QuerySlice = [i8; SLICE_DIMENSIONS];
+
+/// The bits per dimension of a code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CodeWidth {
+    OneBit = 1,
+    TwoBits = 2,
+}
+
+impl CodeWidth {
+    /// Returns the largest magnitude of a query component. With 1-bit codes, 16 products must add up within a byte.
+    pub fn get_max_query_magnitude(self) -> i8 {
+        if self == Self::OneBit { 7 } else { i8::MAX }
+    }
+
+    /// Returns the number of lines of one block.
+    #[inline(always)]
+    pub fn get_block_lines(self, padded_dimensions: usize) -> usize {
+        padded_dimensions / SLICE_DIMENSIONS * 2 * self as usize
+    }
+}
 
 /// Maps the integer dot product of a row and the query, and the row's norm, to a score.
 #[derive(Clone, Copy, Debug)]
@@ -62,8 +81,10 @@ impl ScoreFormula {
 /// The input of a scan over consecutive blocks.
 pub(crate) struct CodeScan<'a> {
     pub query: &'a [QuerySlice],
-    /// `query.len()` slices for each block.
-    pub codes: &'a [CodeSlice],
+    pub width: CodeWidth,
+    pub codes: &'a [Line],
+    /// The number of lines after `codes` that the next scan will read.
+    pub following_line_count: usize,
     /// The rows to consider in each block.
     pub masks: &'a [u16],
     /// The norms of each block, or `None` if all are 1.
@@ -77,38 +98,39 @@ pub(crate) struct CodeScan<'a> {
 
 /// One block of a [`CodeScan`].
 struct CodeBlock<'a> {
-    codes: &'a [CodeSlice],
+    codes: &'a [Line],
     mask: u16,
     norms: &'a [f32; BLOCK_ROWS],
     index: usize,
 }
 
 impl CodeScan<'_> {
-    /// Calls `visit` with the query and each block that has a row to consider, and prefetches later blocks.
+    /// Calls `visit` with `query` and each block that has a row to consider, and prefetches later blocks. `BITS` equals
+    /// `self.width`, and `query` has one element for each slice.
     #[inline(always)]
-    fn visit_blocks(&self, mut visit: impl FnMut(&[QuerySlice], CodeBlock<'_>)) {
+    fn visit_blocks<const BITS: usize, Q: Copy>(&self, query: &[Q], mut visit: impl FnMut(&[Q], CodeBlock<'_>)) {
         // The constant length lets the compiler keep a query of one slice in registers.
-        match *self.query {
-            [slice] => self.visit_blocks_with(&[slice], &mut visit),
-            _ => self.visit_blocks_with(self.query, &mut visit),
+        match *query {
+            [slice] => self.visit_blocks_with::<BITS, Q>(&[slice], &mut visit),
+            _ => self.visit_blocks_with::<BITS, Q>(query, &mut visit),
         }
     }
 
     #[inline(always)]
-    fn visit_blocks_with(&self, query: &[QuerySlice], visit: &mut impl FnMut(&[QuerySlice], CodeBlock<'_>)) {
-        let (all_codes, all_norms) = (self.codes, self.norms);
-        for (block_index, &mask) in self.masks.iter().enumerate() {
-            let first_slice = block_index * query.len();
-            let ahead = first_slice + PREFETCH_BYTES / size_of::<CodeSlice>();
-            for slice_index in ahead..ahead + query.len() {
-                if let Some(slice) = all_codes.get(slice_index) {
-                    slice.iter().for_each(|line| prefetch(line.as_ptr()));
+    fn visit_blocks_with<const BITS: usize, Q>(&self, query: &[Q], visit: &mut impl FnMut(&[Q], CodeBlock<'_>)) {
+        let block_lines = query.len() * 2 * BITS;
+        let mut prefetch_line = PREFETCH_LINES;
+        let prefetch_end = self.codes.len() + self.following_line_count;
+        for (index, (codes, &mask)) in self.codes.chunks_exact(block_lines).zip(self.masks).enumerate() {
+            for _ in query {
+                if prefetch_line < prefetch_end {
+                    (0..2 * BITS).for_each(|line| prefetch(self.codes.as_ptr().wrapping_add(prefetch_line + line)));
                 }
+                prefetch_line += 2 * BITS;
             }
             if mask != 0 {
-                let codes = &all_codes[first_slice..][..query.len()];
-                let norms = all_norms.map_or(&[1.0; BLOCK_ROWS], |norms| &norms[block_index]);
-                visit(query, CodeBlock { codes, mask, norms, index: block_index });
+                let norms = self.norms.map_or(&[1.0; BLOCK_ROWS], |norms| &norms[index]);
+                visit(query, CodeBlock { codes, mask, norms, index });
             }
         }
     }
@@ -117,8 +139,8 @@ impl CodeScan<'_> {
 /// Returns the 4 query components that multiply bit field `field` of line `line`.
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 #[inline(always)]
-fn get_query_word(query: &QuerySlice, field: usize, line: usize) -> i32 {
-    bytemuck::cast(query.as_chunks::<4>().0[field * SLICE_LINES + line])
+fn get_query_word<const BITS: usize>(query: &QuerySlice, field: usize, line: usize) -> i32 {
+    bytemuck::cast(query.as_chunks::<4>().0[field * 2 * BITS + line])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,18 +160,18 @@ pub struct InstructionSet(Level);
 
 /// Calls the function of the module that belongs to an [`InstructionSet`].
 macro_rules! dispatch {
-    ($instruction_set:expr, $function:ident($($argument:expr),*)) => {
+    ($instruction_set:expr, $function:ident$(::<$bits:literal>)?($($argument:expr),*)) => {
         match $instruction_set.0 {
-            Level::Scalar => scalar::$function($($argument),*),
+            Level::Scalar => scalar::$function$(::<$bits>)?($($argument),*),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `iterate_supported` creates this level only if the CPU has the module's target features.
-            Level::Avx2 => unsafe { avx2::$function($($argument),*) },
+            Level::Avx2 => unsafe { avx2::$function$(::<$bits>)?($($argument),*) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: as above.
-            Level::Avx512 => unsafe { avx512::$function($($argument),*) },
+            Level::Avx512 => unsafe { avx512::$function$(::<$bits>)?($($argument),*) },
             #[cfg(target_arch = "aarch64")]
             // SAFETY: as above.
-            Level::Neon => unsafe { neon::$function($($argument),*) },
+            Level::Neon => unsafe { neon::$function$(::<$bits>)?($($argument),*) },
         }
     };
 }
@@ -182,7 +204,10 @@ impl InstructionSet {
 
     /// Appends the rows of `scan` whose score reaches its threshold to `candidates`.
     pub(crate) fn scan_codes(self, scan: &CodeScan<'_>, candidates: &mut Candidates) {
-        dispatch!(self, scan_codes(scan, candidates))
+        match scan.width {
+            CodeWidth::OneBit => dispatch!(self, scan_codes::<1>(scan, candidates)),
+            CodeWidth::TwoBits => dispatch!(self, scan_codes::<2>(scan, candidates)),
+        }
     }
 
     /// Returns the dot product of `byte_row` and `query`, which have equal lengths.

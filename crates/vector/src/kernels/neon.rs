@@ -5,8 +5,8 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 use super::candidates::Appender;
-use super::simd::{self, BlockOperations, Positions, Scores};
-use super::{Candidates, CodeScan, CodeSlice, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
+use super::simd::{self, BlockOperations, Positions, Products, Scores};
+use super::{Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
 
 const LANES: usize = 4;
 
@@ -31,9 +31,16 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 }
 
 #[target_feature(enable = "neon")]
-pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
+pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
     // SAFETY: this function requires the same target features.
-    unsafe { simd::scan_codes::<Neon>(scan, candidates) }
+    unsafe {
+        simd::scan_codes::<Neon, BITS, _>(
+            scan,
+            scan.query,
+            |codes, query| multiply_block::<BITS>(codes, query),
+            candidates,
+        )
+    }
 }
 
 #[target_feature(enable = "neon")]
@@ -47,18 +54,10 @@ struct Neon;
 impl BlockOperations for Neon {
     #[inline]
     #[target_feature(enable = "neon")]
-    unsafe fn compute_scores(
-        codes: &[CodeSlice],
-        query: &[QuerySlice],
-        norms: &Scores,
-        formula: &ScoreFormula,
-    ) -> Scores {
+    unsafe fn compute_scores(products: Products, norms: &Scores, formula: &ScoreFormula) -> Scores {
         let mut quarters: [float32x4_t; 4] = cast(*norms);
-        for (index, quarter) in quarters.iter_mut().enumerate() {
-            let (norms, mut products) = (*quarter, vdupq_n_s32(0));
-            for (lines, query) in codes.iter().zip(query) {
-                products = vpadalq_s16(products, multiply_codes(lines, index, query));
-            }
+        for (quarter, products) in quarters.iter_mut().zip(cast::<_, [int32x4_t; 4]>(products)) {
+            let norms = *quarter;
             let mut scores = vmulq_n_f32(vcvtq_f32_s32(products), formula.product_weight);
             scores = vaddq_f32(scores, vdupq_n_f32(formula.norm_weight));
             scores = vaddq_f32(scores, vmulq_n_f32(norms, formula.squared_norm_weight));
@@ -95,14 +94,14 @@ impl BlockOperations for Neon {
 /// Returns two partial dot products of `query` with each of 4 rows of `lines`.
 #[inline]
 #[target_feature(enable = "neon")]
-fn multiply_codes(lines: &CodeSlice, quarter: usize, query: &QuerySlice) -> int16x8_t {
+fn multiply_codes<const BITS: usize>(lines: &[Line], quarter: usize, query: &QuerySlice) -> int16x8_t {
     let (mut low_sums, mut high_sums) = (vdupq_n_s16(0), vdupq_n_s16(0));
-    for (line_index, line) in lines.iter().enumerate() {
+    for (line_index, line) in lines[..2 * BITS].iter().enumerate() {
         let bytes = cast(line.as_chunks::<16>().0[quarter]);
-        let fields = [bytes, vshrq_n_u8::<2>(bytes), vshrq_n_u8::<4>(bytes), vshrq_n_u8::<6>(bytes)];
-        for (field, shifted) in fields.into_iter().enumerate() {
-            let codes = vreinterpretq_s8_u8(vandq_u8(shifted, vdupq_n_u8(3)));
-            let components = vreinterpretq_s8_s32(vdupq_n_s32(get_query_word(query, field, line_index)));
+        for field in 0..8 / BITS {
+            let shifted = vshlq_u8(bytes, vdupq_n_s8(-((field * BITS) as i8)));
+            let codes = vreinterpretq_s8_u8(vandq_u8(shifted, vdupq_n_u8((1 << BITS) - 1)));
+            let components = vreinterpretq_s8_s32(vdupq_n_s32(get_query_word::<BITS>(query, field, line_index)));
             low_sums = vmlal_s8(low_sums, vget_low_s8(codes), vget_low_s8(components));
             high_sums = vmlal_high_s8(high_sums, codes, components);
         }
@@ -120,4 +119,16 @@ pub(super) fn multiply_bytes(byte_row: &[[u8; SLICE_DIMENSIONS]], query: &[Query
         }
     }
     vaddvq_s32(sum)
+}
+
+#[inline]
+#[target_feature(enable = "neon")]
+fn multiply_block<const BITS: usize>(codes: &[Line], query: &[QuerySlice]) -> Products {
+    let mut products = [vdupq_n_s32(0); 4];
+    for (lines, query) in codes.chunks_exact(2 * BITS).zip(query) {
+        for (quarter, products) in products.iter_mut().enumerate() {
+            *products = vpadalq_s16(*products, multiply_codes::<BITS>(lines, quarter, query));
+        }
+    }
+    cast(products)
 }

@@ -6,14 +6,15 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
 }
 
-pub(super) fn scan_codes(scan: &CodeScan<'_>, candidates: &mut Candidates) {
-    scan.visit_blocks(|query, block| {
+pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
+    scan.visit_blocks::<BITS, _>(scan.query, |query, block| {
         for lane in (0..BLOCK_ROWS).filter(|lane| block.mask >> lane & 1 == 1) {
             let mut product = 0;
-            for (lines, query) in block.codes.iter().zip(query) {
+            for (lines, query) in block.codes.chunks_exact(2 * BITS).zip(query) {
                 for (dimension, &component) in query.iter().enumerate() {
-                    let (field, line, byte) = (dimension / 16, dimension / 4 % 4, dimension % 4);
-                    product += i32::from(lines[line][lane * 4 + byte] >> (2 * field) & 3) * i32::from(component);
+                    let (field, line, byte) = (dimension / (8 * BITS), dimension / 4 % (2 * BITS), dimension % 4);
+                    product += i32::from(lines[line][lane * 4 + byte] >> (BITS * field) & ((1 << BITS) - 1))
+                        * i32::from(component);
                 }
             }
             let score = scan.formula.evaluate(product, block.norms[lane]);

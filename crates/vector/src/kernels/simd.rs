@@ -7,22 +7,20 @@ use std::array;
 use std::mem::MaybeUninit;
 
 use super::candidates::Appender;
-use super::{BLOCK_ROWS, Candidates, CodeScan, CodeSlice, MAX_SCAN_BLOCKS, QuerySlice, ScoreFormula, scalar};
+use super::{BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, scalar};
 
+pub(super) type Products = [i32; BLOCK_ROWS];
 pub(super) type Scores = [f32; BLOCK_ROWS];
 pub(super) type Positions = [u32; BLOCK_ROWS];
+
+static LANE_INDEXES: Positions = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
 /// The operations on one block that an instruction set provides.
 ///
 /// Safety of every method: the CPU supports the instruction set.
 pub(super) trait BlockOperations {
-    /// Returns `formula` of the dot product of `query` with each row of `codes`.
-    unsafe fn compute_scores(
-        codes: &[CodeSlice],
-        query: &[QuerySlice],
-        norms: &Scores,
-        formula: &ScoreFormula,
-    ) -> Scores;
+    /// Evaluates `formula` in each lane.
+    unsafe fn compute_scores(products: Products, norms: &Scores, formula: &ScoreFormula) -> Scores;
 
     /// Returns one bit for each score that is at least `minimum`.
     unsafe fn compare_scores(scores: &Scores, minimum: f32) -> u16;
@@ -31,21 +29,29 @@ pub(super) trait BlockOperations {
     unsafe fn append_masked(appender: &mut Appender<'_>, mask: u16, scores: &Scores, positions: &Positions);
 }
 
+/// `multiply` returns the dot product of each row of a block with `query`, which is derived from `scan.query`.
+///
 /// # Safety
 /// The CPU supports the instruction set of `T`.
 #[inline(always)]
-pub(super) unsafe fn scan_codes<T: BlockOperations>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
+pub(super) unsafe fn scan_codes<T: BlockOperations, const BITS: usize, Q: Copy>(
+    scan: &CodeScan<'_>,
+    query: &[Q],
+    multiply: impl Fn(&[Line], &[Q]) -> Products,
+    candidates: &mut Candidates,
+) {
     #[repr(align(64))]
     struct AlignedScores([MaybeUninit<Scores>; MAX_SCAN_BLOCKS]);
     let mut block_scores = AlignedScores([MaybeUninit::uninit(); MAX_SCAN_BLOCKS]);
     let mut masks = [0; MAX_SCAN_BLOCKS];
     let mut selected_blocks = 0u64;
     let (formula, threshold) = (scan.formula, scan.threshold);
-    scan.visit_blocks(
+    scan.visit_blocks::<BITS, Q>(
+        query,
         #[inline(always)]
         |query, block| {
             // SAFETY: guaranteed by the caller.
-            let scores = unsafe { T::compute_scores(block.codes, query, block.norms, &formula) };
+            let scores = unsafe { T::compute_scores(multiply(block.codes, query), block.norms, &formula) };
             // SAFETY: as above.
             let mask = block.mask & unsafe { T::compare_scores(&scores, threshold) };
             block_scores.0[block.index].write(scores);
@@ -58,7 +64,7 @@ pub(super) unsafe fn scan_codes<T: BlockOperations>(scan: &CodeScan<'_>, candida
         let index = selected_blocks.trailing_zeros() as usize;
         selected_blocks &= selected_blocks - 1;
         let first_position = scan.first_position + (index * BLOCK_ROWS) as u32;
-        let positions = array::from_fn(|lane| first_position + lane as u32);
+        let positions = array::from_fn(|lane| first_position.wrapping_add(LANE_INDEXES[lane]));
         // SAFETY: the scores of a selected block are initialized, and the appender has room for every row.
         unsafe { T::append_masked(&mut appender, masks[index], block_scores.0[index].assume_init_ref(), &positions) };
     }

@@ -10,27 +10,32 @@ const SCALAR: InstructionSet = InstructionSet(Level::Scalar);
 const SLICE_COUNTS: [usize; 5] = [1, 2, 6, 13, 64];
 
 /// Returns a random query, and the two that are most likely to overflow an accumulator.
-fn generate_queries(random: &mut StdRng, slice_count: usize) -> [Vec<QuerySlice>; 3] {
-    let random_query = (0..slice_count).map(|_| array::from_fn(|_| random.random_range(-127..=127))).collect();
-    [random_query, vec![[127; SLICE_DIMENSIONS]; slice_count], vec![[-127; SLICE_DIMENSIONS]; slice_count]]
+fn generate_queries(random: &mut StdRng, slice_count: usize, max: i8) -> [Vec<QuerySlice>; 3] {
+    let random_query = (0..slice_count).map(|_| array::from_fn(|_| random.random_range(-max..=max))).collect();
+    [random_query, vec![[max; SLICE_DIMENSIONS]; slice_count], vec![[-max; SLICE_DIMENSIONS]; slice_count]]
 }
 
 #[test]
 fn scan_codes_equals_the_reference() {
     let random = &mut StdRng::seed_from_u64(1);
-    for slice_count in SLICE_COUNTS {
+    for (slice_count, width) in
+        SLICE_COUNTS.into_iter().flat_map(|count| [(count, CodeWidth::OneBit), (count, CodeWidth::TwoBits)])
+    {
+        let block_lines = width.get_block_lines(slice_count * SLICE_DIMENSIONS);
         let mut masks: Vec<u16> = (0..40).map(|_| random.random()).collect();
         masks[..2].copy_from_slice(&[u16::MAX, 0]);
-        let mut codes: Vec<CodeSlice> = (0..masks.len() * slice_count).map(|_| random.random()).collect();
-        codes[..slice_count].fill([[u8::MAX; LINE_BYTES]; SLICE_LINES]);
+        let mut codes: Vec<Line> = (0..masks.len() * block_lines).map(|_| random.random()).collect();
+        codes[..block_lines].fill([u8::MAX; LINE_BYTES]);
         let mut norms: Vec<[f32; BLOCK_ROWS]> = masks.iter().map(|_| random.random()).collect();
         norms[2] = [f32::NAN; BLOCK_ROWS];
         let formula = ScoreFormula { product_weight: 0.01, norm_weight: 0.3, squared_norm_weight: -0.5, constant: 0.1 };
-        for query in &generate_queries(random, slice_count) {
+        for query in &generate_queries(random, slice_count, width.get_max_query_magnitude()) {
             for norms in [None, Some(&norms[..])] {
                 let mut scan = CodeScan {
                     query,
+                    width,
                     codes: &codes,
+                    following_line_count: 0,
                     masks: &masks,
                     norms,
                     formula,
@@ -43,7 +48,7 @@ fn scan_codes_equals_the_reference() {
                     for instruction_set in InstructionSet::iterate_supported() {
                         let mut actual = Candidates::default();
                         instruction_set.scan_codes(&scan, &mut actual);
-                        assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices");
+                        assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices, {width:?}");
                     }
                     scan.threshold = expected.get_scores()[expected.len() / 2];
                 }
@@ -58,7 +63,7 @@ fn multiply_bytes_equals_the_reference() {
     for slice_count in SLICE_COUNTS {
         let length = slice_count * SLICE_DIMENSIONS;
         for byte_row in [random.random_iter().take(length).collect(), vec![u8::MAX; length]] {
-            for query in generate_queries(random, slice_count) {
+            for query in generate_queries(random, slice_count, i8::MAX) {
                 for instruction_set in InstructionSet::iterate_supported() {
                     let actual = instruction_set.multiply_bytes(&byte_row, &query);
                     assert_eq!(actual, SCALAR.multiply_bytes(&byte_row, &query), "{instruction_set}");

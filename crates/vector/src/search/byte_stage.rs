@@ -5,9 +5,10 @@ use raftsearch_blockfile::prefetch;
 use super::query::QueryForms;
 use super::row_mask::iterate_set_bits;
 use super::selection::find_cutoff;
+use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, RowFilter, prefetch_slice};
 use crate::encoding::ABSENT_BYTE;
-use crate::kernels::InstructionSet;
+use crate::kernels::{CodeWidth, InstructionSet};
 use crate::space::VectorSpace;
 
 /// Loops collect a mask of this many rows before they move any, for the reason given in `kernels::simd`.
@@ -25,11 +26,11 @@ pub(super) struct RowReference {
 }
 
 /// A row that awaits its bounds.
-pub(super) struct PendingRow<'a> {
-    pub reference: RowReference,
-    pub byte_row: &'a [u8],
-    pub norm: &'a f32,
-    pub form_index: u32,
+struct PendingRow<'a> {
+    reference: RowReference,
+    byte_row: &'a [u8],
+    norm: &'a f32,
+    form_index: u32,
 }
 
 /// Bounds the scores of rows in prefetched batches, and keeps those that may be among the best.
@@ -76,17 +77,38 @@ impl<'a> ByteStage<'a> {
         self.threshold
     }
 
+    /// Returns a lower bound of the best `limit / 2` rows. Call it directly after [`Self::raise_threshold`].
+    pub fn compute_half_threshold(&self) -> f32 {
+        self.find_lower_bound(self.limit.div_ceil(2))
+    }
+
+    fn find_lower_bound(&self, count: usize) -> f32 {
+        self.instruction_set.vectorize(
+            #[inline(always)]
+            || find_cutoff(&self.lower_bounds, count, count / 16),
+        )
+    }
+
     #[inline(always)]
-    pub fn push_row(&mut self, row: PendingRow<'a>) {
-        prefetch_slice(row.byte_row);
-        prefetch(row.norm);
-        self.batch.push(row);
+    pub fn push_row(
+        &mut self,
+        source: &Source<'a>,
+        row: u32,
+        norm: &'a f32,
+        form_index: u32,
+    ) -> Result<(), SourceCorruption> {
+        let byte_row = source.read_byte_row(row)?;
+        prefetch_slice(byte_row);
+        prefetch(norm);
+        let reference = RowReference { source: source.tag, source_index: source.index, row };
+        self.batch.push(PendingRow { reference, byte_row, norm, form_index });
         if self.batch.len() == self.batch_length {
             self.bound_batch();
             if self.survivors.len() >= self.prune_length {
                 self.raise_threshold();
             }
         }
+        Ok(())
     }
 
     /// Derives the threshold from all pushed rows, and removes the survivors below it.
@@ -95,11 +117,7 @@ impl<'a> ByteStage<'a> {
         if let Some(filter) = self.row_filter {
             self.retain_survivors(self.accepted_count, |_, reference| filter(reference.source, reference.row));
         }
-        let cutoff = self.instruction_set.vectorize(
-            #[inline(always)]
-            || find_cutoff(&self.lower_bounds, self.limit, self.limit / 16),
-        );
-        self.threshold = self.threshold.max(cutoff);
+        self.threshold = self.threshold.max(self.find_lower_bound(self.limit));
         let threshold = self.threshold;
         self.retain_survivors(0, |upper_bound, _| upper_bound >= threshold);
         self.accepted_count = self.survivors.len();
@@ -134,10 +152,10 @@ impl<'a> ByteStage<'a> {
         let mask = instruction_set.vectorize(
             #[inline(always)]
             || {
-                let (mut mask, mut form_index, mut form) = (0, 0, forms.get_form(0));
+                let (mut mask, mut form_index, mut form) = (0, 0, forms.get_form(0, CodeWidth::TwoBits));
                 for (index, (row, bounds)) in batch.iter().zip(&mut bounds).enumerate() {
                     if row.form_index != form_index {
-                        (form_index, form) = (row.form_index, forms.get_form(row.form_index));
+                        (form_index, form) = (row.form_index, forms.get_form(row.form_index, CodeWidth::TwoBits));
                     }
                     let (query, formulas) = form;
                     let product = instruction_set.multiply_bytes(row.byte_row, query) - formulas.byte_bias;

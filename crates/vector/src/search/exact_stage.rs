@@ -1,5 +1,6 @@
 //! The last stage: exact scores of vectors.
 
+use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, RowFilter, VectorHit, prefetch_slice};
 use crate::space::{VectorSpace, compute_score, compute_squared_norm, filter_present};
 
@@ -42,12 +43,14 @@ impl<'a> ExactStage<'a> {
     }
 
     #[inline(always)]
-    pub fn push_row(&mut self, source: u32, row: u32, stored_vector: &'a [f32]) {
+    pub fn push_row(&mut self, source: &Source<'a>, row: u32) -> Result<(), SourceCorruption> {
+        let stored_vector = source.read_stored_vector(row)?;
         prefetch_slice(stored_vector);
-        self.batch.push((source, row, stored_vector));
+        self.batch.push((source.tag, row, stored_vector));
         if self.batch.len() == self.batch_length {
             self.score_batch();
         }
+        Ok(())
     }
 
     /// Returns the best `limit` hits and all that tie with the last of them.

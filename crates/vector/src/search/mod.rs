@@ -1,21 +1,26 @@
 //! One top-k search over many segments and memtables.
 
+mod block_run;
 mod byte_stage;
 mod code_stage;
 mod exact_stage;
 mod query;
 mod row_mask;
 mod selection;
+mod source;
 
-use std::fmt;
 use std::ops::Range;
 
-use byte_stage::{ByteStage, PendingRow, RowReference};
-use code_stage::{BlockRun, CodeStage, QueuedRun};
+use block_run::BlockRun;
+use byte_stage::{ByteStage, RowReference};
+use code_stage::CodeStage;
 use exact_stage::ExactStage;
 use query::QueryForms;
-use raftsearch_blockfile::{Corruption, prefetch};
+use raftsearch_blockfile::prefetch;
+use raftsearch_model::Metric;
 use row_mask::{RowMask, visit_set_bits};
+pub use source::SourceCorruption;
+use source::{Source, Storage};
 
 use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
 use crate::memtable::MemtableVectors;
@@ -25,8 +30,8 @@ use crate::space::VectorSpace;
 /// The most bytes of rows that are prefetched before they are scored. They must stay in the L1 cache.
 const BATCH_BYTES: usize = 16 << 10;
 
-/// A block of codes is as large as this many byte rows, so sparser rows skip the codes.
-const BYTE_ROWS_PER_BLOCK: usize = BLOCK_ROWS / 4;
+/// A memtable is scanned by codes if at least one in this many rows matches.
+const MAX_MEMTABLE_SPARSITY: usize = 8;
 
 /// Tells whether the row with this source tag and number may be a hit.
 pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
@@ -42,44 +47,17 @@ pub struct VectorHit {
     pub score: f64,
 }
 
-/// A source of a search is damaged.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SourceCorruption {
-    /// The tag with which the source was added.
-    pub source: u32,
-    /// The defect.
-    pub corruption: Corruption,
-}
-
-impl fmt::Display for SourceCorruption {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.corruption.fmt(formatter)
-    }
-}
-
-impl std::error::Error for SourceCorruption {}
-
-impl SourceCorruption {
-    fn tag_with(source: u32) -> impl Fn(Corruption) -> Self {
-        move |corruption| Self { source, corruption }
-    }
-}
-
 /// The number of rows that a search has read at each precision.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SearchCounters {
     /// Matching rows whose codes were scanned.
     pub code_count: usize,
+    /// Those of them that were scanned by their 1-bit instead of their 2-bit codes.
+    pub one_bit_code_count: usize,
     /// Rows whose byte row was read.
     pub byte_row_count: usize,
     /// Rows whose vector was read.
     pub vector_count: usize,
-}
-
-#[derive(Clone, Copy)]
-enum Source<'a> {
-    Segment(&'a SegmentVectors),
-    Memtable(&'a MemtableVectors),
 }
 
 /// Finds the best rows of any number of sources under one threshold. All sources belong to the search's space.
@@ -95,7 +73,7 @@ pub struct VectorSearch<'a> {
 
 impl<'a> VectorSearch<'a> {
     /// Starts a search for the `limit` rows that are most similar to `query`, whose components must be finite. Unless
-    /// `exact` is set, about 0.5% of them are missed in favor of the next best.
+    /// `exact` is set, about 1% of them are missed in favor of the next best.
     ///
     /// # Panics
     /// If the length of `query` differs from the space's dimensions.
@@ -110,7 +88,7 @@ impl<'a> VectorSearch<'a> {
                     space,
                     limit,
                     sources: Vec::with_capacity(64),
-                    code_stage: CodeStage::default(),
+                    code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
                     exact_stage: ExactStage::new(space, query, limit),
                 }
@@ -144,26 +122,15 @@ impl<'a> VectorSearch<'a> {
         if rows.is_empty() || self.limit == 0 {
             return Ok(());
         }
-        segment.check_rows(&rows).map_err(SourceCorruption::tag_with(source))?;
-        self.sources.push(Source::Segment(segment));
-        let mask = RowMask { first_row: rows.start, words: mask };
-        self.space.instruction_set.vectorize(
-            #[inline(always)]
-            || {
-                let mut start = rows.start;
-                while start < rows.end {
-                    let (kind, partition_end) = segment.find_partition(start);
-                    let group_end = (start | (GROUP_ROWS as u32 - 1)).saturating_add(1);
-                    let end = rows.end.min(partition_end).min(group_end);
-                    self.add_run(source, segment, start..end, kind, mask)?;
-                    start = end;
-                }
-                Ok(())
-            },
-        )
+        let source = self.push_source(source, Storage::Segment(segment));
+        source.tag_error(segment.check_rows(&rows))?;
+        self.add_range(source, rows.clone(), RowMask { first_row: rows.start, words: mask }, |row| {
+            segment.find_partition(row)
+        })
     }
 
-    /// Adds `rows` of `memtable`, whose hits get the tag `source`. The rows are distinct.
+    /// Adds `rows` of `memtable`, whose hits get the tag `source`. The rows are distinct. A large share of a memtable
+    /// is searched faster if the upper bound of the iterator's `size_hint` reveals it.
     pub fn add_memtable(
         &mut self,
         source: u32,
@@ -173,18 +140,26 @@ impl<'a> VectorSearch<'a> {
         if self.limit == 0 {
             return Ok(());
         }
-        let source_index = self.sources.len() as u32;
-        self.sources.push(Source::Memtable(memtable));
+        let source = self.push_source(source, Storage::Memtable(memtable));
         let mut rows = rows.into_iter();
-        match &mut self.byte_stage {
-            Some(byte_stage) if memtable.is_bounded() => rows.try_for_each(|row| {
-                let (byte_row, norm) = memtable.get_byte_row(row).ok_or_else(|| create_row_error(source, row))?;
-                let reference = RowReference { source, source_index, row };
-                byte_stage.push_row(PendingRow { reference, byte_row, norm, form_index: 0 });
-                Ok(())
-            }),
-            _ => rows.try_for_each(|row| Source::Memtable(memtable).push_exact(source, row, &mut self.exact_stage)),
+        let Some(byte_stage) = self.byte_stage.as_mut().filter(|_| memtable.is_bounded()) else {
+            return rows.try_for_each(|row| self.exact_stage.push_row(&source, row));
+        };
+        let mut push_row = |row| byte_stage.push_row(&source, row, source.tag_error(memtable.read_norm(row))?, 0);
+        let max_count = rows.size_hint().1.unwrap_or(0);
+        if max_count < 4 * BLOCK_ROWS || max_count < memtable.get_row_count() / MAX_MEMTABLE_SPARSITY {
+            return rows.try_for_each(push_row);
         }
+        let coded_row_count = memtable.get_coded_row_count() as u32;
+        let mut words = vec![0u64; coded_row_count.div_ceil(64) as usize];
+        for row in rows {
+            match row < coded_row_count {
+                true => words[row as usize / 64] |= 1 << (row % 64),
+                false => push_row(row)?,
+            }
+        }
+        let kind = if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
+        self.add_range(source, 0..coded_row_count, RowMask { first_row: 0, words: Some(&words) }, |_| (kind, u32::MAX))
     }
 
     /// Returns the best `limit` rows that have a vector and all that tie with the last of them, ordered by descending
@@ -198,90 +173,97 @@ impl<'a> VectorSearch<'a> {
         if self.sources.is_empty() {
             return Ok(Default::default());
         }
+        let mut one_bit_code_count = 0;
         if let Some(byte_stage) = &mut self.byte_stage {
-            self.code_stage.scan_runs(self.space.instruction_set, self.limit, byte_stage)?;
-            for RowReference { source, source_index, row } in byte_stage.finish() {
-                self.sources[source_index as usize].push_exact(source, row, &mut self.exact_stage)?;
+            one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
+            for RowReference { source_index, row, .. } in byte_stage.finish() {
+                self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
             }
         }
         let hits = self.exact_stage.take_hits();
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
+            one_bit_code_count,
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };
         Ok((hits, counters))
     }
 
-    /// Passes `rows`, which lie in one partition and group of the last source, to the cheapest stage that suits them.
+    #[inline(always)]
+    fn push_source(&mut self, tag: u32, storage: Storage<'a>) -> Source<'a> {
+        let source = Source { storage, tag, index: self.sources.len() as u32 };
+        self.sources.push(source);
+        source
+    }
+
+    /// Splits `rows` into runs. `find_partition` returns the kind and the end of a row's partition.
+    #[inline(always)]
+    fn add_range(
+        &mut self,
+        source: Source<'a>,
+        rows: Range<u32>,
+        mask: RowMask<'_>,
+        find_partition: impl Fn(u32) -> (PartitionKind, u32),
+    ) -> Result<(), SourceCorruption> {
+        self.space.instruction_set.vectorize(
+            #[inline(always)]
+            || {
+                let mut start = rows.start;
+                while start < rows.end {
+                    let (kind, partition_end) = find_partition(start);
+                    let group_end = (start | (GROUP_ROWS as u32 - 1)).saturating_add(1);
+                    let end = rows.end.min(partition_end).min(group_end);
+                    self.add_run(source, start..end, kind, mask)?;
+                    start = end;
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Passes `rows`, which lie in one partition and group, to the cheapest stage that suits them.
     #[inline(always)]
     fn add_run(
         &mut self,
-        source: u32,
-        segment: &'a SegmentVectors,
+        source: Source<'a>,
         rows: Range<u32>,
         kind: PartitionKind,
         mask: RowMask<'_>,
     ) -> Result<(), SourceCorruption> {
-        let tag_error = SourceCorruption::tag_with(source);
+        let blocks = rows.start as usize / BLOCK_ROWS..(rows.end as usize).div_ceil(BLOCK_ROWS);
         let block_masks = &mut self.code_stage.block_masks;
         let masks_start = block_masks.len();
         let match_count = mask.append_block_masks(&rows, block_masks);
-        let blocks = rows.start as usize / BLOCK_ROWS..(rows.end as usize).div_ceil(BLOCK_ROWS);
-        let first_row = (blocks.start * BLOCK_ROWS) as u32;
         match &mut self.byte_stage {
             _ if match_count == 0 => {}
             Some(byte_stage) if kind != PartitionKind::Exact => {
-                let form_index = match kind {
-                    PartitionKind::Centered(index) => {
-                        byte_stage.forms.add_center(segment.read_center(index).map_err(&tag_error)?)
+                let form_index = match (kind, source.storage) {
+                    (PartitionKind::Centered(index), Storage::Segment(segment)) => {
+                        byte_stage.forms.add_center(source.tag_error(segment.read_center(index))?)
                     }
                     _ => 0,
                 };
-                let norms = (kind != PartitionKind::Unit)
-                    .then(|| segment.read_norms(&blocks))
-                    .transpose()
-                    .map_err(&tag_error)?;
-                let start = RowReference { source, source_index: self.sources.len() as u32 - 1, row: first_row };
-                let run = BlockRun { segment, start, form_index, norms };
-                if kind == PartitionKind::BytesOnly || match_count <= blocks.len() * BYTE_ROWS_PER_BLOCK / 4 {
-                    visit_set_bits(&block_masks[masks_start..], |offset| run.push_row(offset, byte_stage))?;
-                } else {
-                    let masks = (match_count < GROUP_ROWS).then_some(masks_start..block_masks.len());
-                    let are_masks_needed = masks.is_some();
-                    let codes = segment.read_codes(&blocks).map_err(&tag_error)?;
-                    self.code_stage.runs.push(QueuedRun { run, codes, masks });
-                    self.code_stage.row_count += match_count;
-                    if are_masks_needed {
-                        return Ok(());
-                    }
+                let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
+                let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
+                // Reading one byte row costs about as much as scanning one block.
+                if kind != PartitionKind::BytesOnly && match_count > run.blocks.len() {
+                    self.code_stage.push_run(run);
+                    return Ok(());
                 }
+                visit_set_bits(
+                    &block_masks[masks_start..],
+                    #[inline(always)]
+                    |offset| run.push_row(offset, byte_stage),
+                )?;
             }
             _ => visit_set_bits(&block_masks[masks_start..], |offset| {
-                Source::Segment(segment).push_exact(source, first_row + offset, &mut self.exact_stage)
+                self.exact_stage.push_row(&source, (blocks.start * BLOCK_ROWS) as u32 + offset)
             })?,
         }
         block_masks.truncate(masks_start);
         Ok(())
     }
-}
-
-impl<'a> Source<'a> {
-    /// Passes `row` to `exact_stage` under the source's `tag`.
-    #[inline(always)]
-    fn push_exact(self, tag: u32, row: u32, exact_stage: &mut ExactStage<'a>) -> Result<(), SourceCorruption> {
-        let stored_vector = match self {
-            Self::Segment(segment) => segment.read_stored_vector(row).map_err(SourceCorruption::tag_with(tag))?,
-            Self::Memtable(memtable) => memtable.get_stored_vector(row).ok_or_else(|| create_row_error(tag, row))?,
-        };
-        exact_stage.push_row(tag, row, stored_vector);
-        Ok(())
-    }
-}
-
-#[cold]
-fn create_row_error(source: u32, row: u32) -> SourceCorruption {
-    SourceCorruption { source, corruption: Corruption::new(format!("the memtable's vectors have no row {row}")) }
 }
 
 /// Starts loading `values`, which normally begin at a cache line.

@@ -8,14 +8,17 @@
 
 use raftsearch_model::Metric;
 
-use crate::encoding::{BYTE_DEVIATION, CODE_ERROR, CODE_GAIN, prepare_vector, round_to_byte};
-use crate::kernels::{BYTE_BIAS, QuerySlice, SLICE_DIMENSIONS, ScoreFormula};
+use crate::encoding::{BYTE_DEVIATION, get_code_model, prepare_vector, round_to_byte};
+use crate::kernels::{BYTE_BIAS, CodeWidth, QuerySlice, SLICE_DIMENSIONS, ScoreFormula};
 use crate::rotation::rotate_vector;
 use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 
 /// The margin of a code's estimate, in standard deviations. A row whose score equals the final threshold is missed
 /// with a probability of 2.3%, and a better row much less often.
 const CODE_MARGIN: f32 = 2.0;
+
+/// The margin that the worse half of the best rows keeps: each is missed with a probability of at most 8%.
+const MIN_CODE_MARGIN: f32 = 1.4;
 
 /// The margin of a byte row's estimate, in standard deviations.
 const BYTE_MARGIN: f32 = 3.5;
@@ -28,13 +31,37 @@ const UNDERFLOW_ERROR: f32 = 1e-30;
 
 /// The formulas for the rows of one center.
 pub(super) struct Bounds {
-    /// The upper bound from a code.
-    pub code_upper: ScoreFormula,
+    /// The upper bounds from a 1-bit and a 2-bit code.
+    code_uppers: [ScoreFormula; 2],
     /// The bounds from a byte row.
     pub byte_upper: ScoreFormula,
     pub byte_lower: ScoreFormula,
     /// The part of a byte row's dot product that comes from [`BYTE_BIAS`].
     pub byte_bias: i32,
+}
+
+impl Bounds {
+    pub fn get_code_upper(&self, width: CodeWidth) -> ScoreFormula {
+        self.code_uppers[width as usize - 1]
+    }
+}
+
+/// Returns what a code's upper bound must reach under cosine without a center, given lower bounds of the k-th and
+/// the k/2-th best row. All rows then have the same margin, which is larger than necessary for two reasons:
+/// - A code's error is nearly orthogonal to its row, so it matters less the more similar the query is.
+/// - The margin is needed in full only if the best rows are all close to the threshold. If the better half has
+///   some distance from it, the margin may shrink by that distance, and the worse half is missed more often.
+pub(super) fn tighten_unit_threshold(
+    width: CodeWidth,
+    padded_dimensions: usize,
+    threshold: f32,
+    half_threshold: f32,
+) -> f32 {
+    let deviation = get_code_model(width).error / (padded_dimensions as f32).sqrt();
+    let similarity = (1.0 + threshold).clamp(0.0, 0.8);
+    let actual_deviation = deviation * (1.0 - 0.88 * similarity * similarity).sqrt();
+    let raised = (threshold + (CODE_MARGIN - MIN_CODE_MARGIN) * actual_deviation).min(half_threshold);
+    raised.max(threshold) + CODE_MARGIN * (deviation - actual_deviation)
 }
 
 /// A query, quantized relative to each center that the search has met. Form 0 is relative to the origin.
@@ -43,6 +70,7 @@ pub(super) struct QueryForms {
     rotated: Vec<f32>,
     norm: f32,
     difference: Vec<f32>,
+    /// For each form, the slices for 1-bit codes, then the finer ones for 2-bit codes and byte rows.
     slices: Vec<QuerySlice>,
     bounds: Vec<Bounds>,
 }
@@ -80,16 +108,19 @@ impl QueryForms {
     }
 
     #[inline(always)]
-    pub fn get_form(&self, index: u32) -> (&[QuerySlice], &Bounds) {
+    pub fn get_form(&self, index: u32, width: CodeWidth) -> (&[QuerySlice], &Bounds) {
         let slice_count = self.rotated.len() / SLICE_DIMENSIONS;
-        (&self.slices[index as usize * slice_count..][..slice_count], &self.bounds[index as usize])
+        (
+            &self.slices[(2 * index as usize + width as usize - 1) * slice_count..][..slice_count],
+            &self.bounds[index as usize],
+        )
     }
 
-    /// Quantizes `difference`, which is s, and derives the bounds.
+    /// Appends the slices of `difference` for `width`. Returns their step and the sum of their components.
     #[inline(always)]
-    fn push_form(&mut self, center_norm: f32, center_product: f32) {
-        let max_magnitude = f32::from_bits(self.difference.iter().fold(0, |max, value| max.max(value.abs().to_bits())));
-        let scale = if max_magnitude > UNDERFLOW_ERROR { 127.0 / max_magnitude } else { 0.0 };
+    fn push_slices(&mut self, width: CodeWidth, max_magnitude: f32) -> (f32, i32) {
+        let step = max_magnitude / f32::from(width.get_max_query_magnitude());
+        let scale = if max_magnitude > UNDERFLOW_ERROR { 1.0 / step } else { 0.0 };
         let mut component_sum = 0;
         for values in self.difference.as_chunks::<SLICE_DIMENSIONS>().0 {
             let mut slice = [0; SLICE_DIMENSIONS];
@@ -99,8 +130,15 @@ impl QueryForms {
             }
             self.slices.push(slice);
         }
+        (step, component_sum)
+    }
 
-        let step = max_magnitude / 127.0;
+    /// Quantizes `difference`, which is s, and derives the bounds.
+    #[inline(always)]
+    fn push_form(&mut self, center_norm: f32, center_product: f32) {
+        let max_magnitude = f32::from_bits(self.difference.iter().fold(0, |max, value| max.max(value.abs().to_bits())));
+        let coarse = self.push_slices(CodeWidth::OneBit, max_magnitude);
+        let (step, component_sum) = self.push_slices(CodeWidth::TwoBits, max_magnitude);
         let root_length = (self.difference.len() as f32).sqrt();
         let norm = compute_squared_norm(&self.difference).sqrt() as f32;
         let (constant, squared_norm_weight, constant_error, norm_error) = if self.metric == Metric::Dot {
@@ -116,14 +154,20 @@ impl QueryForms {
             squared_norm_weight: squared_norm_weight * (1.0 - direction * ROUNDING_ERROR),
             constant: constant + direction * (constant_error + UNDERFLOW_ERROR),
         };
-        let code_weight = step / (CODE_GAIN * root_length);
-        let code_margin = CODE_MARGIN * CODE_ERROR * norm / root_length;
+        let code_uppers = [(CodeWidth::OneBit, coarse), (CodeWidth::TwoBits, (step, component_sum))].map(
+            |(width, (step, component_sum))| {
+                let model = get_code_model(width);
+                let weight = step / (model.gain * root_length);
+                let margin = CODE_MARGIN * model.error * norm / root_length;
+                create_bound(weight, -model.mean * component_sum as f32 * weight, margin, 1.0)
+            },
+        );
         // Rounding to a step has a variance of step²/12, and both the row and the query are rounded.
         let row_step = 1.0 / (BYTE_DEVIATION * root_length);
         let byte_variance = (f64::from(norm * row_step).powi(2) + f64::from(step).powi(2)) / 12.0;
         let byte_margin = BYTE_MARGIN * byte_variance.sqrt() as f32;
         self.bounds.push(Bounds {
-            code_upper: create_bound(code_weight, -1.5 * component_sum as f32 * code_weight, code_margin, 1.0),
+            code_uppers,
             byte_upper: create_bound(step * row_step, 0.0, byte_margin, 1.0),
             byte_lower: create_bound(step * row_step, 0.0, byte_margin, -1.0),
             byte_bias: component_sum * i32::from(BYTE_BIAS),

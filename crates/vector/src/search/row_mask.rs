@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::kernels::BLOCK_ROWS;
+use crate::segment::GROUP_ROWS;
 
 /// Bit `i` of `words` tells whether row `first_row + i` matches. Without `words`, every row matches.
 #[derive(Clone, Copy)]
@@ -13,11 +14,15 @@ pub(super) struct RowMask<'a> {
 
 impl RowMask<'_> {
     /// Appends one mask for each block that overlaps `rows`, with the bits of the matching rows among `rows`. Returns
-    /// their number. `rows` is not empty and starts at or after `first_row`.
+    /// their number. `rows` is not empty, lies in one group and starts at or after `first_row`.
     #[inline(always)]
     pub fn append_block_masks(&self, rows: &Range<u32>, output: &mut Vec<u16>) -> usize {
         let (start, end) = (rows.start as usize, rows.end as usize);
         let (aligned_start, output_start) = (start - start % BLOCK_ROWS, output.len());
+        if self.words.is_none() && rows.len() == GROUP_ROWS {
+            output.extend_from_slice(&[u16::MAX; GROUP_ROWS / BLOCK_ROWS]);
+            return GROUP_ROWS;
+        }
         let mut match_count = 0;
         for word_start in (aligned_start..end).step_by(64) {
             let first_row = word_start.max(start);

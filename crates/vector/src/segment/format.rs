@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use raftsearch_model::Metric;
 
-use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
+use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
 use crate::space::VectorSpace;
 
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -28,6 +28,10 @@ pub(crate) enum PartitionKind {
 
 impl PartitionKind {
     const FIRST_CENTER_TAG: u32 = 4;
+
+    pub fn has_norms(self) -> bool {
+        !matches!(self, Self::Unit | Self::Exact)
+    }
 
     pub(super) fn encode(self) -> u32 {
         match self {
@@ -65,6 +69,8 @@ pub(super) struct Footer {
     pub dimensions: u32,
     pub metric_tag: u32,
     pub row_count: u32,
+    /// The number of blocks of norms: 0 if no partition needs them.
+    pub norm_block_count: u32,
     pub center_count: u32,
     pub partition_count: u32,
     pub version: u32,
@@ -78,12 +84,6 @@ pub(super) fn encode_metric(metric: Metric) -> u32 {
     }
 }
 
-/// Returns the size of one block of codes.
-#[inline(always)]
-pub(super) fn get_block_bytes(space: &VectorSpace) -> usize {
-    space.padded_dimensions / 4 * BLOCK_ROWS
-}
-
 /// Returns the size of the byte row and vector of one row.
 #[inline(always)]
 pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
@@ -92,7 +92,8 @@ pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
 
 /// The byte offsets of the parts that follow the groups.
 pub(super) struct Layout {
-    pub codes: usize,
+    pub two_bit_codes: usize,
+    pub one_bit_codes: usize,
     pub norms: usize,
     pub centers: usize,
     pub partitions: usize,
@@ -104,11 +105,14 @@ impl Layout {
     pub fn new(space: &VectorSpace, footer: &Footer) -> Self {
         let row_count = footer.row_count as usize;
         let block_count = if space.is_quantized() { row_count.div_ceil(BLOCK_ROWS) } else { 0 };
-        let codes = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
-        let norms = codes + block_count * get_block_bytes(space);
-        let centers = norms + block_count * BLOCK_ROWS * size_of::<f32>();
+        let get_code_bytes =
+            |width: CodeWidth| block_count * width.get_block_lines(space.padded_dimensions) * LINE_BYTES;
+        let two_bit_codes = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
+        let one_bit_codes = two_bit_codes + get_code_bytes(CodeWidth::TwoBits);
+        let norms = one_bit_codes + get_code_bytes(CodeWidth::OneBit);
+        let centers = norms + footer.norm_block_count as usize * BLOCK_ROWS * size_of::<f32>();
         let partitions = centers + footer.center_count as usize * space.padded_dimensions * size_of::<f32>();
         let footer = partitions + footer.partition_count as usize * size_of::<Partition>();
-        Self { codes, norms, centers, partitions, footer }
+        Self { two_bit_codes, one_bit_codes, norms, centers, partitions, footer }
     }
 }

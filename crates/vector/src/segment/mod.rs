@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! groups      for each GROUP_ROWS rows: their byte rows, their vectors, padding to a cache line
-//! codes       one block for each BLOCK_ROWS rows
-//! norms       one f32 for each row, padded to whole blocks; NaN if the row has no vector
+//! codes       one block of 2-bit codes for each BLOCK_ROWS rows, then the same for 1-bit codes
+//! norms       one f32 for each row, padded to whole blocks; NaN if the row has no vector;
+//!             empty if no partition needs norms
 //! centers     one rotated center for each centered partition
 //! partitions  one Partition for each run of rows that are scanned in the same way
 //! footer

@@ -5,9 +5,9 @@ use std::ops::Range;
 use raftsearch_blockfile::{Corruption, Section};
 
 use super::format::{
-    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_block_bytes, get_row_bytes,
+    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_row_bytes,
 };
-use crate::kernels::{BLOCK_ROWS, CodeSlice};
+use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
 use crate::space::{VectorSpace, filter_present};
 
 /// The vectors of a segment, read from its section on demand.
@@ -39,11 +39,13 @@ impl SegmentVectors {
 
         let partitions: Box<[Partition]> =
             section.read_slice(layout.partitions, footer.partition_count as usize)?.into();
+        let block_count = (footer.row_count as usize).div_ceil(BLOCK_ROWS);
         let mut start_row = 0;
         for partition in &partitions {
             let is_kind_valid = match PartitionKind::decode(partition.kind_tag) {
                 PartitionKind::Exact => true,
                 PartitionKind::Centered(index) if index >= footer.center_count => false,
+                kind if kind.has_norms() && (footer.norm_block_count as usize) < block_count => false,
                 _ => space.is_quantized(),
             };
             if !is_kind_valid || partition.end_row <= start_row {
@@ -104,10 +106,10 @@ impl SegmentVectors {
     }
 
     #[inline(always)]
-    pub(crate) fn read_codes(&self, blocks: &Range<usize>) -> Result<&[CodeSlice], Corruption> {
-        let block_bytes = get_block_bytes(&self.space);
-        let slice_count = blocks.len() * block_bytes / size_of::<CodeSlice>();
-        self.section.read_slice(self.layout.codes + blocks.start * block_bytes, slice_count)
+    pub(crate) fn read_codes(&self, width: CodeWidth, blocks: &Range<usize>) -> Result<&[Line], Corruption> {
+        let start = if width == CodeWidth::OneBit { self.layout.one_bit_codes } else { self.layout.two_bit_codes };
+        let block_lines = width.get_block_lines(self.space.padded_dimensions);
+        self.section.read_slice(start + blocks.start * block_lines * LINE_BYTES, blocks.len() * block_lines)
     }
 
     #[inline(always)]

@@ -7,10 +7,10 @@ use bytemuck::{bytes_of, cast_slice};
 use raftsearch_model::Metric;
 
 use super::format::{
-    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_block_bytes, get_row_bytes,
+    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_row_bytes,
 };
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
-use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
+use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
 use crate::rotation::rotate_vector;
 use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_squared_norm, filter_present};
 
@@ -35,7 +35,8 @@ pub struct SegmentVectorsWriter {
     /// Scratch space: the padded vectors of the rows being encoded, and their mean.
     residuals: Vec<f32>,
     center: Vec<f32>,
-    codes: Vec<u8>,
+    /// The codes of each width, in the order of the section.
+    codes: [(CodeWidth, Vec<Line>); 2],
     norms: Vec<f32>,
     centers: Vec<f32>,
     center_count: u32,
@@ -53,7 +54,7 @@ impl SegmentVectorsWriter {
             encoded_row_count: 0,
             residuals: Vec::new(),
             center: Vec::new(),
-            codes: Vec::new(),
+            codes: [(CodeWidth::TwoBits, Vec::new()), (CodeWidth::OneBit, Vec::new())],
             norms: Vec::new(),
             centers: Vec::new(),
             center_count: 0,
@@ -101,17 +102,22 @@ impl SegmentVectorsWriter {
     /// Writes the rest of the section.
     pub fn finish(mut self, output: &mut impl Write) -> io::Result<()> {
         self.write_group(output)?;
+        if !self.partitions.iter().any(|partition| PartitionKind::decode(partition.kind_tag).has_norms()) {
+            self.norms.clear();
+        }
         let footer = Footer {
             dimensions: self.space.dimensions as u32,
             metric_tag: encode_metric(self.space.metric),
             row_count: self.written_row_count as u32,
+            norm_block_count: (self.norms.len() / BLOCK_ROWS) as u32,
             center_count: self.center_count,
             partition_count: self.partitions.len() as u32,
             version: FORMAT_VERSION,
         };
-        let padding = Layout::new(&self.space, &footer).codes - self.written_row_count * get_row_bytes(&self.space);
+        let padding =
+            Layout::new(&self.space, &footer).two_bit_codes - self.written_row_count * get_row_bytes(&self.space);
         output.write_all(&[0; LINE_BYTES][..padding])?;
-        output.write_all(&self.codes)?;
+        self.codes.iter().try_for_each(|(_, lines)| output.write_all(lines.as_flattened()))?;
         output.write_all(cast_slice(&self.norms))?;
         output.write_all(cast_slice(&self.centers))?;
         output.write_all(cast_slice(&self.partitions))?;
@@ -137,9 +143,11 @@ impl SegmentVectorsWriter {
     fn encode_rows(&mut self, rows: Range<usize>) -> PartitionKind {
         let kind = self.prepare_rows(&rows);
         let space = self.space;
-        let (length, block_bytes) = (space.padded_dimensions, get_block_bytes(&space));
+        let length = space.padded_dimensions;
         let block_count = rows.end.div_ceil(BLOCK_ROWS);
-        self.codes.resize(block_count * block_bytes, 0);
+        for (width, lines) in &mut self.codes {
+            lines.resize(block_count * width.get_block_lines(length), [0; LINE_BYTES]);
+        }
         self.norms.resize(block_count * BLOCK_ROWS, ABSENT_COMPONENT);
         self.byte_rows.resize((rows.end - self.written_row_count) * length, ABSENT_BYTE);
         for (row, residual) in rows.zip(self.residuals.chunks_exact_mut(length)) {
@@ -151,7 +159,10 @@ impl SegmentVectorsWriter {
             }
             let byte_row = &mut self.byte_rows[row % GROUP_ROWS * length..][..length];
             self.norms[row] = encode_byte_row(&space, residual, byte_row);
-            encode_code(byte_row, row % BLOCK_ROWS, &mut self.codes[row / BLOCK_ROWS * block_bytes..][..block_bytes]);
+            for (width, lines) in &mut self.codes {
+                let block = &mut lines[row / BLOCK_ROWS * width.get_block_lines(length)..];
+                encode_code(*width, byte_row, row % BLOCK_ROWS, block);
+            }
         }
         if let PartitionKind::Centered(_) = kind {
             rotate_vector(&mut self.center);

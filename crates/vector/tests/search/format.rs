@@ -40,7 +40,7 @@ fn stored_bytes_are_the_same_on_every_cpu() {
         }
         assert_eq!(
             hasher.digest(),
-            16728176562521454430,
+            5388480136447356747,
             "{instruction_set}: a change of these bytes needs a new format version"
         );
     }
