@@ -62,6 +62,13 @@ impl Peers {
     /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
     pub fn accept_frame(&mut self, node: NodeId, header: &FrameHeader) -> Option<DiskId> {
         let disk = self.recovery.accept_watermark(node, &header.watermark)?;
+        if !self.peers.contains_key(&node) {
+            // A frame that another lane delivers after the disconnection would revive a dead leader.
+            if !self.recovery.get_transport().is_connected(node) {
+                return None;
+            }
+            self.send_empty_frame(node);
+        }
         let previous = self.peers.insert(node, Peer { disk, health: header.health, silent_ticks: 0 });
         self.has_liveness_changed |= previous.is_none_or(|peer| peer.silent_ticks > self.alive_ticks);
         Some(disk)
@@ -110,9 +117,9 @@ impl Peers {
         self.open_frame(node, Lane::Control);
     }
 
-    /// Adds `envelope` to the next frame for the node of `recipient`, unless that node has another disk now.
+    /// Adds `envelope` to the next frame for the node of `recipient`, if that node is known to have the recipient's disk.
     pub fn send_to_member(&mut self, recipient: &Member, lane: Lane, envelope: &Envelope) {
-        if self.peers.get(&recipient.node).is_none_or(|peer| peer.disk == recipient.disk) {
+        if self.peers.get(&recipient.node).is_some_and(|peer| peer.disk == recipient.disk) {
             self.send_to_node(recipient.node, lane, envelope);
         }
     }

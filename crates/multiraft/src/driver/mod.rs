@@ -250,9 +250,7 @@ impl Driver {
                 group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);
             }
             (Some(group), _) if group.get_replica_id() == envelope.to => {
-                if group.receive(&mut self.context, sender, envelope) {
-                    queue_group(&mut self.queued_groups, group);
-                }
+                self.update_group(envelope.group, |group, context| group.receive(context, sender, envelope));
             }
             (local, &Body::Heartbeat { snapshot: Some(advice), .. }) => match local {
                 // A disk gets a second replica of a group only after the first one's removal is committed.

@@ -1,0 +1,9 @@
+//! Tests of whole simulated clusters with a toy state machine.
+
+mod elections;
+mod harness;
+mod list_machine;
+mod membership;
+mod random_faults;
+mod replication;
+mod snapshots;

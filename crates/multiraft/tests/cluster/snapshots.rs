@@ -1,0 +1,130 @@
+//! Checkpoints, WAL truncation, snapshots and the repair of damaged replicas.
+
+use raftsearch_multiraft::{GroupId, Tuning};
+
+use crate::harness::{Cluster, GROUP, run_group};
+
+/// Several times the retained size of [`Tuning::create_for_small_logs`], and far below what the tests write.
+const MAX_WAL_BYTES: u64 = 160 << 10;
+
+fn create_throttled_tuning() -> Tuning {
+    Tuning { snapshot_bytes_per_second: 40 << 10, ..Tuning::create_for_small_logs() }
+}
+
+async fn wait_for_received_bytes(cluster: &Cluster, node: u64, byte_count: u64) {
+    cluster
+        .wait_until("a snapshot is partly received", || cluster.count_file_bytes(node, "incoming") >= byte_count)
+        .await;
+}
+
+#[test]
+fn idle_groups_and_dead_followers_do_not_pin_the_wal() {
+    run_group(Tuning::create_for_small_logs(), async |cluster| {
+        let (idle, leaderless, destroyed) = (GroupId(2), GroupId(3), GroupId(4));
+        cluster.create_group(idle, &[1, 2, 3], 1);
+        cluster.create_group(leaderless, &[1, 3], 1);
+        cluster.create_group(destroyed, &[1], 1);
+        for group in [idle, leaderless, destroyed] {
+            cluster.write_many(group, 3).await;
+        }
+        cluster.find_node(1).unwrap().destroy_group(destroyed);
+        cluster.get_host(3).cut_power();
+        let uncommitted = cluster.propose(1, leaderless, 8);
+        cluster.write_many(GROUP, 3000).await;
+        assert!(cluster.count_file_bytes(1, "wal") < MAX_WAL_BYTES, "{:?}", cluster.list_files(1, "wal"));
+        assert!(uncommitted.await.is_err());
+        cluster.get_host(1).cut_power();
+        cluster.start(1);
+        cluster.start(3);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        cluster.wait_until_converged(idle, &[1, 2, 3]).await;
+        cluster.wait_until_converged(leaderless, &[1, 3]).await;
+        assert_eq!(cluster.get_commands(3, leaderless).len(), 4);
+        assert!(cluster.find_replica(1, destroyed).is_none());
+        assert_eq!(cluster.list_files(1, "groups/4"), []);
+    });
+}
+
+/// <https://github.com/typesense/typesense/issues/2859>
+#[test]
+fn one_slow_snapshot_suffices_while_the_log_grows() {
+    run_group(create_throttled_tuning(), async |cluster| {
+        cluster.get_host(3).kill();
+        cluster.write_many(GROUP, 1000).await;
+        cluster.start(3);
+        wait_for_received_bytes(cluster, 3, 1).await;
+        let mut handles = vec![cluster.get_replica(3, GROUP)];
+        let mut write_count = 0;
+        while !cluster.get_replica(3, GROUP).is_ready() {
+            cluster.write_many(GROUP, 1).await;
+            write_count += 1;
+            if handles.last().unwrap().is_closed() {
+                handles.push(cluster.get_replica(3, GROUP));
+            }
+        }
+        assert!(write_count > 500, "the transfer must span several compactions");
+        assert_eq!(handles.len(), 2);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        cluster.write_many(GROUP, 500).await;
+        assert!(cluster.list_nodes().all(|node| cluster.count_file_bytes(node, "wal") < MAX_WAL_BYTES));
+    });
+}
+
+#[test]
+fn a_snapshot_resumes_and_skips_the_files_that_exist() {
+    run_group(create_throttled_tuning(), async |cluster| {
+        cluster.write_many(GROUP, 2000).await;
+        cluster.get_host(3).kill();
+        cluster.write_many(GROUP, 1000).await;
+        cluster.start(3);
+        wait_for_received_bytes(cluster, 3, 150 << 10).await;
+        cluster.get_host(3).kill();
+        cluster.start(3);
+        let start = cluster.simulation.get_elapsed();
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        // At this rate, the whole state takes 15 s, and the files that node 3 lacked 5 s.
+        assert!((cluster.simulation.get_elapsed() - start).as_secs() < 3);
+        assert_eq!(cluster.list_files(3, "incoming"), []);
+    });
+}
+
+#[test]
+fn a_damaged_replica_is_repaired_from_its_peers() {
+    for (node, restarts) in [(1, false), (2, false), (3, true)] {
+        run_group(Tuning::create_for_small_logs(), async |cluster| {
+            cluster.write_many(GROUP, 300).await;
+            cluster.sleep(500).await;
+            let (path, _) = cluster.list_files(node, "groups").remove(0);
+            cluster.get_host(node).get_disk().modify_file(&path, |content| content[5] ^= 1).unwrap();
+            if restarts {
+                cluster.get_host(node).kill();
+                cluster.start(node);
+            } else {
+                cluster.get_replica(node, GROUP).report_corruption();
+                assert!(!cluster.get_replica(node, GROUP).is_ready());
+                assert_eq!(cluster.get_replica(node, GROUP).inspect_tail(|_, _| {}), None);
+            }
+            cluster.write_many(GROUP, 5).await;
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+            assert_eq!(cluster.get_replica(node, GROUP).get_replica_id(), node);
+            let read_file = |node| cluster.get_host(node).get_disk().read_file(&path).ok();
+            assert_eq!(read_file(node), read_file(node % 3 + 1));
+        });
+    }
+}
+
+#[test]
+fn a_damaged_source_is_not_copied_and_gets_repaired() {
+    run_group(Tuning::create_for_small_logs(), async |cluster| {
+        cluster.get_host(3).kill();
+        cluster.write_many(GROUP, 500).await;
+        cluster.sleep(500).await;
+        let damaged_replica = cluster.get_replica(2, GROUP);
+        for (path, _) in cluster.list_files(2, "groups") {
+            cluster.get_host(2).get_disk().modify_file(&path, |content| content[5] ^= 1).unwrap();
+        }
+        cluster.start(3);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        assert!(damaged_replica.is_closed());
+    });
+}
