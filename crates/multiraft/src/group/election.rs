@@ -110,8 +110,11 @@ impl Group {
         }
     }
 
+    /// Rounds a delayed campaign up to a grid, so that the campaigns of many groups share frames and WAL batches.
     fn schedule_campaign(&mut self, context: &mut Context, delay: Duration) {
-        self.election.campaign_time = Some(context.now + delay);
+        let grid_ns = if delay.is_zero() { 0 } else { context.shared.tuning.campaign_interval.as_nanos() as u64 / 4 };
+        let time_ns = (context.now + delay).as_nanos().next_multiple_of(grid_ns.max(1));
+        self.election.campaign_time = Some(Instant::from_nanos(time_ns));
         self.register_campaign_time(context);
     }
 
