@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use raftsearch_blockfile::Section;
+use raftsearch_blockfile::{BlockFile, BlockFileWriter};
 use raftsearch_model::Metric;
+use raftsearch_runtime::Disk;
+use raftsearch_runtime::system::create_runtime;
 use raftsearch_vector::{
     InstructionSet, MemtableVectors, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch,
     VectorSpace,
@@ -76,7 +78,7 @@ struct Node {
     segments: Vec<SegmentVectors>,
     memtables: Vec<MemtableVectors>,
     segment_rows: Vec<Vec<(u32, std::ops::Range<u32>)>>,
-    memtable_rows: Vec<Vec<(u32, Vec<u32>)>>,
+    memtable_masks: Vec<Vec<(u32, Vec<u64>)>>,
     /// The filter's result for the first rows of every range.
     mask: Vec<u64>,
 }
@@ -101,12 +103,16 @@ impl Node {
             segments: Vec::new(),
             memtables: Vec::new(),
             segment_rows: vec![Vec::new(); tenants.len()],
-            memtable_rows: vec![Vec::new(); tenants.len()],
+            memtable_masks: vec![Vec::new(); tenants.len()],
             mask: (0..word_count).map(generate_word).collect(),
         };
+        let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let disk = executor.block_on(async { create_runtime().disk });
+        // The mappings outlive the files.
+        let directory = tempfile::tempdir()?;
         let (mut segment_time, mut memtable_time) = (Duration::ZERO, Duration::ZERO);
         for rows in &segment_inputs {
-            segment_time += node.add_segment(rows)?;
+            segment_time += node.add_segment(rows, &*disk, &directory.path().join(node.segments.len().to_string()))?;
         }
         for rows in &mut memtable_inputs {
             rows.shuffle(&mut random);
@@ -118,21 +124,30 @@ impl Node {
         Ok(node)
     }
 
-    /// Returns the encoding time.
-    fn add_segment(&mut self, rows: &[(usize, &[f32])]) -> Result<Duration, Box<dyn Error>> {
+    /// Returns the time for encoding and writing.
+    fn add_segment(
+        &mut self,
+        rows: &[(usize, &[f32])],
+        disk: &dyn Disk,
+        path: &Path,
+    ) -> Result<Duration, Box<dyn Error>> {
         let mut writer = SegmentVectorsWriter::new(self.space);
-        let mut bytes = Vec::with_capacity(rows.len() * self.space.get_dimensions() * 6);
+        let mut file = BlockFileWriter::new(disk.create_file(path)?);
+        file.begin_section("vectors")?;
         let (start_time, mut start) = (Instant::now(), 0);
         for tenant_rows in rows.chunk_by(|left, right| left.0 == right.0) {
             writer.start_tenant();
-            tenant_rows.iter().try_for_each(|(_, vector)| writer.push_row(Some(vector), &mut bytes))?;
+            tenant_rows.iter().try_for_each(|(_, vector)| writer.push_row(Some(vector), &mut file))?;
             let end = start + tenant_rows.len() as u32;
             self.segment_rows[tenant_rows[0].0].push((self.segments.len() as u32, start..end));
             start = end;
         }
-        writer.finish(&mut bytes)?;
+        writer.finish(&mut file)?;
         let elapsed = start_time.elapsed();
-        self.segments.push(SegmentVectors::open(self.space, Section::from_bytes(bytes))?);
+        file.finish()?;
+        let file = BlockFile::open("segment", disk.map_file(path)?)?;
+        file.verify_all_blocks()?;
+        self.segments.push(SegmentVectors::open(self.space, file.get_section("vectors")?)?);
         Ok(elapsed)
     }
 
@@ -144,11 +159,12 @@ impl Node {
             memtable.push_row(Some(vector));
         }
         let elapsed = start_time.elapsed();
-        for (row, &(tenant, _)) in (0..).zip(rows) {
-            match self.memtable_rows[tenant].last_mut() {
-                Some((last_index, rows)) if *last_index == index => rows.push(row),
-                _ => self.memtable_rows[tenant].push((index, vec![row])),
+        for (row, &(tenant, _)) in rows.iter().enumerate() {
+            let masks = &mut self.memtable_masks[tenant];
+            if masks.last().is_none_or(|last| last.0 != index) {
+                masks.push((index, vec![0; rows.len().div_ceil(64)]));
             }
+            masks.last_mut().expect("a mask was pushed").1[row / 64] |= 1 << (row % 64);
         }
         self.memtables.push(memtable);
         elapsed
@@ -161,12 +177,14 @@ impl Node {
             let mask = mask.map(|words| if words.len() * 64 >= rows.len() { words } else { &self.mask });
             search.add_segment(*index, &self.segments[*index as usize], rows.clone(), mask).expect("a valid segment");
         }
-        for (index, rows) in &self.memtable_rows[query.tenant] {
-            let is_matching = |row: &u32| {
-                !query.is_filtered || self.mask[*row as usize / 64 % self.mask.len()] >> (row % 64) & 1 == 1
-            };
-            let rows = rows.iter().copied().filter(is_matching);
-            search.add_memtable(!index, &self.memtables[*index as usize], rows).expect("a valid memtable");
+        let mut filtered_mask = Vec::new();
+        for (index, mask) in &self.memtable_masks[query.tenant] {
+            if query.is_filtered {
+                filtered_mask.clear();
+                filtered_mask.extend(mask.iter().zip(self.mask.iter().cycle()).map(|(rows, matches)| rows & matches));
+            }
+            let mask = if query.is_filtered { &filtered_mask } else { mask };
+            search.add_memtable(!index, &self.memtables[*index as usize], mask).expect("a valid memtable");
         }
         search.finish_with_counters().expect("valid sources")
     }

@@ -80,7 +80,7 @@ impl<T: Pod> AppendBuffer<T> {
     /// consecutive multiples of [`FIRST_CHUNK_ROWS`] share a chunk.
     #[inline(always)]
     pub fn get_rows(&self, rows: &Range<usize>) -> Option<&[T]> {
-        if rows.is_empty() || rows.end > self.get_row_count() {
+        if rows.is_empty() || rows.end > self.row_count.load(Ordering::Acquire) {
             return None;
         }
         let (chunk_index, row_in_chunk) = locate_row(rows.start);
@@ -92,11 +92,6 @@ impl<T: Pod> AppendBuffer<T> {
                 rows.len() * self.row_length,
             )
         })
-    }
-
-    #[inline(always)]
-    pub fn get_row_count(&self) -> usize {
-        self.row_count.load(Ordering::Acquire)
     }
 
     /// Returns the size of the appended rows in bytes.

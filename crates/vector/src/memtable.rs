@@ -29,7 +29,7 @@ pub struct MemtableVectors {
     /// Empty under cosine, where every norm is 1.
     norms: AppendBuffer<f32>,
     vectors: AppendBuffer<f32>,
-    /// One row for each complete block. The 2-bit codes are appended last.
+    /// One row for each complete block.
     block_norms: AppendBuffer<f32>,
     one_bit_codes: AppendBuffer<Line>,
     two_bit_codes: AppendBuffer<Line>,
@@ -133,16 +133,6 @@ impl MemtableVectors {
     /// Returns whether byte rows bound the scores of all rows whose `push_row` happened before this call.
     pub(crate) fn is_bounded(&self) -> bool {
         self.is_bounded.load(Ordering::Relaxed)
-    }
-
-    /// Returns the number of leading rows that have codes.
-    pub(crate) fn get_coded_row_count(&self) -> usize {
-        self.two_bit_codes.get_row_count() * BLOCK_ROWS
-    }
-
-    #[inline(always)]
-    pub(crate) fn get_row_count(&self) -> usize {
-        self.byte_rows.get_row_count()
     }
 
     /// Returns the vector of `row` or the marker of its absence.

@@ -36,7 +36,7 @@ pub(crate) const MAX_SCAN_BLOCKS: usize = 64;
 pub(crate) const BYTE_BIAS: u8 = 128;
 
 /// How far ahead of a scan its codes are prefetched.
-pub(crate) const PREFETCH_LINES: usize = 48;
+pub(crate) const PREFETCH_LINES: usize = 96;
 
 pub(crate) type Line = [u8; LINE_BYTES];
 pub(crate) type QuerySlice = [i8; SLICE_DIMENSIONS];

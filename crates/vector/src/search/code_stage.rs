@@ -20,7 +20,7 @@ use crate::space::VectorSpace;
 const _: () = assert!(GROUP_ROWS == MAX_SCAN_BLOCKS * BLOCK_ROWS);
 
 /// A random read takes as long as reading this many bytes sequentially, in addition to its own bytes.
-const RANDOM_READ_BYTES: usize = 600;
+const RANDOM_READ_BYTES: usize = 1400;
 
 /// 1-bit codes are considered only while they can save this many bytes, so that the sample costs little.
 const MIN_SAVED_BYTES: usize = 128 << 10;

@@ -18,7 +18,7 @@ use exact_stage::ExactStage;
 use query::QueryForms;
 use raftsearch_blockfile::prefetch;
 use raftsearch_model::Metric;
-use row_mask::{RowMask, visit_set_bits};
+use row_mask::{RowMask, iterate_set_bits, visit_set_bits};
 pub use source::SourceCorruption;
 use source::{Source, Storage};
 
@@ -30,8 +30,9 @@ use crate::space::VectorSpace;
 /// The most bytes of rows that are prefetched before they are scored. They must stay in the L1 cache.
 const BATCH_BYTES: usize = 16 << 10;
 
-/// A memtable is scanned by codes if at least one in this many rows matches.
-const MAX_MEMTABLE_SPARSITY: usize = 8;
+/// A memtable is scanned by codes if its mask has more words than this, with this many matching rows in each.
+const MIN_SCANNED_MEMTABLE_WORDS: usize = 4;
+const MIN_SCANNED_ROWS_PER_WORD: usize = 12;
 
 /// Tells whether the row with this source tag and number may be a hit.
 pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
@@ -129,37 +130,45 @@ impl<'a> VectorSearch<'a> {
         })
     }
 
-    /// Adds `rows` of `memtable`, whose hits get the tag `source`. The rows are distinct. A large share of a memtable
-    /// is searched faster if the upper bound of the iterator's `size_hint` reveals it.
+    /// Adds each row of `memtable` whose bit is set in `mask`. Its hits get the tag `source`.
     pub fn add_memtable(
         &mut self,
         source: u32,
         memtable: &'a MemtableVectors,
-        rows: impl IntoIterator<Item = u32>,
+        mask: &[u64],
     ) -> Result<(), SourceCorruption> {
         if self.limit == 0 {
             return Ok(());
         }
         let source = self.push_source(source, Storage::Memtable(memtable));
-        let mut rows = rows.into_iter();
-        let Some(byte_stage) = self.byte_stage.as_mut().filter(|_| memtable.is_bounded()) else {
-            return rows.try_for_each(|row| self.exact_stage.push_row(&source, row));
-        };
-        let mut push_row = |row| byte_stage.push_row(&source, row, source.tag_error(memtable.read_norm(row))?, 0);
-        let max_count = rows.size_hint().1.unwrap_or(0);
-        if max_count < 4 * BLOCK_ROWS || max_count < memtable.get_row_count() / MAX_MEMTABLE_SPARSITY {
-            return rows.try_for_each(push_row);
-        }
-        let coded_row_count = memtable.get_coded_row_count() as u32;
-        let mut words = vec![0u64; coded_row_count.div_ceil(64) as usize];
-        for row in rows {
-            match row < coded_row_count {
-                true => words[row as usize / 64] |= 1 << (row % 64),
-                false => push_row(row)?,
+        let mut first_word = 0;
+        if mask.len() > MIN_SCANNED_MEMTABLE_WORDS && self.byte_stage.is_some() && memtable.is_bounded() {
+            // A sample of the words suffices to choose the cheaper way.
+            let sample = mask.iter().step_by(mask.len() / MIN_SCANNED_MEMTABLE_WORDS).take(MIN_SCANNED_MEMTABLE_WORDS);
+            if sample.map(|word| word.count_ones() as usize).sum::<usize>()
+                >= MIN_SCANNED_MEMTABLE_WORDS * MIN_SCANNED_ROWS_PER_WORD
+            {
+                // The last word may hold rows that have no codes yet. Leaving it out makes the result independent
+                // of rows that are appended concurrently.
+                first_word = mask.iter().rposition(|&word| word != 0).unwrap_or(0);
+                let kind =
+                    if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
+                self.add_range(source, 0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) }, |_| {
+                    (kind, u32::MAX)
+                })?;
             }
         }
-        let kind = if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
-        self.add_range(source, 0..coded_row_count, RowMask { first_row: 0, words: Some(&words) }, |_| (kind, u32::MAX))
+        for (word_index, &word) in mask.iter().enumerate().skip(first_word).filter(|&(_, &word)| word != 0) {
+            for row in iterate_set_bits(word).map(|bit| (word_index * 64 + bit) as u32) {
+                match &mut self.byte_stage {
+                    Some(byte_stage) if memtable.is_bounded() => {
+                        byte_stage.push_row(&source, row, source.tag_error(memtable.read_norm(row))?, 0)?
+                    }
+                    _ => self.exact_stage.push_row(&source, row)?,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the best `limit` rows that have a vector and all that tie with the last of them, ordered by descending

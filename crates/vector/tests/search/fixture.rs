@@ -43,7 +43,7 @@ pub struct Request<'a> {
 
 impl Fixture {
     pub fn new(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
-        let (segment_rows, memtable_rows) = rows.split_at(rows.len() * 7 / 8);
+        let (segment_rows, memtable_rows) = rows.split_at(rows.len() * 3 / 4);
         let section = Section::from_bytes(write_section(space, segment_rows, tenant_size));
         let memtable = MemtableVectors::new(space);
         for (index, row) in memtable_rows.iter().enumerate() {
@@ -73,8 +73,11 @@ impl Fixture {
         }
         let mask = request.is_matching.contains(&false).then_some(&mask[..]);
         search.add_segment(SEGMENT, &self.segment, segment_rows, mask).unwrap();
-        let memtable_rows = request.rows.clone().filter(|&row| row >= boundary && request.is_matching[row as usize]);
-        search.add_memtable(MEMTABLE, &self.memtable, memtable_rows.map(|row| row - boundary)).unwrap();
+        let mut mask = vec![0; (self.rows.len() - boundary as usize).div_ceil(64)];
+        for row in request.rows.clone().filter(|&row| row >= boundary && request.is_matching[row as usize]) {
+            mask[(row - boundary) as usize / 64] |= 1 << ((row - boundary) % 64);
+        }
+        search.add_memtable(MEMTABLE, &self.memtable, &mask).unwrap();
     }
 
     /// Returns the best hits and their ties by brute force.

@@ -70,12 +70,37 @@ fn most_rows_are_rejected_by_their_codes() {
         let mut generator = Generator::new(distribution, 64, 2);
         let fixture = Fixture::new(VectorSpace::new(64, metric), generator.generate_rows(20_000), 20_000);
         let query = &generator.generate_vector();
-        let request = Request { query, limit: 10, rows: 0..17_000, is_matching: &[true; 20_000] };
+        let request = Request { query, limit: 10, rows: 0..15_000, is_matching: &[true; 20_000] };
         let (_, counters) = fixture.run_search(&request, false);
-        assert_eq!(counters.code_count, 17_000);
+        assert_eq!(counters.code_count, 15_000);
         assert!(
             counters.byte_row_count < 800 && counters.vector_count < 30,
             "{distribution:?} {metric:?} {counters:?}"
         );
+    }
+}
+
+#[test]
+fn recall_holds_with_one_bit_codes() {
+    for (distribution, dimensions, row_count) in
+        [(Distribution::Clustered, 64, 120_000), (Distribution::Clustered, 256, 16_000)]
+    {
+        let mut generator = Generator::new(distribution, dimensions, 3);
+        let rows = generator.generate_rows(row_count);
+        let is_matching = &vec![true; row_count];
+        for metric in ALL_METRICS {
+            let fixture = Fixture::new(VectorSpace::new(dimensions, metric), rows.clone(), row_count);
+            let (mut recall_sum, mut one_bit_code_count) = (0.0, 0);
+            for _ in 0..QUERY_COUNT {
+                let query = &generator.generate_vector();
+                let request = Request { query, limit: 10, rows: 0..row_count as u32, is_matching };
+                let (hits, counters) = fixture.run_search(&request, false);
+                recall_sum += fixture.check_hits(&request, &hits);
+                one_bit_code_count += counters.one_bit_code_count;
+            }
+            let recall = recall_sum / QUERY_COUNT as f64;
+            println!("{distribution:?}, {metric:?}: recall {recall:.3}, {one_bit_code_count} 1-bit codes");
+            assert!(recall >= 0.95 && one_bit_code_count > 0, "{distribution:?}, {metric:?}: recall {recall}");
+        }
     }
 }

@@ -67,11 +67,11 @@ fn rows_that_do_not_exist_are_errors() {
     let rows = Generator::new(Distribution::Uniform, 64, 1).generate_rows(80);
     let fixture = Fixture::new(VectorSpace::new(64, Metric::Dot), rows, 80);
     let mut search = VectorSearch::new(fixture.space, &[1.0; 64], 5, false);
-    let error = search.add_segment(SEGMENT, &fixture.segment, 60..71, None).unwrap_err();
+    let error = search.add_segment(SEGMENT, &fixture.segment, 50..61, None).unwrap_err();
     assert_eq!(error.source, SEGMENT);
-    assert!(error.to_string().contains("rows 60..71 exceed the vector row count 70"), "{error}");
-    assert_eq!(search.add_memtable(MEMTABLE, &fixture.memtable, [10]).unwrap_err().source, MEMTABLE);
-    assert!(fixture.segment.get_vector(70).is_err() && fixture.segment.get_vector(u32::MAX).is_err());
+    assert!(error.to_string().contains("rows 50..61 exceed the vector row count 60"), "{error}");
+    assert_eq!(search.add_memtable(MEMTABLE, &fixture.memtable, &[1 << 20]).unwrap_err().source, MEMTABLE);
+    assert!(fixture.segment.get_vector(60).is_err() && fixture.segment.get_vector(u32::MAX).is_err());
 }
 
 proptest! {
