@@ -2,6 +2,7 @@
 
 mod elections;
 mod harness;
+mod hazards;
 mod list_machine;
 mod membership;
 mod random_faults;
