@@ -79,6 +79,15 @@ impl Log {
         });
     }
 
+    /// Starts to remove every byte of the durable records from the log's files, and returns the sequence and the
+    /// position of the boundary. The removal is complete once no segment begins below that sequence.
+    pub async fn begin_purge(&self) -> io::Result<(Sequence, u64)> {
+        let _guard = self.release_lock.lock().await;
+        let boot = Arc::clone(&self.boot);
+        let job = move || if boot.state.lock().is_stopped { Err(io::ErrorKind::Interrupted.into()) } else { boot.wal.begin_purge() };
+        self.boot.runtime.run_blocking(Pool::Log, job).await
+    }
+
     /// Returns the segments, oldest first. The last one is being written.
     pub fn list_segments(&self) -> Vec<SegmentInfo> {
         self.boot.wal.list_segments()
@@ -105,8 +114,8 @@ impl Log {
         self.boot.is_disk_full.load(Ordering::Relaxed)
     }
 
-    /// Waits for a running release.
-    pub(crate) async fn wait_until_released(&self) {
+    /// Waits until a running release is durable.
+    pub async fn wait_until_released(&self) {
         drop(self.release_lock.lock().await);
     }
 }

@@ -1,5 +1,6 @@
 //! The log's public operations.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -104,11 +105,33 @@ impl Wal {
             }
             Err(error) if is_out_of_space(&error) => Some(Err(DiskFull { batch })),
             Err(error) => {
-                *guard = None;
-                self.runtime.tasks.abort_process(&format!("cannot append to the write-ahead log: {error}"));
+                self.abort_process(&mut guard, &error);
                 None
             }
         }
+    }
+
+    /// Starts to remove every byte of the records so far from the log's files, and returns the sequence and the
+    /// position of the boundary. The removal is complete once the log is released below that sequence by this process.
+    ///
+    /// Any error other than a full disk aborts the process.
+    pub fn begin_purge(&self) -> io::Result<(Sequence, u64)> {
+        let _release_guard = self.release_lock.lock();
+        let mut guard = self.writer.lock();
+        let writer = guard.as_mut().ok_or_else(|| io::Error::other("the write-ahead log has failed"))?;
+        let result = writer.begin_clean_segment(&self.segments);
+        let result = result.map(|()| (writer.get_synced_sequence() + 1, writer.get_end_position()));
+        match &result {
+            Ok((_, position)) => self.end_position.store(*position, Ordering::Release),
+            Err(error) if is_out_of_space(error) => {}
+            Err(error) => self.abort_process(&mut guard, error),
+        }
+        result
+    }
+
+    fn abort_process(&self, writer: &mut Option<Writer>, error: &io::Error) {
+        *writer = None;
+        self.runtime.tasks.abort_process(&format!("cannot write the write-ahead log: {error}"));
     }
 
     /// Reads the payload of a record and verifies its checksum.
@@ -122,7 +145,7 @@ impl Wal {
             Ok(()) if format::verify_record(segment.header.salt, location.sequence, &record).is_some() => {
                 Ok(Bytes::from(record).slice(RECORD_HEADER_BYTES..))
             }
-            Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => Err(error.into()),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
             _ => {
                 // The segment may have been recycled during the read.
                 find_segment()?;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raftsearch_runtime::{File, Runtime};
@@ -31,11 +32,13 @@ pub(crate) struct Segments {
     /// Oldest first. Empty only before the first segment is created.
     pub live: Mutex<VecDeque<Arc<Segment>>>,
     pub spares: Mutex<Vec<PathBuf>>,
+    /// A segment that begins below this sequence is removed instead of recycled.
+    purged_below: AtomicU64,
 }
 
 impl Segments {
     pub fn new(runtime: Runtime, directory: &Path, config: WalConfig) -> Self {
-        Self { runtime, directory: directory.to_owned(), config, live: Mutex::default(), spares: Mutex::default() }
+        Self { runtime, directory: directory.to_owned(), config, live: Mutex::default(), spares: Mutex::default(), purged_below: AtomicU64::new(0) }
     }
 
     /// Returns the segment that contains `position`, unless it has been released.
@@ -84,7 +87,8 @@ impl Segments {
         };
         let is_oversized = segment.file.get_length()? > 2 * u64::from(self.config.segment_bytes);
         let spare_path = self.create_spare_path();
-        let is_reusable = !is_oversized && self.spares.lock().len() < self.config.spare_segment_count;
+        let is_purged = segment.header.first_sequence < self.purged_below.load(Ordering::Relaxed);
+let is_reusable = !is_oversized && !is_purged && self.spares.lock().len() < self.config.spare_segment_count;
         let is_recycled = is_reusable && disk.rename(&segment.path, &spare_path).is_ok();
         if !is_recycled {
             disk.remove_file(&segment.path)?;
@@ -99,6 +103,15 @@ impl Segments {
             self.spares.lock().push(spare_path);
         }
         Ok(true)
+    }
+
+    /// Removes the spare files, and lets no segment that begins below `sequence` become one.
+    pub fn purge_spares(&self, sequence: Sequence) -> io::Result<()> {
+        self.purged_below.store(sequence, Ordering::Relaxed);
+        while let Some(path) = { self.spares.lock().pop() } {
+            self.runtime.disk.remove_file(&path).inspect_err(|_| self.spares.lock().push(path.clone()))?;
+        }
+        self.runtime.disk.sync_directory(&self.directory).map_err(create_sync_error)
     }
 
     fn create_spare_path(&self) -> PathBuf {

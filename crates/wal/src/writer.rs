@@ -42,8 +42,7 @@ impl Writer {
     pub fn append(&mut self, segments: &Segments, batch: &mut Batch) -> io::Result<Vec<RecordLocation>> {
         let length = batch.get_padded_byte_count() as u64;
         if self.offset + length > self.segment_bytes && self.offset > SECTOR_BYTES as u64 {
-            let segment = segments.create_segment(self.next_sequence, self.get_end_position())?;
-            *self = Self::new(segment, self.segment_bytes, SECTOR_BYTES as u64, self.next_sequence)?;
+            self.begin_segment(segments)?;
         }
         let end_offset = self.offset + length;
         let (bytes, locations) = batch.seal(self.segment.header.salt, self.next_sequence, self.get_end_position());
@@ -59,6 +58,23 @@ impl Writer {
         self.offset = end_offset;
         self.next_sequence += locations.len() as u64;
         Ok(locations)
+    }
+
+    /// Continues in a segment that holds no byte of an earlier record. Errors are those of [`Self::append`].
+    pub fn begin_clean_segment(&mut self, segments: &Segments) -> io::Result<()> {
+        segments.purge_spares(self.next_sequence)?;
+        if self.offset > SECTOR_BYTES as u64 {
+            return self.begin_segment(segments);
+        }
+        self.segment.file.set_length(self.offset)?;
+        self.file_length = self.offset;
+        self.segment.file.sync().map_err(create_sync_error)
+    }
+
+    fn begin_segment(&mut self, segments: &Segments) -> io::Result<()> {
+        let segment = segments.create_segment(self.next_sequence, self.get_end_position())?;
+        *self = Self::new(segment, self.segment_bytes, SECTOR_BYTES as u64, self.next_sequence)?;
+        Ok(())
     }
 
     /// Writes zeros past the end of the file if little room is left after `end_offset`. A full disk is no error here:

@@ -1,6 +1,5 @@
 //! The known hazards of `raft-rs` 0.7, each provoked in a whole cluster.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -80,37 +79,24 @@ fn an_intact_disk_that_returns_after_an_empty_one_is_a_voter_in_the_end() {
 fn late_responses_never_let_a_deposed_leader_serve_a_stale_read() {
     // The deposed leader keeps believing in its leadership for long.
     let tuning = Tuning { quorum_timeout: milliseconds(5_000), ..Tuning::default() };
-    for seed in 0..10 {
-        run_with_spare_node(seed, tuning.clone(), async |cluster| {
-            let (network, leader) = (cluster.simulation.get_network(), cluster.get_replica(1, GROUP));
+    run_group(tuning, async |cluster| {
+        let (network, leader) = (cluster.simulation.get_network(), cluster.get_replica(1, GROUP));
+        let set_response_conditions = |conditions: LinkConditions| {
             for node in [2, 3] {
-                let conditions = create_reordering(milliseconds(1_500));
-                network.set_link_conditions(cluster.get_host(node), cluster.get_host(1), conditions);
+                network.set_link_conditions(cluster.get_host(node), cluster.get_host(1), conditions.clone());
             }
-            let served_count = Cell::new(0);
-            let read_after = async |delay_ms| {
-                cluster.sleep(delay_ms).await;
-                let committed_index = cluster.get_last_committed_index(GROUP);
-                if let Ok(index) = leader.read_index().await {
-                    assert!(index >= committed_index, "read index {index} misses the committed {committed_index}");
-                    served_count.set(served_count.get() + 1);
-                }
-            };
-            let depose_leader = async {
-                cluster.sleep(500).await;
-                for node in [2, 3] {
-                    network.block_link(cluster.get_host(1), cluster.get_host(node));
-                    // The old leader hears what was sent before, and nothing of the new term.
-                    let loss = LinkConditions { loss_probability: 1.0, ..Default::default() };
-                    network.set_link_conditions(cluster.get_host(node), cluster.get_host(1), loss);
-                }
-                cluster.write_through(&[2, 3], GROUP, 8).await;
-                assert!(leader.is_leader());
-            };
-            join(join_all((0..100).map(|step| read_after(step * 20))), depose_leader).await;
-            assert!(served_count.get() > 0);
-        });
-    }
+        };
+        // The leader repeats its probe until the first response arrives, so many more are then in flight.
+        set_response_conditions(LinkConditions { latency: milliseconds(1_500)..=milliseconds(1_500), ..Default::default() });
+        let first_read = leader.read_index();
+        cluster.sleep(1_400).await;
+        set_response_conditions(LinkConditions { loss_probability: 1.0, ..Default::default() });
+        [2, 3].into_iter().for_each(|node| network.block_link(cluster.get_host(1), cluster.get_host(node)));
+        assert!(first_read.await.is_ok());
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+        assert!(leader.is_leader());
+        assert!(leader.read_index().await.is_err());
+    });
 }
 
 /// `raft-rs` does not campaign while a configuration entry is unapplied, and scans all unapplied entries to find out.
