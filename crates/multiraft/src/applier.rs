@@ -71,8 +71,11 @@ impl Applier {
         let Some(mut machine) = self.open(checkpoint).await? else { return Ok(()) };
         while !self.must_stop() {
             if self.checkpoint_job.is_none() {
-                if take_flag(&self.handle.is_cleanup_requested) {
+                if self.handle.is_cleanup_requested.load(Relaxed) {
+                    self.handle.is_cleanup_running.store(true, Release);
+                    take_flag(&self.handle.is_cleanup_requested);
                     machine = self.remove_unused_files(machine).await;
+                    self.handle.is_cleanup_running.store(false, Release);
                 }
                 if take_flag(&self.handle.is_checkpoint_requested) {
                     self.begin_checkpoint(&mut machine);

@@ -67,6 +67,8 @@ pub struct ReplicaHandle {
     is_closed: AtomicBool,
     pub(crate) is_checkpoint_requested: AtomicBool,
     pub(crate) is_cleanup_requested: AtomicBool,
+    /// Set before `is_cleanup_requested` is cleared.
+    pub(crate) is_cleanup_running: AtomicBool,
     tail: Mutex<Tail>,
     pub(crate) tail_bytes: AtomicU64,
     /// Wakes the applier.
@@ -97,6 +99,7 @@ impl ReplicaHandle {
             is_closed: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
             is_cleanup_requested: AtomicBool::new(false),
+            is_cleanup_running: AtomicBool::new(false),
             tail: Mutex::new(Tail::new(Position { index: checkpoint.index, term: checkpoint.term })),
             tail_bytes: AtomicU64::new(0),
             work: Notify::new(),
@@ -277,6 +280,11 @@ impl ReplicaHandle {
             self.shared.unapplied_bytes.fetch_add(tail.get_bytes().wrapping_sub(previous_bytes), Relaxed);
         }
         result
+    }
+
+    /// Returns whether a requested removal of unused files has not finished.
+    pub(crate) fn is_cleanup_pending(&self) -> bool {
+        self.is_cleanup_requested.load(Acquire) || self.is_cleanup_running.load(Acquire)
     }
 
     pub(crate) fn close(&self) {

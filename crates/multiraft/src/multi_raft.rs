@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_recovery::{Recovery, RecoveryConfig};
@@ -204,6 +205,34 @@ impl MultiRaft {
         let (sender, receiver) = oneshot::channel();
         self.shared.send(Command::ForceRecovery { group, epoch, sender });
         receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
+    }
+
+    /// Removes every entry that is applied now from the WAL's files, and every file that only older checkpoints need.
+    ///
+    /// All groups with such entries are checkpointed. It waits for live followers that still need the entries, for a
+    /// full disk and for the repair of a damaged replica, so the caller sets a timeout. After an error or a timeout,
+    /// nothing is promised until a later call succeeds.
+    pub async fn purge_log(&self) -> anyhow::Result<()> {
+        let log = self.recovery.get_log();
+        let (sequence, position) = log.begin_purge().await.context("cannot start a new WAL segment")?;
+        let send_purge = async || {
+            let (sender, receiver) = oneshot::channel();
+            self.shared.send(Command::PurgeBelow(position, sender));
+            receiver.await.context("the node is stopping")
+        };
+        let wait_until = async |condition: &(dyn Fn() -> bool + Sync)| {
+            while !condition() {
+                anyhow::ensure!(!self.shared.commands.is_closed(), "the node is stopping");
+                self.shared.runtime.sleep(self.shared.tuning.heartbeat_interval).await;
+            }
+            Ok(())
+        };
+        send_purge().await?;
+        wait_until(&|| log.list_segments().iter().all(|segment| segment.first_sequence >= sequence)).await?;
+        log.wait_until_released().await;
+        // The checkpoints that were the newest at the first command are superseded now.
+        send_purge().await?;
+        wait_until(&|| !self.registry.replicas.load().values().any(|replica| replica.is_cleanup_pending())).await
     }
 
     /// Returns the groups with a local replica, in ascending order.

@@ -84,7 +84,9 @@ impl Log {
     pub async fn begin_purge(&self) -> io::Result<(Sequence, u64)> {
         let _guard = self.release_lock.lock().await;
         let boot = Arc::clone(&self.boot);
-        let job = move || if boot.state.lock().is_stopped { Err(io::ErrorKind::Interrupted.into()) } else { boot.wal.begin_purge() };
+        let job = move || {
+            if boot.state.lock().is_stopped { Err(io::ErrorKind::Interrupted.into()) } else { boot.wal.begin_purge() }
+        };
         self.boot.runtime.run_blocking(Pool::Log, job).await
     }
 

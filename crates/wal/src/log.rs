@@ -120,9 +120,10 @@ impl Wal {
         let mut guard = self.writer.lock();
         let writer = guard.as_mut().ok_or_else(|| io::Error::other("the write-ahead log has failed"))?;
         let result = writer.begin_clean_segment(&self.segments);
-        let result = result.map(|()| (writer.get_synced_sequence() + 1, writer.get_end_position()));
+        let end_position = writer.get_end_position();
+        let result = result.map(|()| (writer.get_synced_sequence() + 1, end_position - SECTOR_BYTES as u64));
         match &result {
-            Ok((_, position)) => self.end_position.store(*position, Ordering::Release),
+            Ok(_) => self.end_position.store(end_position, Ordering::Release),
             Err(error) if is_out_of_space(error) => {}
             Err(error) => self.abort_process(&mut guard, error),
         }

@@ -38,7 +38,14 @@ pub(crate) struct Segments {
 
 impl Segments {
     pub fn new(runtime: Runtime, directory: &Path, config: WalConfig) -> Self {
-        Self { runtime, directory: directory.to_owned(), config, live: Mutex::default(), spares: Mutex::default(), purged_below: AtomicU64::new(0) }
+        Self {
+            runtime,
+            directory: directory.to_owned(),
+            config,
+            live: Mutex::default(),
+            spares: Mutex::default(),
+            purged_below: AtomicU64::new(0),
+        }
     }
 
     /// Returns the segment that contains `position`, unless it has been released.
@@ -88,7 +95,7 @@ impl Segments {
         let is_oversized = segment.file.get_length()? > 2 * u64::from(self.config.segment_bytes);
         let spare_path = self.create_spare_path();
         let is_purged = segment.header.first_sequence < self.purged_below.load(Ordering::Relaxed);
-let is_reusable = !is_oversized && !is_purged && self.spares.lock().len() < self.config.spare_segment_count;
+        let is_reusable = !is_oversized && !is_purged && self.spares.lock().len() < self.config.spare_segment_count;
         let is_recycled = is_reusable && disk.rename(&segment.path, &spare_path).is_ok();
         if !is_recycled {
             disk.remove_file(&segment.path)?;

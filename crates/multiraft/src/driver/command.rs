@@ -73,5 +73,7 @@ pub(crate) enum Command {
     /// `None` if the fetch failed.
     FinishFetch(Box<Fetch>, Option<Snapshot>),
     /// The sender is dropped once the driver has stopped.
+    /// Checkpoints and compacts everything below a WAL position, and ends the leases on older checkpoints.
+    PurgeBelow(u64, oneshot::Sender<()>),
     Shutdown(oneshot::Sender<()>),
 }

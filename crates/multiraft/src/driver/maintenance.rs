@@ -16,6 +16,8 @@ const MAINTENANCE_TICKS: u64 = 2;
 
 pub(super) struct Maintenance {
     pub is_requested: bool,
+    /// No record below this WAL position may be kept.
+    pub purge_position: u64,
     /// The node declines leaderships until then.
     slow_disk_until: Instant,
     /// The writer's byte count after the last pass that was allowed to write records again.
@@ -47,6 +49,7 @@ impl Maintenance {
         };
         Self {
             is_requested: false,
+            purge_position: 0,
             slow_disk_until: Instant::default(),
             rewrite_bytes: None,
             pending_release: None,
@@ -106,17 +109,19 @@ impl Driver {
         let is_disk_full = self.context.peers.own_health.is_disk_full;
         let limit_bytes = if is_disk_full { tuning.retained_wal_bytes } else { tuning.max_wal_bytes };
         let running_checkpoint_count = self.groups.values().filter(|group| group.is_checkpoint_running()).count();
+        let purge_position = self.maintenance.purge_position;
+        let is_purging = end_position.saturating_sub(writer.get_log().get_byte_count()) < purge_position;
         Horizons {
-            checkpoint_position: end_position.saturating_sub(tuning.checkpoint_wal_bytes),
-            retention_position: end_position.saturating_sub(tuning.retained_wal_bytes),
+            checkpoint_position: end_position.saturating_sub(tuning.checkpoint_wal_bytes).max(purge_position),
+            retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
+            is_purging,
             limit_position: end_position.saturating_sub(limit_bytes),
             checkpoint_budget: tuning.max_concurrent_checkpoints.saturating_sub(running_checkpoint_count),
             // Rewritten records must not be the only cause of the next rewrite.
             may_rewrite: writer.is_durable(self.maintenance.pending_release.map_or(0, |(batch, _)| batch))
-                && self
-                    .maintenance
-                    .rewrite_bytes
-                    .is_none_or(|bytes| writer.get_written_bytes() - bytes >= u64::from(tuning.wal_segment_bytes)),
+                && self.maintenance.rewrite_bytes.is_none_or(|bytes| {
+                    is_purging || writer.get_written_bytes() - bytes >= u64::from(tuning.wal_segment_bytes)
+                }),
             is_cache_full: self.maintenance.cache_bytes > tuning.entry_cache_bytes,
         }
     }

@@ -226,6 +226,11 @@ impl Driver {
                 }
             }
             Command::FinishFetch(fetch, snapshot) => self.finish_fetch(*fetch, snapshot),
+            Command::PurgeBelow(position, sender) => {
+                self.maintenance.purge_position = self.maintenance.purge_position.max(position);
+                self.groups.values_mut().for_each(|group| group.end_superseded_leases());
+                let _ = sender.send(());
+            }
             Command::Shutdown(sender) => {
                 let deadline = self.context.now + self.context.shared.tuning.shutdown_timeout;
                 self.shutdown.get_or_insert(Shutdown { deadline, _waiters: Vec::new() })._waiters.push(sender);

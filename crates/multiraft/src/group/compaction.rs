@@ -25,6 +25,8 @@ pub(crate) struct Horizons {
     /// The checkpoints that may still start.
     pub checkpoint_budget: usize,
     pub may_rewrite: bool,
+    /// Applied entries must not be written again, because they may hold purged data.
+    pub is_purging: bool,
     pub is_cache_full: bool,
 }
 
@@ -104,6 +106,13 @@ impl Group {
         }
     }
 
+    /// Makes the transfers of older checkpoints start again, and has the files of these checkpoints removed.
+    pub fn end_superseded_leases(&mut self) {
+        let Checkpoints { leases, newest, .. } = &mut self.checkpoints;
+        leases.retain(|lease| Arc::ptr_eq(&lease.checkpoint, newest));
+        self.request_cleanup();
+    }
+
     fn request_cleanup(&self) {
         self.handle.is_cleanup_requested.store(true, Release);
         self.handle.work.notify_one();
@@ -168,7 +177,7 @@ impl Group {
         // Until its first record is durable, the group depends on the records of its predecessor.
         let Some(record) = self.durability.record_location else { return 0 };
         if horizons.may_rewrite && context.writer.is_durable(self.durability.record_batch) {
-            self.rewrite_old_records(context, horizons.retention_position, record.position);
+            self.rewrite_old_records(context, horizons, record.position);
         }
         let log = self.raft.store();
         log.get_location(log.get_start_index() + 1).map_or(record.sequence, |entry| entry.sequence.min(record.sequence))
@@ -209,7 +218,8 @@ impl Group {
     }
 
     /// Writes again what no checkpoint can replace: the replica record, and entries that stay unapplied.
-    fn rewrite_old_records(&mut self, context: &mut Context, retention_position: u64, record_position: u64) {
+    fn rewrite_old_records(&mut self, context: &mut Context, horizons: &Horizons, record_position: u64) {
+        let retention_position = horizons.retention_position;
         if record_position < retention_position {
             self.write_replica_record(context, false);
         }
@@ -217,7 +227,8 @@ impl Group {
         let is_old = |group: &Self| {
             group.raft.store().get_location(first_index).is_some_and(|location| location.position < retention_position)
         };
-        if is_old(self) && first_index >= self.raft.store().get_first_cached_index() {
+        let awaits_checkpoint = horizons.is_purging && self.handle.get_applied_index() >= first_index;
+        if is_old(self) && !awaits_checkpoint && first_index >= self.raft.store().get_first_cached_index() {
             self.write_changes(context);
             for (index, entry) in self.raft.store().iter_cached(first_index) {
                 self.write_entry(context, index, entry);

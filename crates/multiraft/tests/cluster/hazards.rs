@@ -87,7 +87,10 @@ fn late_responses_never_let_a_deposed_leader_serve_a_stale_read() {
             }
         };
         // The leader repeats its probe until the first response arrives, so many more are then in flight.
-        set_response_conditions(LinkConditions { latency: milliseconds(1_500)..=milliseconds(1_500), ..Default::default() });
+        set_response_conditions(LinkConditions {
+            latency: milliseconds(1_500)..=milliseconds(1_500),
+            ..Default::default()
+        });
         let first_read = leader.read_index();
         cluster.sleep(1_400).await;
         set_response_conditions(LinkConditions { loss_probability: 1.0, ..Default::default() });

@@ -1,10 +1,12 @@
 //! Tests of whole simulated clusters with a toy state machine.
 
+mod crashes;
 mod elections;
 mod harness;
 mod hazards;
 mod list_machine;
 mod membership;
+mod purge;
 mod random_faults;
 mod replication;
 mod snapshots;

@@ -1,0 +1,58 @@
+//! The removal of applied entries from the WAL's files.
+
+use raftsearch_multiraft::{GroupId, Tuning};
+
+use crate::harness::{Cluster, GROUP, run_group};
+
+const SECRET: &[u8] = b"text that must be purged";
+
+fn is_secret_in_wal(cluster: &Cluster, node: u64) -> bool {
+    cluster.list_files(node, "wal").iter().any(|(path, _)| {
+        let content = cluster.get_host(node).get_disk().read_file(path).unwrap();
+        content.windows(SECRET.len()).any(|window| window == SECRET)
+    })
+}
+
+#[test]
+fn a_purge_leaves_no_applied_entry_in_any_wal_file_and_loses_nothing() {
+    for (tuning, is_busy) in
+        [(Tuning::default(), false), (Tuning::default(), true), (Tuning::create_for_small_logs(), true)]
+    {
+        run_group(tuning, async |cluster| {
+            let (idle, leaderless) = (GroupId(2), GroupId(3));
+            cluster.create_group(idle, &[1, 2, 3], 1);
+            cluster.create_group(leaderless, &[1, 3], 1);
+            cluster.write_many(idle, 1).await;
+            cluster.write_many(leaderless, 1).await;
+            for round in 0..300 {
+                let command = [SECRET, &[round as u8, (round >> 8) as u8], &[0; 200]].concat();
+                cluster.get_replica(1, GROUP).propose(command.into()).await.unwrap();
+                cluster.sleep(2).await;
+            }
+            cluster.get_host(3).kill();
+            drop(cluster.propose(1, leaderless, 8));
+            for node in [1, 2] {
+                assert!(is_secret_in_wal(cluster, node));
+                let multi_raft = cluster.find_node(node).unwrap();
+                let purge = async move {
+                    multi_raft.purge_log().await.unwrap();
+                    multi_raft.purge_log().await.unwrap();
+                };
+                tokio::select! {
+                    biased;
+                    result = cluster.get_host(node).run(purge) => result.unwrap(),
+                    () = cluster.write_many(GROUP, 10_000), if is_busy => panic!("the purge does not finish"),
+                }
+                cluster.get_host(node).cut_power();
+                assert!(!is_secret_in_wal(cluster, node));
+                cluster.start(node);
+                cluster.wait_until_converged(GROUP, &[1, 2]).await;
+            }
+            cluster.start(3);
+            for (group, nodes) in [(GROUP, &[1, 2, 3][..]), (idle, &[1, 2, 3]), (leaderless, &[1, 3])] {
+                cluster.wait_until_converged(group, nodes).await;
+            }
+            assert_eq!(cluster.get_commands(3, GROUP).iter().filter(|(_, data)| data.starts_with(SECRET)).count(), 300);
+        });
+    }
+}
