@@ -1,7 +1,79 @@
 //! One search over all of a node's views.
 
 mod bm25;
+mod bounds;
+mod keyword;
+mod lists;
+mod nearest;
 mod query;
+mod scope;
+
+use raftsearch_columns::CompiledFilter;
+use raftsearch_vector::VectorSpace;
+use smallvec::SmallVec;
 
 pub use bm25::Bm25;
 pub use query::{Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, Statistics, VectorQuery};
+
+use crate::hashing::hash_term;
+use crate::writer::check_vector;
+use crate::{IndexError, Result, View};
+use lists::TermLists;
+use scope::Scopes;
+
+/// A search whose tenant has been located, so that its cost is known.
+pub struct SearchPlan<'a> {
+    query: &'a Query,
+    /// `None` if there is no view.
+    space: Option<VectorSpace>,
+    scopes: Scopes<'a>,
+}
+
+impl<'a> SearchPlan<'a> {
+    /// Plans `query` over `views`, which are views of distinct shards of one collection.
+    pub fn new(views: &[&'a View], query: &'a Query) -> Result<Self> {
+        let scopes = Scopes::locate(views, &query.tenant)?;
+        let space = views.first().map(|view| view.space);
+        if let (Some(vector_query), Some(space)) = (&query.vector, space) {
+            check_vector(&vector_query.vector, space.get_dimensions())?;
+        }
+        if let Some(KeywordQuery { terms, statistics: Some(statistics), .. }) = &query.keyword
+            && statistics.document_frequencies.len() != terms.len()
+        {
+            let (frequency_count, term_count) = (statistics.document_frequencies.len(), terms.len());
+            let message = format!("`statistics` has {frequency_count} document frequencies for {term_count} terms");
+            return Err(IndexError::InvalidArgument(message));
+        }
+        Ok(Self { query, space, scopes })
+    }
+
+    /// Returns about how many rows the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
+    pub fn get_row_count(&self) -> u64 {
+        self.scopes.count_rows()
+    }
+
+    /// Computes the requested rankings.
+    pub fn execute(self) -> Result<Candidates> {
+        let Self { query, space, mut scopes } = self;
+        scopes.compute_live_masks()?;
+        if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
+            scopes.apply_filter(CompiledFilter::new(filter))?;
+        }
+        let mut candidates = Candidates::default();
+        if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
+            let term_hashes: SmallVec<[u64; 8]> = terms.iter().map(|term| hash_term(term)).collect();
+            let lists = TermLists::find(&scopes, &term_hashes)?;
+            candidates.statistics = Statistics {
+                document_count: scopes.document_count,
+                total_length: scopes.total_length,
+                document_frequencies: lists.count_documents(&scopes),
+            };
+            let bm25 = Bm25::new(statistics.as_ref().unwrap_or(&candidates.statistics));
+            candidates.keyword = keyword::rank_documents(&scopes, &lists, &bm25, terms.len(), *limit)?;
+        }
+        if let (Some(vector_query), Some(space)) = (&query.vector, space) {
+            candidates.vector = nearest::rank_documents(&scopes, space, vector_query)?;
+        }
+        Ok(candidates)
+    }
+}

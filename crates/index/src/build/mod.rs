@@ -1,0 +1,98 @@
+//! Builds one segment from the live rows of any mix of memtables and segments.
+//!
+//! The output depends only on those rows and their order, never on the form in which an input holds them. Replicas
+//! therefore write the same bytes even if an earlier build has finished on only some of them.
+
+mod inversion;
+mod order;
+mod postings;
+mod rows;
+mod terms;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
+
+pub(crate) use order::NO_ROW;
+
+use crate::Result;
+use crate::files::{Directory, SegmentFile, TemporaryFile};
+use crate::segment::Segment;
+use crate::segment::format::{FORMAT_VERSION, Header, section};
+use crate::segment::vocabulary::write_vocabulary;
+use crate::source::Snapshot;
+use inversion::Inversion;
+use order::RowOrder;
+use postings::PostingsWriter;
+use rows::{RowsWriter, write_partitions};
+use terms::MergedTerms;
+
+/// What all builds of an index share.
+#[derive(Clone)]
+pub(crate) struct Builder {
+    pub directory: Arc<Directory>,
+    pub space: VectorSpace,
+    pub analyzer: Analyzer,
+}
+
+/// A new segment.
+pub(crate) struct BuiltSegment {
+    pub segment: Segment,
+    /// For each input and each of its rows, the new row or [`NO_ROW`].
+    pub row_maps: Vec<Vec<u32>>,
+}
+
+impl Builder {
+    /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. Returns `None` soon after
+    /// `is_cancelled` is set.
+    pub fn build_segment(
+        &self,
+        inputs: &[Snapshot],
+        compresses_text: bool,
+        is_cancelled: &AtomicBool,
+    ) -> Result<Option<BuiltSegment>> {
+        let is_cancelled = || is_cancelled.load(Ordering::Relaxed);
+        let order = RowOrder::new(inputs)?;
+        let mut partitions = order.split_partitions();
+        let (temporary, mut writer) = TemporaryFile::create(&self.directory)?;
+        writer
+            .write_section(section::HEADER, &[Header { version: FORMAT_VERSION, row_count: order.get_row_count() }])?;
+
+        let mut rows = RowsWriter::new(&order, compresses_text, &mut writer)?;
+        for (tenant, partition) in &mut partitions {
+            if is_cancelled() {
+                return Ok(None);
+            }
+            rows.write_partition(*tenant, partition, &mut writer)?;
+        }
+        let length_classes = rows.finish(&mut writer)?;
+
+        writer.begin_section(section::VECTORS)?;
+        let mut vectors = SegmentVectorsWriter::new(self.space);
+        for tenant in &order.tenants {
+            vectors.start_tenant();
+            for (snapshot, row) in tenant.rows.clone().map(|row| order.get_origin(row)) {
+                vectors.push_row(snapshot.read_vector(row)?, &mut writer)?;
+            }
+        }
+        vectors.finish(&mut writer)?;
+
+        let inversion = Inversion::new(&order, self.analyzer);
+        let terms = MergedTerms::new(&order, &inversion)?;
+        write_vocabulary(&mut writer, &terms.terms)?;
+        writer.begin_section(section::POSTINGS)?;
+        let mut postings = PostingsWriter::new(&order, &inversion, &terms, &length_classes);
+        for (_, partition) in &mut partitions {
+            if is_cancelled() {
+                return Ok(None);
+            }
+            postings.write_partition(partition, &mut writer)?;
+        }
+        write_partitions(partitions, order.tenants.len(), &mut writer)?;
+
+        let segment = Segment::open(SegmentFile::finish(temporary, writer)?, self.space)?;
+        Ok(Some(BuiltSegment { segment, row_maps: order.row_maps }))
+    }
+}

@@ -1,0 +1,155 @@
+//! The order of a new segment's rows: by tenant name, then by age.
+
+use std::ops::Range;
+
+use bytemuck::Zeroable;
+use raftsearch_blockfile::Corruption;
+
+use crate::hashing::HashedTenant;
+use crate::posting::MAX_PARTITION_ROWS;
+use crate::segment::Segment;
+use crate::segment::format::Partition;
+use crate::source::{Snapshot, Source};
+
+/// In a row map: the row is deleted.
+pub(crate) const NO_ROW: u32 = u32::MAX;
+
+/// The live rows of one tenant in one memtable, or in one partition of a segment. There is at least one.
+pub(super) struct Piece<'a> {
+    /// The index of the input.
+    pub input: usize,
+    /// `None` for a memtable.
+    pub partition: Option<(&'a Segment, &'a Partition)>,
+    /// The rows in the new segment.
+    pub rows: Range<u32>,
+}
+
+/// A tenant of the new segment.
+pub(super) struct Tenant<'a> {
+    pub key: HashedTenant<'a>,
+    pub rows: Range<u32>,
+}
+
+/// Where each row of a new segment comes from.
+pub(super) struct RowOrder<'a> {
+    pub inputs: &'a [Snapshot],
+    /// Sorted by name.
+    pub tenants: Vec<Tenant<'a>>,
+    /// Sorted by row.
+    pub pieces: Vec<Piece<'a>>,
+    /// For each new row, the index of its input and its row there.
+    origins: Vec<(u32, u32)>,
+    /// For each input and each of its rows, the new row or [`NO_ROW`].
+    pub row_maps: Vec<Vec<u32>>,
+}
+
+/// The rows of a future [`Piece`], including deleted ones.
+enum InputRows<'a> {
+    Partition(&'a Segment, &'a Partition),
+    Listed(Vec<u32>),
+}
+
+impl<'a> RowOrder<'a> {
+    /// Orders the live rows of `inputs`, which are ordered by age.
+    pub fn new(inputs: &'a [Snapshot]) -> Result<Self, Corruption> {
+        let mut groups = Vec::new();
+        for (input, snapshot) in inputs.iter().enumerate() {
+            group_by_tenant(snapshot, |name, rows| groups.push((name, input, rows)))?;
+        }
+        groups.sort_by_key(|&(name, ..)| name);
+
+        let live_flags: Vec<_> = inputs.iter().map(Snapshot::list_live_flags).collect();
+        let row_maps = live_flags.iter().map(|flags| vec![NO_ROW; flags.len()]).collect();
+        let mut order = Self { inputs, tenants: Vec::new(), pieces: Vec::new(), origins: Vec::new(), row_maps };
+        for (name, input, rows) in groups {
+            let start = order.get_row_count();
+            let append_row = |row: u32| {
+                if live_flags[input][row as usize] {
+                    order.row_maps[input][row as usize] = order.origins.len() as u32;
+                    order.origins.push((input as u32, row));
+                }
+            };
+            let partition = match rows {
+                InputRows::Partition(segment, partition) => {
+                    (partition.first_row..partition.first_row + partition.row_count).for_each(append_row);
+                    Some((segment, partition))
+                }
+                InputRows::Listed(rows) => {
+                    rows.into_iter().for_each(append_row);
+                    None
+                }
+            };
+            let rows = start..order.get_row_count();
+            if rows.is_empty() {
+                continue;
+            }
+            match order.tenants.last_mut() {
+                Some(tenant) if tenant.key.name == name => tenant.rows.end = rows.end,
+                _ => order.tenants.push(Tenant { key: HashedTenant::new(name), rows: rows.clone() }),
+            }
+            order.pieces.push(Piece { input, partition, rows });
+        }
+        Ok(order)
+    }
+
+    pub fn get_row_count(&self) -> u32 {
+        self.origins.len() as u32
+    }
+
+    /// Returns the input of the new `row`, and its row there.
+    #[inline]
+    pub fn get_origin(&self, row: u32) -> (&'a Snapshot, u32) {
+        let (input, row) = self.origins[row as usize];
+        (&self.inputs[input as usize], row)
+    }
+
+    /// Returns each tenant's partitions, with only their tenant hashes, rows and indexes set.
+    pub fn split_partitions(&self) -> Vec<(HashedTenant<'a>, Partition)> {
+        let mut partitions = Vec::with_capacity(self.tenants.len());
+        for tenant in &self.tenants {
+            for first_row in tenant.rows.clone().step_by(MAX_PARTITION_ROWS as usize) {
+                let remaining_row_count = tenant.rows.end - first_row;
+                let partition = Partition {
+                    tenant_hash: tenant.key.hash,
+                    first_row,
+                    row_count: remaining_row_count.min(MAX_PARTITION_ROWS),
+                    remaining_row_count,
+                    index: partitions.len() as u32,
+                    ..Partition::zeroed()
+                };
+                partitions.push((tenant.key, partition));
+            }
+        }
+        partitions
+    }
+}
+
+fn group_by_tenant<'a>(snapshot: &'a Snapshot, mut emit: impl FnMut(&'a str, InputRows<'a>)) -> Result<(), Corruption> {
+    match &snapshot.source {
+        Source::Segment(segment) => {
+            let segment = &segment.rows;
+            let mut next_row = 0;
+            for index in 0..segment.get_partition_count() {
+                let partition = segment.read_partition(index)?;
+                if partition.first_row != next_row {
+                    return Err(Corruption::new(format!("{}: partition {index} has a gap", segment.file.get_name())));
+                }
+                next_row += partition.row_count;
+                emit(segment.read_tenant_name(partition)?, InputRows::Partition(segment, partition));
+            }
+        }
+        Source::Memtable(memtable) => {
+            // Tenants are numbered in the order of their first rows.
+            let mut tenant_rows: Vec<Vec<u32>> = Vec::new();
+            for row in 0..snapshot.counts.rows {
+                let tenant = memtable.rows.get_row(row).tenant as usize;
+                tenant_rows.resize_with(tenant_rows.len().max(tenant + 1), Vec::new);
+                tenant_rows[tenant].push(row);
+            }
+            for (tenant, rows) in (0..).zip(tenant_rows) {
+                emit(memtable.rows.get_tenant_name(tenant), InputRows::Listed(rows));
+            }
+        }
+    }
+    Ok(())
+}

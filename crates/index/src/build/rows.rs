@@ -1,0 +1,137 @@
+//! Writes what a segment stores of each row, and its tables of keys and tenants.
+
+use std::io::{self, Write};
+
+use bytemuck::Zeroable;
+use raftsearch_blockfile::BlockFileWriter;
+use raftsearch_columns::ColumnsWriter;
+
+use super::order::RowOrder;
+use crate::Result;
+use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
+use crate::posting::get_length_class;
+use crate::segment::RecordHeader;
+use crate::segment::compression::TextCompressor;
+use crate::segment::format::{InlineString, Partition, RowHeader, section};
+
+const SAMPLE_ROW_COUNT: usize = 256;
+const SAMPLE_BYTES_PER_ROW: usize = 1024;
+
+/// Writes the records, row headers, metadata columns and key table.
+pub(super) struct RowsWriter<'a> {
+    order: &'a RowOrder<'a>,
+    compressor: Option<TextCompressor>,
+    headers: Vec<RowHeader>,
+    key_slots: Vec<u32>,
+    columns: ColumnsWriter,
+    record: Vec<u8>,
+}
+
+impl<'a> RowsWriter<'a> {
+    /// Begins the section of records.
+    pub fn new(order: &'a RowOrder<'a>, compresses_text: bool, writer: &mut BlockFileWriter) -> Result<Self> {
+        let row_count = order.get_row_count() as usize;
+        let compressor = compresses_text.then(|| train_compressor(order)).transpose()?;
+        writer.write_section(section::SYMBOLS, compressor.as_ref().map(TextCompressor::get_symbol_table).as_slice())?;
+        writer.begin_section(section::RECORDS)?;
+        Ok(Self {
+            order,
+            compressor,
+            headers: Vec::with_capacity(row_count + 1),
+            key_slots: vec![0; row_count + row_count / 2 + 1],
+            columns: ColumnsWriter::new(),
+            record: Vec::new(),
+        })
+    }
+
+    /// Writes the records of the next `partition`, and stores their total length in it.
+    pub fn write_partition(
+        &mut self,
+        tenant: HashedTenant<'_>,
+        partition: &mut Partition,
+        writer: &mut BlockFileWriter,
+    ) -> Result<()> {
+        for row in partition.first_row..partition.first_row + partition.row_count {
+            let (snapshot, input_row) = self.order.get_origin(row);
+            let stored = snapshot.read_row(input_row)?;
+            let id = InlineString::new(stored.id);
+            self.headers.push(RowHeader::new(
+                stored.version,
+                writer.get_section_length(),
+                partition.index,
+                stored.length,
+                id,
+            ));
+            partition.total_length += u64::from(stored.length);
+
+            let long_id = if id.get_inline().is_some() { "" } else { stored.id };
+            let header = RecordHeader { long_id, metadata: stored.metadata.as_json(), layout: stored.layout };
+            self.record.clear();
+            self.record = postcard::to_extend(&header, std::mem::take(&mut self.record)).map_err(io::Error::other)?;
+            writer.write_all(&self.record)?;
+            match &self.compressor {
+                Some(compressor) => writer.write_all(&compressor.compress(stored.text.as_bytes()))?,
+                None => writer.write_all(stored.text.as_bytes())?,
+            }
+
+            match snapshot.get_parsed_metadata(input_row) {
+                Some(parsed) => self.columns.push_parsed_row(parsed),
+                None => self.columns.push_row(&stored.metadata),
+            }
+            let hash = HashedKey::new(tenant, stored.id).hash;
+            insert_slot(&mut self.key_slots, hash, tagged_slot::encode(hash, row), |&slot| slot == 0);
+        }
+        Ok(())
+    }
+
+    /// Writes the remaining sections. Returns the length class of each row.
+    pub fn finish(mut self, writer: &mut BlockFileWriter) -> io::Result<Vec<u8>> {
+        let length_classes = self.headers.iter().map(|header| get_length_class(header.length) as u8).collect();
+        self.headers.push(RowHeader::new(0, writer.get_section_length(), 0, 0, InlineString::new("")));
+        writer.write_section(section::ROWS, &self.headers)?;
+        writer.write_section(section::KEYS, &self.key_slots)?;
+        writer.begin_section(section::COLUMNS)?;
+        self.columns.finish(writer)?;
+        Ok(length_classes)
+    }
+}
+
+/// Writes the tenants' names, the partitions and the table of tenants.
+pub(super) fn write_partitions(
+    partitions: Vec<(HashedTenant<'_>, Partition)>,
+    tenant_count: usize,
+    writer: &mut BlockFileWriter,
+) -> io::Result<()> {
+    let mut records = Vec::with_capacity(partitions.len());
+    // At this load, a lookup of an absent tenant reads 1.6 slots on average.
+    let mut slots = vec![Partition::zeroed(); tenant_count * 3];
+    writer.begin_section(section::TENANT_NAMES)?;
+    for tenant_partitions in partitions.chunk_by(|left, right| left.0.name == right.0.name) {
+        let (tenant, first) = tenant_partitions[0];
+        let mut tenant_name = InlineString::new(tenant.name);
+        if tenant_name.get_inline().is_none() {
+            tenant_name = InlineString::from_location(writer.get_section_length(), tenant.name.len() as u32);
+            writer.write_all(tenant.name.as_bytes())?;
+        }
+        records.extend(tenant_partitions.iter().map(|&(_, partition)| Partition { tenant_name, ..partition }));
+        insert_slot(&mut slots, tenant.hash, Partition { tenant_name, ..first }, |slot| slot.row_count == 0);
+    }
+    writer.write_section(section::PARTITIONS, &records)?;
+    writer.write_section(section::TENANTS, &slots)
+}
+
+#[inline]
+fn insert_slot<T>(slots: &mut [T], hash: u64, value: T, is_empty: impl Fn(&T) -> bool) {
+    let index = probe_slots(hash, slots.len()).find(|&index| is_empty(&slots[index]));
+    slots[index.expect("the table has more slots than entries")] = value;
+}
+
+fn train_compressor(order: &RowOrder<'_>) -> Result<TextCompressor> {
+    let row_count = order.get_row_count();
+    let mut samples = Vec::new();
+    for row in (0..row_count).step_by((row_count as usize).div_ceil(SAMPLE_ROW_COUNT).max(1)) {
+        let (snapshot, input_row) = order.get_origin(row);
+        samples.push(snapshot.read_row(input_row)?.text.bytes().take(SAMPLE_BYTES_PER_ROW).collect());
+    }
+    Ok(TextCompressor::train(&samples))
+}

@@ -1,0 +1,64 @@
+//! A hash over a view's documents and indexes.
+
+use raftsearch_blockfile::Corruption;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::hashing::HashedTenant;
+use crate::memtable::get_posting_key;
+use crate::source::{Snapshot, Source};
+use crate::{Result, View};
+
+impl View {
+    /// Returns a hash of every live document: its key, version, text and metadata, its vector as the vector index holds
+    /// it, and its length and postings as the keyword index holds them.
+    ///
+    /// The hash is a sum over documents, so it does not depend on which builds have finished.
+    pub fn compute_digest(&self) -> Result<u128> {
+        let mut digest = 0u128;
+        let mut buffer = Vec::new();
+        for snapshot in &self.snapshots {
+            let posting_hashes = hash_postings(snapshot)?;
+            for (row, _) in (0..).zip(snapshot.list_live_flags()).filter(|&(_, is_live)| is_live) {
+                let document = snapshot.read_document(row, true)?;
+                let length = snapshot.read_id_and_length(row)?.1;
+                buffer.clear();
+                buffer = postcard::to_extend(&(document, length, posting_hashes[row as usize]), buffer)
+                    .expect("a document serializes");
+                digest = digest.wrapping_add(xxh3_128(&buffer));
+            }
+        }
+        Ok(digest)
+    }
+}
+
+/// Returns for each row the sum of the hashes of its postings.
+fn hash_postings(snapshot: &Snapshot) -> Result<Vec<u64>, Corruption> {
+    let mut sums = vec![0u64; snapshot.counts.rows as usize];
+    let mut add_posting = |row: u32, term_hash: u64, frequency: u32| {
+        if let Some(sum) = sums.get_mut(row as usize) {
+            *sum = sum.wrapping_add(xxh3_64(bytemuck::bytes_of(&[term_hash, frequency.into()])));
+        }
+    };
+    match &snapshot.source {
+        Source::Memtable(memtable) => {
+            for posting in memtable.rows.postings.iterate_all().take_while(|posting| posting.row < snapshot.counts.rows)
+            {
+                let tenant = HashedTenant::new(snapshot.read_tenant(posting.row)?);
+                add_posting(posting.row, get_posting_key(tenant, posting.key), posting.frequency);
+            }
+        }
+        Source::Segment(segment) => {
+            let segment = &segment.rows;
+            for index in 0..segment.get_partition_count() {
+                let partition = segment.read_partition(index)?;
+                for entry in segment.get_dictionary(partition).iterate_entries()? {
+                    let term_hash = segment.vocabulary.read_hash(entry.ordinal)?;
+                    segment.read_list(partition, entry)?.visit_positions(|posting, frequency, _| {
+                        add_posting(partition.first_row + posting.get_row(), term_hash, frequency);
+                    })?;
+                }
+            }
+        }
+    }
+    Ok(sums)
+}

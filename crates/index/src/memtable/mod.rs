@@ -1,0 +1,254 @@
+//! Recent rows, indexed by tenant, key and term.
+//!
+//! Everything is append-only and has a fixed address, so one writer and any number of readers need no lock. A reader
+//! ignores the rows from its view's row count on.
+
+mod postings;
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use bytemuck::zeroed_slice_box;
+use compact_str::CompactString;
+use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_blockfile::prefetch;
+use raftsearch_columns::ParsedRow;
+use raftsearch_model::{Content, LogIndex, Metadata};
+use raftsearch_vector::{MemtableVectors, VectorSpace};
+
+pub(crate) use postings::{PostingChains, get_posting_key};
+
+use crate::chunked_array::ChunkedArray;
+use crate::hashing::{HashedKey, HashedTenant, get_home_slot, hash_term, probe_slots, tagged_slot};
+use crate::posting::get_length_class;
+use crate::text::TextLayout;
+
+/// A row as it was inserted.
+pub(crate) struct MemtableRow {
+    pub id: CompactString,
+    pub tenant: u32,
+    /// The previous row with the same key.
+    previous_row: Option<u32>,
+    pub version: LogIndex,
+    pub layout: TextLayout,
+    pub text: String,
+    pub metadata: Metadata,
+    pub parsed: ParsedRow,
+}
+
+/// What a search reads of every row of its tenant.
+#[derive(bytemuck::Zeroable)]
+struct RowSummary {
+    length: AtomicU32,
+    length_class: AtomicU32,
+    /// See [`ParsedRow::get_signature`].
+    signature: AtomicU64,
+}
+
+/// The writer's reusable buffers.
+#[derive(Default)]
+pub(crate) struct InsertBuffers {
+    analysis: Scratch,
+    keys: Vec<u64>,
+}
+
+/// The fields that every search reads come first.
+#[repr(C)]
+pub(crate) struct Memtable {
+    /// Tagged slots of tenant indexes.
+    tenant_slots: Box<[AtomicU32]>,
+    /// For each tenant, a bitmap of its rows.
+    tenant_rows: Box<[AtomicU64]>,
+    summaries: Box<[RowSummary]>,
+    tenant_names: Box<[OnceLock<CompactString>]>,
+    pub postings: PostingChains,
+    pub vectors: MemtableVectors,
+    tenant_count: AtomicU32,
+    /// Tagged slots of each key's latest row.
+    key_slots: Box<[AtomicU32]>,
+    rows: ChunkedArray<OnceLock<MemtableRow>, 5>,
+}
+
+impl Memtable {
+    /// Creates a memtable for at most `capacity` rows, which is at most [`crate::posting::MAX_PARTITION_ROWS`].
+    pub fn new(capacity: u32, space: VectorSpace) -> Self {
+        let row_capacity = capacity as usize;
+        Self {
+            tenant_slots: zeroed_slice_box(row_capacity * 2),
+            tenant_rows: zeroed_slice_box(row_capacity * row_capacity.div_ceil(64)),
+            summaries: zeroed_slice_box(row_capacity),
+            tenant_names: (0..capacity).map(|_| OnceLock::new()).collect(),
+            postings: PostingChains::new(capacity),
+            vectors: MemtableVectors::new(space),
+            tenant_count: AtomicU32::new(0),
+            key_slots: zeroed_slice_box(row_capacity * 2),
+            rows: ChunkedArray::default(),
+        }
+    }
+
+    pub fn get_capacity(&self) -> u32 {
+        self.summaries.len() as u32
+    }
+
+    /// Appends a row to a memtable that is not full. Returns its length in tokens.
+    pub fn insert_row(
+        &self,
+        key: HashedKey<'_>,
+        content: Content,
+        version: LogIndex,
+        analyzer: Analyzer,
+        buffers: &mut InsertBuffers,
+    ) -> u32 {
+        let (mut layout, text) = TextLayout::split_text(content.text);
+        buffers.keys.clear();
+        layout.analyze(analyzer, &text, &mut buffers.analysis, |term, _| {
+            let posting_key = get_posting_key(key.tenant, hash_term(term));
+            self.postings.prefetch_head(posting_key);
+            buffers.keys.push(posting_key);
+        });
+        let length = buffers.keys.len() as u32;
+        let row = self.vectors.push_row(content.vector.as_deref());
+        let parsed = ParsedRow::new(&content.metadata);
+        let summary = &self.summaries[row as usize];
+        summary.length.store(length, Relaxed);
+        summary.length_class.store(get_length_class(length), Relaxed);
+        summary.signature.store(parsed.get_signature(), Relaxed);
+
+        let tenant = self.find_or_insert_tenant(key.tenant);
+        let (key_slot, previous_row) = self.find_key_slot(key);
+        let metadata = content.metadata;
+        let id = key.id.into();
+        self.rows.set_value(row, MemtableRow { id, tenant, previous_row, version, layout, text, metadata, parsed });
+        key_slot.store(tagged_slot::encode(key.hash, row), Release);
+        let word = &self.get_tenant_words(tenant)[row as usize / 64];
+        word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);
+        self.postings.insert_row(row, &buffers.keys);
+        length
+    }
+
+    /// Returns the latest row of `key` among the first `row_count`.
+    pub fn find_row(&self, key: HashedKey<'_>, row_count: u32) -> Option<u32> {
+        let mut row = self.find_key_slot(key).1?;
+        while row >= row_count {
+            row = self.get_row(row).previous_row?;
+        }
+        Some(row)
+    }
+
+    #[inline]
+    pub fn get_row(&self, row: u32) -> &MemtableRow {
+        self.rows.get_value(row)
+    }
+
+    #[inline]
+    pub fn get_length(&self, row: u32) -> u32 {
+        self.summaries[row as usize].length.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn get_length_class(&self, row: u32) -> u32 {
+        self.summaries[row as usize].length_class.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn get_signature(&self, row: u32) -> u64 {
+        self.summaries[row as usize].signature.load(Relaxed)
+    }
+
+    /// Returns the index of `tenant`, which may have only unpublished rows.
+    #[inline]
+    pub fn find_tenant(&self, tenant: HashedTenant<'_>) -> Option<u32> {
+        find_slot(&self.tenant_slots, tenant.hash, |index| self.get_tenant_name(index) == tenant.name).1
+    }
+
+    #[inline]
+    pub fn get_tenant_name(&self, tenant: u32) -> &str {
+        self.tenant_names[tenant as usize].get().expect("a tenant's name is stored before its index is published")
+    }
+
+    /// Clears the rows of other tenants in `mask`.
+    #[inline]
+    pub fn retain_tenant_rows(&self, tenant: u32, mask: &mut [u64]) {
+        mask.iter_mut().zip(self.get_tenant_words(tenant)).for_each(|(word, rows)| *word &= rows.load(Relaxed));
+    }
+
+    /// Returns the rows of `tenant`, including deleted and unpublished ones.
+    pub fn count_tenant_rows(&self, tenant: u32) -> u32 {
+        self.get_tenant_words(tenant).iter().map(|rows| rows.load(Relaxed).count_ones()).sum()
+    }
+
+    /// Starts loading the fields that a search reads once it has found its tenant.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        prefetch(&self.postings);
+        prefetch(&self.vectors);
+    }
+
+    #[inline]
+    pub fn prefetch_summary(&self, row: u32) {
+        prefetch(self.summaries.as_ptr().wrapping_add(row as usize));
+    }
+
+    #[inline]
+    pub fn prefetch_tenant_slot(&self, tenant: HashedTenant<'_>) {
+        prefetch(&self.tenant_slots[get_home_slot(tenant.hash, self.tenant_slots.len())]);
+    }
+
+    /// Returns false if `tenant` is absent. Otherwise starts loading its name and its bitmap.
+    #[inline]
+    pub fn prefetch_tenant(&self, tenant: HashedTenant<'_>) -> bool {
+        let Some(index) = find_slot(&self.tenant_slots, tenant.hash, |_| true).1 else { return false };
+        prefetch(&self.tenant_names[index as usize]);
+        prefetch(self.get_tenant_words(index));
+        true
+    }
+
+    #[inline]
+    pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
+        prefetch(&self.key_slots[get_home_slot(key.hash, self.key_slots.len())]);
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, row: u32) {
+        prefetch(self.rows.get(row));
+    }
+
+    #[inline]
+    fn get_tenant_words(&self, tenant: u32) -> &[AtomicU64] {
+        let word_count = self.summaries.len().div_ceil(64);
+        &self.tenant_rows[tenant as usize * word_count..][..word_count]
+    }
+
+    fn find_or_insert_tenant(&self, tenant: HashedTenant<'_>) -> u32 {
+        let (slot, index) =
+            find_slot(&self.tenant_slots, tenant.hash, |index| self.get_tenant_name(index) == tenant.name);
+        index.unwrap_or_else(|| {
+            let index = self.tenant_count.load(Relaxed);
+            self.tenant_count.store(index + 1, Relaxed);
+            self.tenant_names[index as usize].get_or_init(|| tenant.name.into());
+            slot.store(tagged_slot::encode(tenant.hash, index), Release);
+            index
+        })
+    }
+
+    fn find_key_slot(&self, key: HashedKey<'_>) -> (&AtomicU32, Option<u32>) {
+        find_slot(&self.key_slots, key.hash, |row| {
+            let row = self.get_row(row);
+            row.id == key.id && self.get_tenant_name(row.tenant) == key.tenant.name
+        })
+    }
+}
+
+/// Returns the slot whose index `is_match` accepts, with that index, or else the empty slot for `hash`.
+#[inline]
+fn find_slot(slots: &[AtomicU32], hash: u64, is_match: impl Fn(u32) -> bool) -> (&AtomicU32, Option<u32>) {
+    for slot in probe_slots(hash, slots.len()).map(|index| &slots[index]) {
+        let value = slot.load(Acquire);
+        let index = tagged_slot::decode(value, hash).filter(|&index| is_match(index));
+        if value == 0 || index.is_some() {
+            return (slot, index);
+        }
+    }
+    unreachable!("a memtable's hash tables are at most half full")
+}

@@ -1,0 +1,44 @@
+//! The vector ranking: passes every scope to one vector search.
+
+use raftsearch_blockfile::Corruption;
+use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
+
+use super::scope::{Scopes, TenantRows};
+use super::{Candidate, VectorQuery};
+use crate::bitmap::iterate_bits;
+
+/// Returns the best `query.limit` documents by descending score and ascending id.
+pub(super) fn rank_documents(
+    scopes: &Scopes<'_>,
+    space: VectorSpace,
+    query: &VectorQuery,
+) -> Result<Vec<Candidate>, Corruption> {
+    let remove_tag = |error: SourceCorruption| error.corruption;
+    let matches_filter = |index: u32, row: u32| scopes.matches_filter(&scopes.scopes[index as usize], row);
+    let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
+    if scopes.has_filter() {
+        search.set_row_filter(&matches_filter);
+    }
+    for (index, scope) in (0..).zip(&scopes.scopes) {
+        let mask = scopes.get_mask(scope, scope.candidate_mask);
+        match scope.tenant_rows {
+            TenantRows::Segment(segment, _) => search.add_segment(index, &segment.vectors, scope.rows.clone(), mask),
+            TenantRows::Memtable(memtable, _) => {
+                search.add_memtable(index, &memtable.vectors, iterate_bits(mask.unwrap_or(&[])))
+            }
+        }
+        .map_err(remove_tag)?;
+    }
+    let hits = search.finish().map_err(remove_tag)?;
+
+    hits.iter().for_each(|hit| scopes.scopes[hit.source as usize].snapshot.prefetch_id(hit.row));
+    let mut candidates = Vec::with_capacity(hits.len());
+    for hit in hits {
+        let scope = &scopes.scopes[hit.source as usize];
+        let id = scope.snapshot.read_id_and_length(hit.row)?.0.into();
+        candidates.push(Candidate { view: scope.view, row: scope.get_address(hit.row), id, score: hit.score });
+    }
+    candidates.sort_unstable_by(Candidate::compare_rank);
+    candidates.truncate(query.limit);
+    Ok(candidates)
+}

@@ -1,0 +1,283 @@
+//! The rows of the searched tenant in each memtable and segment, and which of them are live and match the filter.
+//!
+//! A search of 512 views touches thousands of cold cache lines. Each step therefore runs over all sources and starts
+//! loading what the next step reads.
+
+use std::ops::Range;
+
+use raftsearch_blockfile::{Corruption, prefetch};
+use raftsearch_columns::CompiledFilter;
+
+use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
+use crate::changes::RowFlag;
+use crate::hashing::HashedTenant;
+use crate::memtable::Memtable;
+use crate::segment::Segment;
+use crate::segment::format::Partition;
+use crate::source::{Snapshot, Source};
+use crate::{RowAddress, View};
+
+/// Where a tenant's rows are.
+#[derive(Clone, Copy)]
+pub(crate) enum TenantRows<'a> {
+    /// A row range that starts with this partition.
+    Segment(&'a Segment, &'a Partition),
+    /// Scattered rows of the tenant with this index.
+    Memtable(&'a Memtable, u32),
+}
+
+/// The offset of a bit mask in [`Scopes`].
+#[derive(Clone, Copy)]
+pub(crate) struct MaskId(u32);
+
+/// One tenant in one source. Bit `i` of each mask is row `rows.start + i`, and an absent mask has every bit set.
+pub(crate) struct Scope<'a> {
+    /// The index of the view.
+    pub view: u32,
+    /// The index of the source in its view.
+    pub source: u32,
+    pub snapshot: &'a Snapshot,
+    pub tenant_rows: TenantRows<'a>,
+    /// The tenant's rows of a segment, or all rows of a memtable.
+    pub rows: Range<u32>,
+    /// The tenant's live rows.
+    pub live_mask: Option<MaskId>,
+    /// The live rows that may match the filter. [`Scopes::matches_filter`] decides.
+    pub candidate_mask: Option<MaskId>,
+    /// In a segment with patched rows, the rows whose stored metadata matches the filter.
+    column_mask: Option<MaskId>,
+}
+
+impl Scope<'_> {
+    pub fn get_address(&self, row: u32) -> RowAddress {
+        RowAddress { source: self.source, row }
+    }
+
+    fn get_word_count(&self) -> usize {
+        self.rows.len().div_ceil(64)
+    }
+}
+
+/// The scopes of one search.
+pub(crate) struct Scopes<'a> {
+    pub tenant: HashedTenant<'a>,
+    pub scopes: Vec<Scope<'a>>,
+    /// The tenant's live documents, after [`Scopes::compute_live_masks`].
+    pub document_count: u64,
+    /// Their tokens.
+    pub total_length: u64,
+    words: Vec<u64>,
+    filter: Option<CompiledFilter>,
+}
+
+impl<'a> Scopes<'a> {
+    /// Finds the sources of `views` that have rows of `tenant`.
+    pub fn locate(views: &[&'a View], tenant: &'a str) -> Result<Self, Corruption> {
+        let tenant = HashedTenant::new(tenant);
+        for &view in views {
+            prefetch(view);
+            prefetch(std::ptr::from_ref(view).wrapping_byte_add(64));
+        }
+        let iterate_snapshots = || views.iter().flat_map(|view| &view.snapshots);
+        let mut source_count = 0;
+        for snapshot in iterate_snapshots() {
+            source_count += 1;
+            snapshot.prefetch_fields();
+        }
+        for snapshot in iterate_snapshots() {
+            match &snapshot.source {
+                Source::Segment(segment) => segment.rows.prefetch_tenant(tenant),
+                Source::Memtable(memtable) => memtable.rows.prefetch_tenant_slot(tenant),
+            }
+        }
+
+        let mut scopes = Vec::with_capacity(source_count);
+        for (view, view_index) in views.iter().zip(0..) {
+            for (snapshot, source) in view.snapshots.iter().zip(0..) {
+                let (tenant_rows, rows) = match &snapshot.source {
+                    Source::Segment(segment) => match segment.rows.find_tenant(tenant)? {
+                        Some(first) => (TenantRows::Segment(&segment.rows, first), first.get_tenant_rows()),
+                        None => continue,
+                    },
+                    Source::Memtable(memtable) => match memtable.rows.prefetch_tenant(tenant) {
+                        // The index is set below, once the name has arrived.
+                        true => (TenantRows::Memtable(&memtable.rows, 0), 0..snapshot.counts.rows),
+                        false => continue,
+                    },
+                };
+                snapshot.prefetch_later_fields();
+                let (live_mask, candidate_mask, column_mask) = (None, None, None);
+                scopes.push(Scope {
+                    view: view_index,
+                    source,
+                    snapshot,
+                    tenant_rows,
+                    rows,
+                    live_mask,
+                    candidate_mask,
+                    column_mask,
+                });
+            }
+        }
+        scopes.retain_mut(|scope| {
+            let partition = match &mut scope.tenant_rows {
+                TenantRows::Segment(_, first) => first.index,
+                TenantRows::Memtable(memtable, index) => {
+                    let Some(found) = memtable.find_tenant(tenant) else { return false };
+                    *index = found;
+                    0
+                }
+            };
+            if scope.snapshot.counts.deletions > 0 {
+                scope.snapshot.get_changes().prefetch(scope.rows.start, partition);
+            }
+            true
+        });
+        Ok(Self { tenant, scopes, document_count: 0, total_length: 0, words: Vec::new(), filter: None })
+    }
+
+    /// Returns about how many rows the tenant has, including deleted ones.
+    pub fn count_rows(&self) -> u64 {
+        let count_scope_rows = |scope: &Scope<'_>| match scope.tenant_rows {
+            TenantRows::Segment(..) => scope.rows.len() as u64,
+            TenantRows::Memtable(memtable, tenant) => memtable.count_tenant_rows(tenant).into(),
+        };
+        self.scopes.iter().map(count_scope_rows).sum()
+    }
+
+    /// Sets each scope's live mask and the tenant's statistics.
+    pub fn compute_live_masks(&mut self) -> Result<(), Corruption> {
+        self.words.reserve(self.scopes.iter().map(Scope::get_word_count).sum());
+        for scope in &mut self.scopes {
+            let (changes, deletion_count) = (scope.snapshot.get_changes(), scope.snapshot.counts.deletions);
+            match scope.tenant_rows {
+                TenantRows::Segment(segment, first) => {
+                    for partition in segment.iterate_partitions(first) {
+                        self.total_length = self.total_length.wrapping_add(partition?.total_length);
+                    }
+                    self.document_count += scope.rows.len() as u64;
+                    if deletion_count == 0 {
+                        continue;
+                    }
+                    let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
+                    changes.visit_flags(RowFlag::Deleted, scope.rows.start, mask, |word, deleted| *word = !deleted);
+                    clear_trailing_bits(mask, scope.rows.len() as u32);
+                    if count_bits(mask) as usize == scope.rows.len() {
+                        self.words.truncate(id.0 as usize);
+                        continue;
+                    }
+                    for partition in first.get_tenant_partitions() {
+                        let restore = |row: u32| set_bit(mask, row.wrapping_sub(scope.rows.start));
+                        let deleted_length = changes.undo_deletions(partition, deletion_count, restore);
+                        self.total_length = self.total_length.wrapping_sub(deleted_length);
+                    }
+                    self.document_count -= (scope.rows.len() as u64).saturating_sub(count_bits(mask).into());
+                    scope.live_mask = Some(id);
+                }
+                TenantRows::Memtable(memtable, tenant) => {
+                    let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
+                    mask.fill(u64::MAX);
+                    if deletion_count > 0 {
+                        changes.visit_flags(RowFlag::Deleted, 0, mask, |word, deleted| *word = !deleted);
+                        changes.undo_deletions(0, deletion_count, |row| set_bit(mask, row));
+                    }
+                    memtable.retain_tenant_rows(tenant, mask);
+                    clear_trailing_bits(mask, scope.rows.end);
+                    iterate_bits(mask).for_each(|row| memtable.prefetch_summary(row));
+                    scope.live_mask = Some(id);
+                }
+            }
+            scope.candidate_mask = scope.live_mask;
+        }
+        for scope in &self.scopes {
+            if let (TenantRows::Memtable(memtable, _), Some(mask)) = (scope.tenant_rows, scope.live_mask) {
+                for row in iterate_bits(&self.words[mask.0 as usize..][..scope.get_word_count()]) {
+                    self.document_count += 1;
+                    self.total_length = self.total_length.wrapping_add(memtable.get_length(row).into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Narrows each scope's candidate mask by `filter`. Patched rows stay in it, and memtable rows are tested only by
+    /// their signatures, because a complete test of such a row costs several cache misses.
+    pub fn apply_filter(&mut self, filter: CompiledFilter) -> Result<(), Corruption> {
+        for scope in &self.scopes {
+            if let TenantRows::Segment(segment, _) = scope.tenant_rows {
+                segment.columns.prefetch();
+            }
+        }
+        for scope in &mut self.scopes {
+            let word_count = scope.get_word_count();
+            let (mut id, mask) = allocate_mask(&mut self.words, word_count);
+            match scope.tenant_rows {
+                TenantRows::Segment(segment, _) => segment.columns.evaluate(&filter, scope.rows.clone(), mask)?,
+                TenantRows::Memtable(memtable, _) => {
+                    let live_offset = scope.live_mask.map_or(0, |live| live.0 as usize);
+                    for index in 0..word_count {
+                        let matching = iterate_word(self.words[live_offset + index])
+                            .filter(|bit| filter.may_match(memtable.get_signature(index as u32 * 64 + bit)));
+                        self.words[id.0 as usize + index] = matching.fold(0, |word, bit| word | 1 << bit);
+                    }
+                }
+            }
+            if scope.snapshot.counts.patches > 0 {
+                scope.column_mask = Some(id);
+                self.words.extend_from_within(id.0 as usize..);
+                id.0 += word_count as u32;
+                let mask = &mut self.words[id.0 as usize..];
+                scope
+                    .snapshot
+                    .get_changes()
+                    .visit_flags(RowFlag::Patched, scope.rows.start, mask, |word, patched| *word |= patched);
+            }
+            let (earlier_words, mask) = self.words.split_at_mut(id.0 as usize);
+            if let Some(live) = scope.live_mask {
+                mask.iter_mut().zip(&earlier_words[live.0 as usize..]).for_each(|(word, live)| *word &= live);
+            }
+            clear_trailing_bits(mask, scope.rows.len() as u32);
+            scope.candidate_mask = Some(id);
+        }
+        self.filter = Some(filter);
+        Ok(())
+    }
+
+    pub fn has_filter(&self) -> bool {
+        self.filter.is_some()
+    }
+
+    /// Returns the words of one of the masks of `scope`.
+    #[inline]
+    pub fn get_mask(&self, scope: &Scope<'_>, id: Option<MaskId>) -> Option<&[u64]> {
+        id.map(|id| &self.words[id.0 as usize..][..scope.get_word_count()])
+    }
+
+    /// Returns whether `row`, which is in the candidate mask of `scope`, matches the filter.
+    #[inline]
+    pub fn matches_filter(&self, scope: &Scope<'_>, row: u32) -> bool {
+        let Some(filter) = &self.filter else { return true };
+        if row >= scope.rows.end {
+            return false;
+        }
+        match scope.snapshot.get_parsed_metadata(row) {
+            Some(parsed) => parsed.matches(filter),
+            None => self.get_mask(scope, scope.column_mask).is_none_or(|mask| get_bit(mask, row - scope.rows.start)),
+        }
+    }
+}
+
+#[inline]
+fn allocate_mask(words: &mut Vec<u64>, word_count: usize) -> (MaskId, &mut [u64]) {
+    let start = words.len();
+    words.resize(start + word_count, 0);
+    (MaskId(start as u32), &mut words[start..])
+}
+
+/// Sets bit `index` unless it is out of bounds.
+#[inline]
+fn set_bit(words: &mut [u64], index: u32) {
+    if let Some(word) = words.get_mut(index as usize / 64) {
+        *word |= 1 << (index % 64);
+    }
+}

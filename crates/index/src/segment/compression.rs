@@ -1,0 +1,54 @@
+//! Text compression with one FSST symbol table per segment, so that each record is decoded alone.
+
+use bytemuck::{Pod, Zeroable};
+use fsst::{Compressor, ESCAPE_CODE};
+
+const MAX_SYMBOL_BYTES: usize = 8;
+
+/// The bytes that each code stands for.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct SymbolTable {
+    symbols: [[u8; MAX_SYMBOL_BYTES]; 256],
+    lengths: [u8; 256],
+}
+
+impl SymbolTable {
+    /// Decodes `codes`. Malformed codes or a malformed table give arbitrary bytes.
+    pub fn decompress(&self, codes: &[u8]) -> Vec<u8> {
+        let mut output = Vec::with_capacity(codes.len() * 3 + MAX_SYMBOL_BYTES);
+        let mut codes = codes.iter();
+        while let Some(&code) = codes.next() {
+            if code == ESCAPE_CODE {
+                output.extend(codes.next());
+            } else {
+                let length = output.len() + usize::from(self.lengths[usize::from(code)]);
+                output.extend_from_slice(&self.symbols[usize::from(code)]);
+                output.truncate(length);
+            }
+        }
+        output
+    }
+}
+
+/// Compresses the text of one segment.
+pub(crate) struct TextCompressor(Compressor);
+
+impl TextCompressor {
+    /// Learns a symbol table that depends only on `samples`.
+    pub fn train(samples: &[Vec<u8>]) -> Self {
+        Self(Compressor::train(&samples.iter().map(Vec::as_slice).collect()))
+    }
+
+    pub fn compress(&self, text: &[u8]) -> Vec<u8> {
+        self.0.compress(text)
+    }
+
+    pub fn get_symbol_table(&self) -> SymbolTable {
+        let mut table = SymbolTable::zeroed();
+        for (code, (symbol, &length)) in self.0.symbol_table().iter().zip(self.0.symbol_lengths()).enumerate() {
+            (table.symbols[code], table.lengths[code]) = (symbol.to_u64().to_le_bytes(), length);
+        }
+        table
+    }
+}

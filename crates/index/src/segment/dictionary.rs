@@ -1,0 +1,165 @@
+//! A partition's dictionary: a hash table from terms to posting lists, in which a lookup reads one cache line.
+//!
+//! Entries are sorted by term hash, so that dictionaries merge sequentially. An entry's key holds the term's ordinal in
+//! the segment's vocabulary and, in the remaining bits, a fingerprint of its hash.
+
+use bytemuck::{Pod, Zeroable};
+use raftsearch_blockfile::{Corruption, Section};
+
+use super::format::Partition;
+use crate::bitmap::iterate_word;
+use crate::hashing::get_home_slot;
+
+const BUCKET_ENTRIES: usize = 8;
+/// The mean number of entries in four buckets.
+const ENTRIES_PER_FOUR_BUCKETS: usize = 26;
+/// In a bucket's last key: a later bucket has an entry whose home is this bucket or an earlier one.
+const OVERFLOW_FLAG: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Bucket {
+    keys: [u32; BUCKET_ENTRIES],
+    /// 0 marks an empty entry.
+    values: [u32; BUCKET_ENTRIES],
+}
+
+impl Bucket {
+    fn has_overflow(&self) -> bool {
+        self.keys[BUCKET_ENTRIES - 1] & OVERFLOW_FLAG != 0
+    }
+}
+
+/// A term of one partition.
+#[derive(Clone, Copy)]
+pub(crate) struct TermEntry {
+    /// The term's index in the segment's vocabulary.
+    pub ordinal: u32,
+    /// The nonzero reference to the posting list.
+    pub list: u32,
+}
+
+/// How one segment's keys are divided.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyLayout {
+    ordinal_mask: u32,
+}
+
+impl KeyLayout {
+    pub fn new(term_count: usize) -> Self {
+        Self { ordinal_mask: (term_count.next_power_of_two() - 1) as u32 & !OVERFLOW_FLAG }
+    }
+
+    fn get_fingerprint_mask(self) -> u32 {
+        !self.ordinal_mask & !OVERFLOW_FLAG
+    }
+}
+
+/// Writes the dictionary of `entries`, which are sorted by their hashes, to `buckets`. Returns the home bucket count.
+pub(crate) fn encode_dictionary(entries: &[(u64, TermEntry)], layout: KeyLayout, buckets: &mut Vec<Bucket>) -> u32 {
+    let bucket_count = (entries.len() * 4).div_ceil(ENTRIES_PER_FOUR_BUCKETS);
+    buckets.clear();
+    buckets.resize(bucket_count, Bucket::zeroed());
+    let (mut slot, mut flagged_bucket_count) = (0, 0);
+    for &(hash, entry) in entries {
+        let home = get_home_slot(hash, bucket_count);
+        slot = slot.max(home * BUCKET_ENTRIES);
+        let index = slot / BUCKET_ENTRIES;
+        if index == buckets.len() {
+            buckets.push(Bucket::zeroed());
+        }
+        for bucket in &mut buckets[home.max(flagged_bucket_count)..index] {
+            bucket.keys[BUCKET_ENTRIES - 1] |= OVERFLOW_FLAG;
+        }
+        flagged_bucket_count = index;
+        buckets[index].keys[slot % BUCKET_ENTRIES] = hash as u32 & layout.get_fingerprint_mask() | entry.ordinal;
+        buckets[index].values[slot % BUCKET_ENTRIES] = entry.list;
+        slot += 1;
+    }
+    bucket_count as u32
+}
+
+/// Reads one partition's dictionary.
+#[derive(Clone, Copy)]
+pub(crate) struct Dictionary<'a> {
+    section: &'a Section,
+    offset: usize,
+    bucket_count: usize,
+    layout: KeyLayout,
+}
+
+impl<'a> Dictionary<'a> {
+    #[inline]
+    pub(super) fn new(section: &'a Section, partition: &Partition, layout: KeyLayout) -> Self {
+        Self {
+            section,
+            offset: partition.dictionary_offset as usize,
+            bucket_count: partition.bucket_count as usize,
+            layout,
+        }
+    }
+
+    /// Starts loading the home bucket of `hash`.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        self.section.prefetch(self.get_bucket_offset(get_home_slot(hash, self.bucket_count)));
+    }
+
+    /// Returns the first entry that has the fingerprint of `hash` and that `is_match` accepts by its ordinal.
+    #[inline]
+    pub fn find_entry(
+        &self,
+        hash: u64,
+        is_match: impl Fn(u32) -> Result<bool, Corruption>,
+    ) -> Result<Option<TermEntry>, Corruption> {
+        if self.bucket_count == 0 {
+            return Ok(None);
+        }
+        let mask = self.layout.get_fingerprint_mask();
+        let mut index = get_home_slot(hash, self.bucket_count);
+        loop {
+            let bucket = self.read_bucket(index)?;
+            let mut matches = 0u32;
+            for (slot, key) in bucket.keys.iter().enumerate() {
+                matches |= u32::from((key ^ hash as u32) & mask == 0) << slot;
+            }
+            for slot in iterate_word(matches.into()) {
+                let entry = self.get_entry(bucket, slot as usize);
+                if entry.list != 0 && is_match(entry.ordinal)? {
+                    return Ok(Some(entry));
+                }
+            }
+            if !bucket.has_overflow() {
+                return Ok(None);
+            }
+            index += 1;
+        }
+    }
+
+    /// Returns all entries in the order of their hashes.
+    pub fn iterate_entries(self) -> Result<impl Iterator<Item = TermEntry> + use<'a>, Corruption> {
+        let mut count = self.bucket_count;
+        while count > 0 && self.read_bucket(count - 1)?.has_overflow() {
+            count += 1;
+        }
+        let buckets = self.section.read_slice::<Bucket>(self.offset, count)?;
+        Ok(buckets.iter().flat_map(move |bucket| {
+            (0..BUCKET_ENTRIES).map(move |slot| self.get_entry(bucket, slot)).take_while(|entry| entry.list != 0)
+        }))
+    }
+
+    #[inline]
+    fn get_entry(&self, bucket: &Bucket, slot: usize) -> TermEntry {
+        TermEntry { ordinal: bucket.keys[slot] & self.layout.ordinal_mask, list: bucket.values[slot] }
+    }
+
+    #[inline]
+    fn get_bucket_offset(&self, index: usize) -> usize {
+        self.offset.wrapping_add(index * size_of::<Bucket>())
+    }
+
+    #[inline]
+    fn read_bucket(&self, index: usize) -> Result<&'a Bucket, Corruption> {
+        Ok(&self.section.read_slice(self.get_bucket_offset(index), 1)?[0])
+    }
+}

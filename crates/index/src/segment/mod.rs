@@ -1,0 +1,304 @@
+//! An immutable, memory-mapped file of rows, sorted by tenant and then by age.
+//!
+//! The bytes of a segment depend only on its documents and their order. Opening one reads only headers. No content,
+//! even with valid checksums, causes a panic.
+
+pub(crate) mod compression;
+pub(crate) mod dictionary;
+pub(crate) mod format;
+pub(crate) mod list;
+pub(crate) mod vocabulary;
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch};
+use raftsearch_columns::ColumnsReader;
+use raftsearch_vector::{SegmentVectors, VectorSpace};
+use serde::{Deserialize, Serialize};
+
+use crate::files::SegmentFile;
+use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
+use crate::posting::MAX_PARTITION_ROWS;
+use crate::text::TextLayout;
+use compression::SymbolTable;
+use dictionary::{Dictionary, KeyLayout, TermEntry};
+use format::{FORMAT_VERSION, Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
+use list::{PostingList, get_list_offset};
+use vocabulary::Vocabulary;
+
+/// The start of a row's record. The rest is the text, compressed if the segment has a symbol table.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecordHeader<'a> {
+    /// The id if it is not inline in the row's header.
+    pub long_id: &'a str,
+    pub metadata: &'a str,
+    pub layout: Cow<'a, TextLayout>,
+}
+
+/// The fields that every search reads come first.
+#[repr(C)]
+pub(crate) struct Segment {
+    tenants: Section,
+    postings: Section,
+    row_count: u32,
+    partition_count: u32,
+    key_layout: KeyLayout,
+    pub vocabulary: Vocabulary,
+    rows: Section,
+    pub vectors: SegmentVectors,
+    pub columns: ColumnsReader,
+    partitions: Section,
+    tenant_names: Section,
+    records: Section,
+    symbols: Section,
+    keys: Section,
+    pub blocks: BlockFile,
+    /// It is dropped last, and then holds the only reference to the mapping.
+    pub file: SegmentFile,
+}
+
+impl Segment {
+    pub fn open(file: SegmentFile, space: VectorSpace) -> Result<Self, Corruption> {
+        let blocks = BlockFile::open(file.get_name(), file.get_bytes())?;
+        let header = blocks.get_section(section::HEADER)?;
+        let Header { version, row_count } = header.read_value(0)?;
+        if version != FORMAT_VERSION {
+            return Err(header.create_error(format_args!("segment format version {version} is not {FORMAT_VERSION}")));
+        }
+        let (rows, partitions) = (blocks.get_section(section::ROWS)?, blocks.get_section(section::PARTITIONS)?);
+        if row_count > MAX_SEGMENT_ROWS || rows.len() != (row_count as usize + 1) * size_of::<RowHeader>() {
+            return Err(header.create_error(format_args!("row count {row_count} does not match the row headers")));
+        }
+        let vocabulary = Vocabulary::open(&blocks)?;
+        Ok(Self {
+            tenants: blocks.get_section(section::TENANTS)?,
+            postings: blocks.get_section(section::POSTINGS)?,
+            row_count,
+            partition_count: (partitions.len() / size_of::<Partition>()) as u32,
+            key_layout: KeyLayout::new(vocabulary.get_term_count()),
+            vocabulary,
+            rows,
+            vectors: SegmentVectors::open(space, blocks.get_section(section::VECTORS)?)?,
+            columns: ColumnsReader::open(blocks.get_section(section::COLUMNS)?)?,
+            partitions,
+            tenant_names: blocks.get_section(section::TENANT_NAMES)?,
+            records: blocks.get_section(section::RECORDS)?,
+            symbols: blocks.get_section(section::SYMBOLS)?,
+            keys: blocks.get_section(section::KEYS)?,
+            blocks,
+            file,
+        })
+    }
+
+    pub fn get_row_count(&self) -> u32 {
+        self.row_count
+    }
+
+    pub fn get_partition_count(&self) -> u32 {
+        self.partition_count
+    }
+
+    /// Returns the partition at `index`. Its tenant's rows lie inside the segment.
+    #[inline]
+    pub fn read_partition(&self, index: u32) -> Result<&Partition, Corruption> {
+        let partition: &Partition = &self.partitions.read_slice(index as usize * size_of::<Partition>(), 1)?[0];
+        if partition.index != index {
+            return Err(self.partitions.create_error(format_args!("partition {index} has index {}", partition.index)));
+        }
+        self.check_partition(partition)
+    }
+
+    /// Returns `first` and the later partitions of its tenant.
+    #[inline]
+    pub fn iterate_partitions<'a>(
+        &'a self,
+        first: &'a Partition,
+    ) -> impl Iterator<Item = Result<&'a Partition, Corruption>> {
+        (0..first.remaining_row_count.div_ceil(MAX_PARTITION_ROWS)).map(move |offset| {
+            if offset == 0 {
+                return Ok(first);
+            }
+            let partition = self.read_partition(first.index + offset)?;
+            let skipped_rows = offset * MAX_PARTITION_ROWS;
+            if partition.get_tenant_rows() != (first.first_row + skipped_rows..first.get_tenant_rows().end) {
+                return Err(self.partitions.create_error(format_args!("partition {} has a gap", partition.index)));
+            }
+            Ok(partition)
+        })
+    }
+
+    /// Returns the first partition of each tenant, sorted by name.
+    #[expect(dead_code)]
+    pub fn iterate_tenants(&self) -> impl Iterator<Item = Result<&Partition, Corruption>> {
+        let mut index = 0;
+        std::iter::from_fn(move || {
+            let first = (index < self.get_partition_count()).then(|| self.read_partition(index))?;
+            index += first.as_ref().map_or(1, |first| first.remaining_row_count.div_ceil(MAX_PARTITION_ROWS));
+            Some(first)
+        })
+    }
+
+    /// Starts loading the fields that a search reads once it has found its tenant.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        prefetch(&self.postings);
+        prefetch(&self.row_count);
+        prefetch(&self.vectors);
+    }
+
+    #[inline]
+    pub fn prefetch_tenant(&self, tenant: HashedTenant<'_>) {
+        let slot_count = self.tenants.len() / size_of::<Partition>();
+        self.tenants.prefetch(get_home_slot(tenant.hash, slot_count) * size_of::<Partition>());
+    }
+
+    /// Returns the first partition of `tenant`.
+    #[inline]
+    pub fn find_tenant(&self, tenant: HashedTenant<'_>) -> Result<Option<&Partition>, Corruption> {
+        for slot in probe_slots(tenant.hash, self.tenants.len() / size_of::<Partition>()) {
+            let partition: &Partition = &self.tenants.read_slice(slot * size_of::<Partition>(), 1)?[0];
+            if partition.row_count == 0 {
+                break;
+            }
+            if partition.tenant_hash == tenant.hash && self.read_tenant_bytes(partition)? == tenant.name.as_bytes() {
+                return self.check_partition(partition).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn read_tenant_name<'a>(&'a self, partition: &'a Partition) -> Result<&'a str, Corruption> {
+        decode_string(self.read_tenant_bytes(partition)?, &self.tenant_names)
+    }
+
+    #[inline]
+    pub fn get_dictionary(&self, partition: &Partition) -> Dictionary<'_> {
+        Dictionary::new(&self.postings, partition, self.key_layout)
+    }
+
+    /// Returns the entry of the term whose hash is `hash`.
+    pub fn find_term(&self, partition: &Partition, hash: u64) -> Result<Option<TermEntry>, Corruption> {
+        self.get_dictionary(partition).find_entry(hash, |ordinal| Ok(self.vocabulary.read_hash(ordinal)? == hash))
+    }
+
+    #[inline]
+    pub fn prefetch_list(&self, partition: &Partition, entry: TermEntry) {
+        if let Some(offset) = get_list_offset(partition, entry.list) {
+            self.postings.prefetch(offset);
+        }
+    }
+
+    #[inline]
+    pub fn read_list(&self, partition: &Partition, entry: TermEntry) -> Result<PostingList<'_>, Corruption> {
+        PostingList::read(&self.postings, partition, entry.list)
+    }
+
+    #[inline]
+    pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
+        self.keys.prefetch(get_home_slot(key.hash, self.keys.len() / size_of::<u32>()) * size_of::<u32>());
+    }
+
+    /// Returns the row of `key`, which may be deleted, and its header.
+    pub fn find_row(&self, key: HashedKey<'_>) -> Result<Option<(u32, &RowHeader)>, Corruption> {
+        for slot in probe_slots(key.hash, self.keys.len() / size_of::<u32>()) {
+            let slot: u32 = self.keys.read_element(slot)?;
+            if slot == 0 {
+                break;
+            }
+            let Some(row) = tagged_slot::decode(slot, key.hash) else { continue };
+            let header = self.read_row_header(row)?;
+            if self.read_id(row, header)? == key.id
+                && self.read_tenant_bytes(self.read_partition(header.get_partition())?)? == key.tenant.name.as_bytes()
+            {
+                return Ok(Some((row, header)));
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    pub fn prefetch_row_header(&self, row: u32) {
+        self.rows.prefetch(row as usize * size_of::<RowHeader>());
+    }
+
+    /// Returns the header of `row`. Its partition exists.
+    #[inline]
+    pub fn read_row_header(&self, row: u32) -> Result<&RowHeader, Corruption> {
+        let header: &RowHeader = &self.rows.read_slice(row as usize * size_of::<RowHeader>(), 1)?[0];
+        if row >= self.row_count || header.get_partition() >= self.get_partition_count() {
+            return Err(self.rows.create_error(format_args!("row {row} or its partition does not exist")));
+        }
+        Ok(header)
+    }
+
+    #[inline]
+    pub fn read_id<'a>(&'a self, row: u32, header: &'a RowHeader) -> Result<&'a str, Corruption> {
+        match header.id.get_inline() {
+            Some(id) => decode_string(id, &self.rows),
+            None => Ok(self.read_record(row)?.0.long_id),
+        }
+    }
+
+    /// Returns the record of `row`: its header and its encoded text.
+    pub fn read_record(&self, row: u32) -> Result<(RecordHeader<'_>, &[u8]), Corruption> {
+        let headers = self.rows.read_slice::<RowHeader>(row as usize * size_of::<RowHeader>(), 2)?;
+        let (start, end) = (headers[0].get_record_offset(), headers[1].get_record_offset());
+        postcard::take_from_bytes(self.records.read(start, end.wrapping_sub(start))?)
+            .map_err(|error| self.records.create_error(format_args!("the record of row {row} is malformed: {error}")))
+    }
+
+    /// Returns the text of a record.
+    pub fn decode_text<'a>(&self, header: &RecordHeader<'_>, encoded: &'a [u8]) -> Result<Cow<'a, str>, Corruption> {
+        let text = if self.symbols.is_empty() {
+            Cow::Borrowed(decode_string(encoded, &self.records)?)
+        } else {
+            let bytes = self.symbols.read_slice::<SymbolTable>(0, 1)?[0].decompress(encoded);
+            Cow::Owned(String::from_utf8(bytes).map_err(|error| self.records.create_error(error))?)
+        };
+        if !header.layout.fits_text(&text) {
+            return Err(self.records.create_error("the fields of a record do not match its text"));
+        }
+        Ok(text)
+    }
+
+    #[inline]
+    fn read_tenant_bytes<'a>(&'a self, partition: &'a Partition) -> Result<&'a [u8], Corruption> {
+        if let Some(name) = partition.tenant_name.get_inline() {
+            return Ok(name);
+        }
+        let (offset, length) = partition.tenant_name.get_location();
+        self.tenant_names.read(offset, length)
+    }
+
+    #[inline]
+    fn check_partition<'a>(&self, partition: &'a Partition) -> Result<&'a Partition, Corruption> {
+        let is_valid = partition.row_count > 0
+            && partition.row_count == partition.remaining_row_count.min(MAX_PARTITION_ROWS)
+            && partition.first_row.saturating_add(partition.remaining_row_count) <= self.row_count
+            && partition.get_tenant_partitions().end <= self.partition_count;
+        if !is_valid {
+            return Err(self.partitions.create_error(format_args!("partition {} has invalid rows", partition.index)));
+        }
+        Ok(partition)
+    }
+}
+
+impl Partition {
+    /// Returns the rows of this and all later partitions of the tenant.
+    #[inline]
+    pub fn get_tenant_rows(&self) -> Range<u32> {
+        self.first_row..self.first_row + self.remaining_row_count
+    }
+
+    /// Returns the indexes of this and all later partitions of the tenant.
+    #[inline]
+    pub fn get_tenant_partitions(&self) -> Range<u32> {
+        self.index..self.index.saturating_add(self.remaining_row_count.div_ceil(MAX_PARTITION_ROWS))
+    }
+}
+
+#[inline]
+fn decode_string<'a>(bytes: &'a [u8], section: &Section) -> Result<&'a str, Corruption> {
+    std::str::from_utf8(bytes).map_err(|error| section.create_error(error))
+}

@@ -1,0 +1,309 @@
+//! Memtables and segments as of one log index.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_blockfile::{Corruption, prefetch};
+use raftsearch_columns::ParsedRow;
+use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata};
+use serde::{Deserialize, Serialize};
+
+use crate::changes::{Changes, Patch};
+use crate::hashing::HashedKey;
+use crate::memtable::{InsertBuffers, Memtable};
+use crate::segment::Segment;
+use crate::text::TextLayout;
+
+/// Immutable rows and their later changes. The alignment keeps reference counts out of the cache lines of searches.
+#[repr(C, align(64))]
+pub(crate) struct Shared<T> {
+    pub rows: T,
+    pub changes: Changes,
+}
+
+/// A memtable or a segment.
+#[derive(Clone)]
+pub(crate) enum Source {
+    Memtable(Arc<Shared<Memtable>>),
+    Segment(Arc<Shared<Segment>>),
+}
+
+/// The lengths of a source's append-only logs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counts {
+    pub rows: u32,
+    pub deletions: u32,
+    pub patches: u32,
+}
+
+/// An immutable prefix of a source. The writer's own snapshot is the whole source.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub source: Source,
+    pub counts: Counts,
+}
+
+/// The result of a key lookup in one snapshot.
+pub(crate) enum Lookup {
+    /// An older source may have the key.
+    Absent,
+    /// The key's latest row is deleted, and so is every older one.
+    Deleted,
+    Live(u32),
+}
+
+/// A row without its vector.
+pub(crate) struct StoredRow<'a> {
+    pub id: &'a str,
+    pub version: LogIndex,
+    /// The text's tokens.
+    pub length: u32,
+    pub metadata: Cow<'a, Metadata>,
+    pub layout: Cow<'a, TextLayout>,
+    pub text: Cow<'a, str>,
+}
+
+impl Snapshot {
+    pub fn from_memtable(memtable: Memtable) -> Self {
+        let changes = Changes::new(memtable.get_capacity(), 1);
+        Self { source: Source::Memtable(Arc::new(Shared { rows: memtable, changes })), counts: Counts::default() }
+    }
+
+    pub fn from_segment(segment: Segment) -> Self {
+        let changes = Changes::new(segment.get_row_count(), segment.get_partition_count());
+        let counts = Counts { rows: segment.get_row_count(), ..Counts::default() };
+        Self { source: Source::Segment(Arc::new(Shared { rows: segment, changes })), counts }
+    }
+
+    #[inline]
+    pub fn get_changes(&self) -> &Changes {
+        match &self.source {
+            Source::Memtable(memtable) => &memtable.changes,
+            Source::Segment(segment) => &segment.changes,
+        }
+    }
+
+    pub fn as_segment(&self) -> Option<&Segment> {
+        if let Source::Segment(segment) = &self.source { Some(&segment.rows) } else { None }
+    }
+
+    pub fn as_memtable(&self) -> Option<&Memtable> {
+        if let Source::Memtable(memtable) = &self.source { Some(&memtable.rows) } else { None }
+    }
+
+    pub fn count_live_rows(&self) -> u64 {
+        (self.counts.rows - self.counts.deletions).into()
+    }
+
+    /// Starts loading the fields that a tenant lookup reads.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        match &self.source {
+            Source::Memtable(memtable) => prefetch(Arc::as_ptr(memtable)),
+            Source::Segment(segment) => prefetch(Arc::as_ptr(segment)),
+        }
+    }
+
+    /// Starts loading the fields that a search reads once it has found its tenant.
+    #[inline]
+    pub fn prefetch_later_fields(&self) {
+        match &self.source {
+            Source::Memtable(memtable) => memtable.rows.prefetch_fields(),
+            Source::Segment(segment) => segment.rows.prefetch_fields(),
+        }
+        prefetch(self.get_changes());
+    }
+
+    #[inline]
+    pub fn prefetch_key(&self, key: HashedKey<'_>) {
+        match &self.source {
+            Source::Memtable(memtable) => memtable.rows.prefetch_key_slot(key),
+            Source::Segment(segment) => segment.rows.prefetch_key_slot(key),
+        }
+    }
+
+    pub fn find_key(&self, key: HashedKey<'_>) -> Result<Lookup, Corruption> {
+        let found = match &self.source {
+            Source::Memtable(memtable) => memtable.rows.find_row(key, self.counts.rows).map(|row| (row, 0)),
+            Source::Segment(segment) => segment.rows.find_row(key)?.map(|(row, header)| (row, header.get_partition())),
+        };
+        Ok(match found {
+            None => Lookup::Absent,
+            Some((row, partition)) if self.get_changes().is_deleted(row, partition, self.counts.deletions) => {
+                Lookup::Deleted
+            }
+            Some((row, _)) => Lookup::Live(row),
+        })
+    }
+
+    /// Returns for each row whether it is live.
+    pub fn list_live_flags(&self) -> Vec<bool> {
+        let mut flags = vec![true; self.counts.rows as usize];
+        self.get_changes().iterate_deletions(0..self.counts.deletions).for_each(|row| flags[row as usize] = false);
+        flags
+    }
+
+    #[inline]
+    pub fn get_patch(&self, row: u32) -> Option<&Patch> {
+        self.get_changes().get_patch(row, self.counts.patches)
+    }
+
+    /// Returns the parsed metadata of a patched row or a memtable row.
+    #[inline]
+    pub fn get_parsed_metadata(&self, row: u32) -> Option<&ParsedRow> {
+        self.get_patch(row).map(|patch| &patch.parsed).or_else(|| Some(&self.as_memtable()?.get_row(row).parsed))
+    }
+
+    pub fn read_version(&self, row: u32) -> Result<LogIndex, Corruption> {
+        Ok(match (self.get_patch(row), &self.source) {
+            (Some(patch), _) => patch.version,
+            (None, Source::Memtable(memtable)) => memtable.rows.get_row(row).version,
+            (None, Source::Segment(segment)) => segment.rows.read_row_header(row)?.version,
+        })
+    }
+
+    pub fn read_metadata(&self, row: u32) -> Result<Cow<'_, Metadata>, Corruption> {
+        Ok(match (self.get_patch(row), &self.source) {
+            (Some(patch), _) => Cow::Borrowed(&patch.metadata),
+            (None, Source::Memtable(memtable)) => Cow::Borrowed(&memtable.rows.get_row(row).metadata),
+            (None, Source::Segment(segment)) => {
+                Cow::Owned(Metadata::from_stored_json(segment.rows.read_record(row)?.0.metadata.to_owned()))
+            }
+        })
+    }
+
+    #[inline]
+    pub fn prefetch_id(&self, row: u32) {
+        match &self.source {
+            Source::Memtable(memtable) => memtable.rows.prefetch_row(row),
+            Source::Segment(segment) => segment.rows.prefetch_row_header(row),
+        }
+    }
+
+    /// Returns the id of `row` and its length in tokens.
+    #[inline]
+    pub fn read_id_and_length(&self, row: u32) -> Result<(&str, u32), Corruption> {
+        match &self.source {
+            Source::Memtable(memtable) => Ok((&memtable.rows.get_row(row).id, memtable.rows.get_length(row))),
+            Source::Segment(segment) => {
+                let header = segment.rows.read_row_header(row)?;
+                Ok((segment.rows.read_id(row, header)?, header.length))
+            }
+        }
+    }
+
+    pub fn read_tenant(&self, row: u32) -> Result<&str, Corruption> {
+        match &self.source {
+            Source::Memtable(memtable) => Ok(memtable.rows.get_tenant_name(memtable.rows.get_row(row).tenant)),
+            Source::Segment(segment) => {
+                let segment = &segment.rows;
+                segment.read_tenant_name(segment.read_partition(segment.read_row_header(row)?.get_partition())?)
+            }
+        }
+    }
+
+    pub fn read_vector(&self, row: u32) -> Result<Option<&[f32]>, Corruption> {
+        match &self.source {
+            Source::Memtable(memtable) => Ok(memtable.rows.vectors.get_vector(row)),
+            Source::Segment(segment) => segment.rows.vectors.get_vector(row),
+        }
+    }
+
+    /// Returns `row` with its latest patch applied.
+    pub fn read_row(&self, row: u32) -> Result<StoredRow<'_>, Corruption> {
+        let (id, length) = self.read_id_and_length(row)?;
+        let (version, metadata, layout, text) = match &self.source {
+            Source::Memtable(memtable) => {
+                let row = memtable.rows.get_row(row);
+                (
+                    row.version,
+                    Cow::Borrowed(&row.metadata),
+                    Cow::Borrowed(&row.layout),
+                    Cow::Borrowed(row.text.as_str()),
+                )
+            }
+            Source::Segment(segment) => {
+                let (record, encoded_text) = segment.rows.read_record(row)?;
+                let text = segment.rows.decode_text(&record, encoded_text)?;
+                let metadata = Cow::Owned(Metadata::from_stored_json(record.metadata.to_owned()));
+                (segment.rows.read_row_header(row)?.version, metadata, record.layout, text)
+            }
+        };
+        let (version, metadata) =
+            self.get_patch(row).map_or((version, metadata), |patch| (patch.version, Cow::Borrowed(&patch.metadata)));
+        Ok(StoredRow { id, version, length, metadata, layout, text })
+    }
+
+    pub fn read_document(&self, row: u32, include_vector: bool) -> Result<Document, Corruption> {
+        let stored = self.read_row(row)?;
+        let content = Content {
+            text: stored.layout.join_text(stored.text.into_owned()),
+            vector: if include_vector { self.read_vector(row)?.map(<[f32]>::to_vec) } else { None },
+            metadata: stored.metadata.into_owned(),
+        };
+        Ok(Document { key: DocumentKey::new(self.read_tenant(row)?, stored.id), version: stored.version, content })
+    }
+
+    /// Appends a row through the writer's snapshot of a memtable that is not full. Returns its length in tokens.
+    pub fn insert_row(
+        &mut self,
+        key: HashedKey<'_>,
+        content: Content,
+        version: LogIndex,
+        analyzer: Analyzer,
+        buffers: &mut InsertBuffers,
+    ) -> u32 {
+        self.counts.rows += 1;
+        self.as_memtable().expect("only a memtable receives rows").insert_row(key, content, version, analyzer, buffers)
+    }
+
+    /// Deletes the live `row` through the writer's snapshot. Returns its length in tokens.
+    pub fn delete_row(&mut self, row: u32) -> Result<u32, Corruption> {
+        let (partition, length) = match &self.source {
+            Source::Memtable(memtable) => (0, memtable.rows.get_length(row)),
+            Source::Segment(segment) => {
+                segment.rows.read_row_header(row).map(|header| (header.get_partition(), header.length))?
+            }
+        };
+        self.get_changes().append_deletion(self.counts.deletions, row, partition, length);
+        self.counts.deletions += 1;
+        Ok(length)
+    }
+
+    /// Replaces the metadata and the version of `row` through the writer's snapshot.
+    pub fn patch_row(&mut self, row: u32, metadata: Metadata, version: LogIndex) {
+        self.get_changes().append_patch(self.counts.patches, row, metadata, version);
+        self.counts.patches += 1;
+    }
+
+    /// Returns the indexes of the deletions and of the patches that followed `earlier`.
+    pub fn get_changes_since(&self, earlier: Counts) -> (Range<u32>, Range<u32>) {
+        (earlier.deletions..self.counts.deletions, earlier.patches..self.counts.patches)
+    }
+}
+
+/// Returns the index among `snapshots`, which are ordered by age, and the row of the live document with `key`.
+#[inline]
+pub(crate) fn find_live_row(snapshots: &[Snapshot], key: HashedKey<'_>) -> Result<Option<(usize, u32)>, Corruption> {
+    snapshots.iter().for_each(|snapshot| snapshot.prefetch_key(key));
+    for (index, snapshot) in snapshots.iter().enumerate().rev() {
+        match snapshot.find_key(key)? {
+            Lookup::Absent => {}
+            Lookup::Deleted => break,
+            Lookup::Live(row) => return Ok(Some((index, row))),
+        }
+    }
+    Ok(None)
+}
+
+/// Applies `read` to the live row of `key` among `snapshots`, which are ordered by age.
+#[inline]
+pub(crate) fn read_live_row<'a, T>(
+    snapshots: &'a [Snapshot],
+    key: &DocumentKey,
+    read: impl FnOnce(&'a Snapshot, u32) -> Result<T, Corruption>,
+) -> crate::Result<Option<T>> {
+    Ok(find_live_row(snapshots, key.into())?.map(|(index, row)| read(&snapshots[index], row)).transpose()?)
+}

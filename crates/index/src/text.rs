@@ -1,0 +1,90 @@
+//! A document's text as one string and a layout, and its tokens.
+
+use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_model::Text;
+use serde::{Deserialize, Serialize};
+
+/// The unused positions between two fields, so that no phrase spans them.
+const FIELD_POSITION_GAP: u32 = 100;
+
+/// A named part of a document's text. A term's frequency in it is the number of its positions from `first_position` up
+/// to that of the next field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Field {
+    pub name: String,
+    pub byte_length: u32,
+    pub token_count: u32,
+    pub first_position: u32,
+}
+
+/// How a document's concatenated text is divided.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TextLayout {
+    Absent,
+    Plain,
+    Fields(Vec<Field>),
+}
+
+impl TextLayout {
+    /// Concatenates `text`. The fields' token counts and positions are 0 until [`TextLayout::analyze`].
+    pub fn split_text(text: Option<Text>) -> (Self, String) {
+        match text {
+            None => (Self::Absent, String::new()),
+            Some(Text::Plain(text)) => (Self::Plain, text),
+            Some(Text::Fields(fields)) => {
+                let text = fields.iter().map(|(_, text)| text.as_str()).collect();
+                let create_field = |(name, text): (String, String)| Field {
+                    name,
+                    byte_length: text.len() as u32,
+                    token_count: 0,
+                    first_position: 0,
+                };
+                (Self::Fields(fields.into_iter().map(create_field).collect()), text)
+            }
+        }
+    }
+
+    /// Returns whether the fields divide `text` at character boundaries.
+    pub fn fits_text(&self, text: &str) -> bool {
+        let Self::Fields(fields) = self else { return true };
+        fields.iter().try_fold(text, |rest, field| rest.get(field.byte_length as usize..)).is_some()
+    }
+
+    /// Reverses [`TextLayout::split_text`] for a `text` that fits.
+    pub fn join_text(&self, text: String) -> Option<Text> {
+        match self {
+            Self::Absent => None,
+            Self::Plain => Some(Text::Plain(text)),
+            Self::Fields(fields) => {
+                let mut rest = text.as_str();
+                let take_field = |field: &Field| {
+                    let (text, later) = rest.split_at(field.byte_length as usize);
+                    rest = later;
+                    (field.name.clone(), text.to_owned())
+                };
+                Some(Text::Fields(fields.iter().map(take_field).collect()))
+            }
+        }
+    }
+
+    /// Calls `emit(term, position)` for each token of a `text` that fits, with strictly increasing positions, and sets
+    /// the fields' token counts and first positions.
+    #[inline]
+    pub fn analyze(&mut self, analyzer: Analyzer, text: &str, scratch: &mut Scratch, mut emit: impl FnMut(&str, u32)) {
+        let mut plain =
+            [Field { name: String::new(), byte_length: text.len() as u32, token_count: 0, first_position: 0 }];
+        let fields = if let Self::Fields(fields) = self { fields.as_mut_slice() } else { &mut plain };
+        let (mut rest, mut first_position) = (text, 0);
+        for field in fields {
+            let (field_text, later) = rest.split_at(field.byte_length as usize);
+            let (mut token_count, mut last_position) = (0, first_position);
+            analyzer.analyze(field_text, scratch, |term, position, _| {
+                token_count += 1;
+                last_position = first_position + position;
+                emit(term, last_position);
+            });
+            (field.token_count, field.first_position) = (token_count, first_position);
+            (rest, first_position) = (later, last_position + 1 + FIELD_POSITION_GAP);
+        }
+    }
+}

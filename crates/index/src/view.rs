@@ -1,0 +1,121 @@
+//! Immutable states of an index.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use raftsearch_model::{Document, DocumentKey, LogIndex};
+use raftsearch_vector::VectorSpace;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::source::{Snapshot, read_live_row};
+use crate::{IndexError, Result};
+
+/// A row of one view. It has no meaning in another view, even at the same log index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowAddress {
+    /// The memtable or segment.
+    pub source: u32,
+    /// The row in it.
+    pub row: u32,
+}
+
+/// The documents after one prefix of the log. Holding a view never blocks the writer.
+#[repr(C)]
+pub struct View {
+    pub(crate) log_index: LogIndex,
+    /// Ordered by age.
+    pub(crate) snapshots: SmallVec<[Snapshot; 4]>,
+    pub(crate) needs_compaction: bool,
+    pub(crate) space: VectorSpace,
+}
+
+impl View {
+    /// Returns the index of the last log entry that the view reflects.
+    pub fn get_log_index(&self) -> LogIndex {
+        self.log_index
+    }
+
+    /// Returns the live documents of all tenants.
+    pub fn get_document_count(&self) -> u64 {
+        self.snapshots.iter().map(Snapshot::count_live_rows).sum()
+    }
+
+    /// Returns whether bulk writes have left a layout that [`crate::Index::compact`] would make faster to search.
+    pub fn needs_compaction(&self) -> bool {
+        self.needs_compaction
+    }
+
+    /// Returns the version of the document with `key`.
+    pub fn get_version(&self, key: &DocumentKey) -> Result<Option<LogIndex>> {
+        read_live_row(&self.snapshots, key, Snapshot::read_version)
+    }
+
+    /// Returns the document with `key`.
+    pub fn get_document(&self, key: &DocumentKey) -> Result<Option<Document>> {
+        read_live_row(&self.snapshots, key, |snapshot, row| snapshot.read_document(row, true))
+    }
+
+    /// Returns the document at an `address` that a search of this view returned.
+    pub fn fetch_document(&self, address: RowAddress, include_vector: bool) -> Result<Document> {
+        let snapshot = (self.snapshots.get(address.source as usize))
+            .filter(|snapshot| address.row < snapshot.counts.rows)
+            .ok_or_else(|| IndexError::InvalidArgument(format!("{address:?} is not a row of the view")))?;
+        Ok(snapshot.read_document(address.row, include_vector)?)
+    }
+
+    /// Verifies every checksum of the view's segments, including those that earlier reads verified.
+    pub fn scrub(&self) -> Result<()> {
+        let mut segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
+        Ok(segments.try_for_each(|segment| segment.blocks.verify_all_blocks())?)
+    }
+
+    /// Returns where the view's documents are stored. It depends on which background builds have finished.
+    pub fn get_storage_summary(&self) -> StorageSummary {
+        let mut summary = StorageSummary::default();
+        for snapshot in &self.snapshots {
+            summary.deleted_row_count += u64::from(snapshot.counts.deletions);
+            match snapshot.as_segment() {
+                Some(segment) => {
+                    summary.segment_count += 1;
+                    summary.segment_bytes += segment.blocks.get_length();
+                }
+                None => summary.memtable_row_count += u64::from(snapshot.counts.rows),
+            }
+        }
+        summary
+    }
+}
+
+/// The physical layout of a [`View`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageSummary {
+    /// The segment files.
+    pub segment_count: u64,
+    /// Their total size.
+    pub segment_bytes: u64,
+    /// The rows of the active and the sealed memtables.
+    pub memtable_row_count: u64,
+    /// The deleted and superseded rows that are still stored.
+    pub deleted_row_count: u64,
+}
+
+/// Hands out the latest view of an index. Cloning is cheap.
+#[derive(Clone)]
+pub struct IndexReader {
+    pub(crate) view: Arc<ArcSwap<View>>,
+}
+
+impl IndexReader {
+    /// Creates a reader of an empty view.
+    pub(crate) fn new(space: VectorSpace) -> Self {
+        let view = View { log_index: 0, snapshots: SmallVec::new(), needs_compaction: false, space };
+        Self { view: Arc::new(ArcSwap::from_pointee(view)) }
+    }
+
+    /// Returns the latest published view, without a lock.
+    #[inline]
+    pub fn get_view(&self) -> Arc<View> {
+        self.view.load_full()
+    }
+}

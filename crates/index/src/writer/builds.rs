@@ -1,0 +1,118 @@
+//! Runs builds in the background and installs their segments.
+
+use std::io::ErrorKind;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftsearch_blockfile::Corruption;
+use raftsearch_runtime::{Pool, Runtime};
+
+use super::state::{PendingBuild, State};
+use crate::IndexError;
+use crate::build::{BuiltSegment, NO_ROW};
+use crate::source::Snapshot;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl State {
+    pub(super) fn start_build(&self, build: &PendingBuild) {
+        BuildJob { state: self.this.clone(), is_cancelled: build.is_cancelled.clone() }
+            .spawn(&self.builder.directory.runtime);
+    }
+
+    /// Returns the index of the logical segment that `job` builds, and its build, unless that is cancelled.
+    fn find_build(&self, job: &BuildJob) -> Option<(usize, &PendingBuild)> {
+        let mut builds = self
+            .layout
+            .segments
+            .iter()
+            .enumerate()
+            .filter_map(|(index, segment)| Some((index, segment.build.as_ref()?)));
+        builds.find(|(_, build)| {
+            Arc::ptr_eq(&build.is_cancelled, &job.is_cancelled) && !job.is_cancelled.load(Ordering::Relaxed)
+        })
+    }
+
+    /// Replaces the inputs of `job` by `built`, after repeating on it the changes that they received in the meantime.
+    fn install_segment(&mut self, job: &BuildJob, built: BuiltSegment) -> Result<(), Corruption> {
+        let Some((index, build)) = self.find_build(job) else { return Ok(()) };
+        let inputs = self.get_snapshot_range(index..index + 1);
+        let mut output = Snapshot::from_segment(built.segment);
+        for ((input, &counts), row_map) in
+            self.snapshots[inputs.clone()].iter().zip(&build.input_counts).zip(&built.row_maps)
+        {
+            let map_row = |row: u32| {
+                let new_row = Some(row_map[row as usize]).filter(|&new_row| new_row != NO_ROW);
+                new_row.ok_or_else(|| Corruption::new(format!("live row {row} belongs to no partition")))
+            };
+            let (deletions, patches) = input.get_changes_since(counts);
+            for patch in input.get_changes().iterate_patches(patches) {
+                output.patch_row(map_row(patch.row)?, patch.metadata.clone(), patch.version);
+            }
+            for row in input.get_changes().iterate_deletions(deletions) {
+                output.delete_row(map_row(row)?)?;
+            }
+        }
+        self.snapshots.splice(inputs, [output]);
+        self.layout.segments[index].build = None;
+        self.is_disk_full = false;
+        if !self.has_unpublished_changes {
+            self.publish();
+        }
+        Ok(())
+    }
+}
+
+/// A reference to a [`PendingBuild`] that keeps neither the index nor the inputs alive while it waits.
+struct BuildJob {
+    state: Weak<Mutex<State>>,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+impl BuildJob {
+    fn spawn(self, runtime: &Runtime) {
+        runtime.tasks.spawn_blocking(Pool::Background, Box::new(move || self.run()));
+    }
+
+    fn run(self) {
+        let Some(state) = self.state.upgrade() else { return };
+        let (builder, inputs, compresses_text) = {
+            let state = state.lock();
+            let Some((index, build)) = state.find_build(&self) else { return };
+            let snapshots = state.snapshots[state.get_snapshot_range(index..index + 1)].iter().zip(&build.input_counts);
+            let inputs: Vec<_> =
+                snapshots.map(|(snapshot, &counts)| Snapshot { source: snapshot.source.clone(), counts }).collect();
+            (state.builder.clone(), inputs, build.compresses_text)
+        };
+        let runtime = &builder.directory.runtime;
+        let start_time = runtime.now();
+        let result = builder.build_segment(&inputs, compresses_text, &self.is_cancelled).and_then(|built| {
+            let Some(built) = built else { return Ok(()) };
+            metrics::counter!("raftsearch_index_built_rows_total").increment(built.segment.get_row_count().into());
+            metrics::counter!("raftsearch_index_built_bytes_total").increment(built.segment.blocks.get_length());
+            metrics::histogram!("raftsearch_index_build_seconds").record(runtime.now() - start_time);
+            Ok(state.lock().install_segment(&self, built)?)
+        });
+        match result {
+            Ok(()) => {}
+            Err(_) if self.is_cancelled.load(Ordering::Relaxed) => {}
+            Err(IndexError::Corruption(corruption)) => {
+                tracing::error!(%corruption, "a segment build found damaged data");
+                state.lock().corruption = Some(corruption);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "a segment build failed and will be retried");
+                metrics::counter!("raftsearch_index_build_failures_total").increment(1);
+                state.lock().is_disk_full =
+                    matches!(&error, IndexError::Io(error) if error.kind() == ErrorKind::StorageFull);
+                let task_runtime = runtime.clone();
+                runtime.spawn(async move {
+                    task_runtime.sleep(RETRY_DELAY).await;
+                    self.spawn(&task_runtime);
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Saves and restores the writer's state.
+//!
+//! A checkpoint names the segment files and contains everything else: the layout with its pending builds, the rows of
+//! the memtables, and the logs of deletions and patches.
+
+use std::borrow::Cow;
+use std::io;
+use std::sync::Arc;
+
+use raftsearch_blockfile::{BlockFile, Corruption};
+use raftsearch_model::{Document, LogIndex, Metadata};
+use serde::{Deserialize, Serialize};
+
+use super::check_content;
+use super::state::{Layout, State};
+use crate::Result;
+use crate::files::{Directory, SegmentFile};
+use crate::memtable::Memtable;
+use crate::posting::MAX_PARTITION_ROWS;
+use crate::segment::Segment;
+use crate::source::{Counts, Snapshot, Source};
+
+const FORMAT_VERSION: u32 = 1;
+/// A state up to this size is part of the manifest, which saves a file and its `fdatasync`.
+const MAX_INLINE_STATE_BYTES: usize = 16 << 10;
+const STATE_SECTION: &str = "state";
+
+/// A durable state of an index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The argument of [`crate::Index::open`].
+    pub manifest: Vec<u8>,
+    /// The immutable files that `manifest` needs. Files with equal names have equal content.
+    pub files: Vec<String>,
+}
+
+/// It follows the format version.
+#[derive(Serialize, Deserialize)]
+enum Manifest {
+    Inline(Vec<u8>),
+    File(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedState<'a> {
+    log_index: LogIndex,
+    layout: Layout,
+    sources: Vec<SavedSource<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedSource<'a> {
+    rows: SavedRows,
+    deletions: Vec<u32>,
+    patches: Vec<(u32, LogIndex, Cow<'a, Metadata>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum SavedRows {
+    Segment { file_name: String },
+    Memtable { capacity: u32, documents: Vec<Document> },
+}
+
+/// A captured state that is not durable yet.
+pub struct CheckpointJob {
+    directory: Arc<Directory>,
+    log_index: LogIndex,
+    layout: Layout,
+    snapshots: Vec<Snapshot>,
+    corruption: Option<Corruption>,
+}
+
+impl CheckpointJob {
+    /// Makes the files and their directory entries durable. It blocks, and may run while the index is written.
+    pub fn run(self) -> Result<Checkpoint> {
+        self.corruption.map_or(Ok(()), Err)?;
+        let mut files = Vec::new();
+        for segment in self.snapshots.iter().filter_map(Snapshot::as_segment) {
+            segment.file.persist()?;
+            files.push(segment.file.get_name().to_owned());
+        }
+        let sources = self.snapshots.iter().map(save_source).collect::<Result<_, _>>()?;
+        let state = SavedState { log_index: self.log_index, layout: self.layout, sources };
+        let state = postcard::to_stdvec(&state).map_err(io::Error::other)?;
+        let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
+            Manifest::Inline(state)
+        } else {
+            let name = self.directory.write_state_file(STATE_SECTION, &state)?;
+            files.push(name.clone());
+            Manifest::File(name)
+        };
+        if !files.is_empty() {
+            self.directory.sync()?;
+        }
+        files.sort_unstable();
+        files.dedup();
+        Ok(Checkpoint { manifest: postcard::to_stdvec(&(FORMAT_VERSION, manifest)).map_err(io::Error::other)?, files })
+    }
+}
+
+fn save_source(snapshot: &Snapshot) -> Result<SavedSource<'_>, Corruption> {
+    let rows = match &snapshot.source {
+        Source::Segment(segment) => SavedRows::Segment { file_name: segment.rows.file.get_name().to_owned() },
+        Source::Memtable(memtable) => {
+            let unpatched =
+                Snapshot { source: snapshot.source.clone(), counts: Counts { patches: 0, ..snapshot.counts } };
+            let documents = (0..snapshot.counts.rows).map(|row| unpatched.read_document(row, true));
+            SavedRows::Memtable {
+                capacity: memtable.rows.get_capacity(),
+                documents: documents.collect::<Result<_, _>>()?,
+            }
+        }
+    };
+    let (deletions, patches) = snapshot.get_changes_since(Counts::default());
+    let patches = snapshot.get_changes().iterate_patches(patches);
+    Ok(SavedSource {
+        rows,
+        deletions: snapshot.get_changes().iterate_deletions(deletions).collect(),
+        patches: patches.map(|patch| (patch.row, patch.version, Cow::Borrowed(&patch.metadata))).collect(),
+    })
+}
+
+impl State {
+    pub(super) fn begin_checkpoint(&self) -> CheckpointJob {
+        CheckpointJob {
+            directory: self.builder.directory.clone(),
+            log_index: self.log_index,
+            layout: self.layout.clone(),
+            snapshots: self.snapshots.clone(),
+            corruption: self.corruption.clone(),
+        }
+    }
+
+    /// Loads `manifest` into an empty state and restarts its pending builds.
+    pub(super) fn restore_checkpoint(&mut self, manifest: &[u8]) -> Result<()> {
+        let (version, manifest) = postcard::take_from_bytes::<u32>(manifest).map_err(create_error)?;
+        if version != FORMAT_VERSION {
+            return Err(create_error(format_args!("its format version {version} is not {FORMAT_VERSION}")).into());
+        }
+        let state: SavedState<'_> = match postcard::from_bytes(manifest).map_err(create_error)? {
+            Manifest::Inline(state) => postcard::from_bytes(&state),
+            Manifest::File(name) => {
+                let file = BlockFile::open(&name, self.builder.directory.map_file(&name)?)?;
+                postcard::from_bytes(file.get_section(STATE_SECTION)?.read_all()?)
+            }
+        }
+        .map_err(create_error)?;
+
+        for source in state.sources {
+            let snapshot = self.restore_source(source)?;
+            self.snapshots.push(snapshot);
+        }
+        (self.log_index, self.layout) = (state.log_index, state.layout);
+        if !self.is_layout_consistent() {
+            return Err(create_error("its layout does not match its memtables and segments").into());
+        }
+        self.layout
+            .segments
+            .iter()
+            .filter_map(|segment| segment.build.as_ref())
+            .for_each(|build| self.start_build(build));
+        Ok(())
+    }
+
+    fn restore_source(&mut self, source: SavedSource<'_>) -> Result<Snapshot> {
+        let mut snapshot = match source.rows {
+            SavedRows::Segment { file_name } => Snapshot::from_segment(Segment::open(
+                SegmentFile::open(&self.builder.directory, file_name)?,
+                self.builder.space,
+            )?),
+            SavedRows::Memtable { capacity, documents } => {
+                if !(documents.len().max(1)..=MAX_PARTITION_ROWS as usize).contains(&(capacity as usize)) {
+                    return Err(create_error(format_args!("a memtable has capacity {capacity}")).into());
+                }
+                let mut snapshot = Snapshot::from_memtable(Memtable::new(capacity, self.builder.space));
+                for Document { key, version, content } in documents {
+                    check_content(&content, self.builder.space.get_dimensions()).map_err(create_error)?;
+                    snapshot.insert_row((&key).into(), content, version, self.builder.analyzer, &mut self.buffers);
+                }
+                snapshot
+            }
+        };
+        let mut live_flags = snapshot.list_live_flags();
+        for (row, version, metadata) in source.patches {
+            live_flags
+                .get(row as usize)
+                .ok_or_else(|| create_error(format_args!("patched row {row} does not exist")))?;
+            snapshot.patch_row(row, metadata.into_owned(), version);
+        }
+        for row in source.deletions {
+            if !live_flags.get_mut(row as usize).is_some_and(std::mem::take) {
+                return Err(create_error(format_args!("deleted row {row} is not live")).into());
+            }
+            snapshot.delete_row(row)?;
+        }
+        Ok(snapshot)
+    }
+
+    fn is_layout_consistent(&self) -> bool {
+        let count_live_rows = |snapshots: &[Snapshot]| snapshots.iter().map(Snapshot::count_live_rows).sum::<u64>();
+        let mut remaining = self.snapshots.as_slice();
+        for segment in &self.layout.segments {
+            let Some(snapshots) = remaining.split_off(..segment.get_snapshot_count()) else { return false };
+            let mut inputs = segment.build.iter().flat_map(|build| &build.input_counts).zip(snapshots);
+            let are_inputs_prefixes = inputs.all(|(input, Snapshot { counts, .. })| {
+                input.rows == counts.rows && input.deletions <= counts.deletions && input.patches <= counts.patches
+            });
+            if !are_inputs_prefixes || count_live_rows(snapshots) != u64::from(segment.size.live_rows) {
+                return false;
+            }
+        }
+        match (&self.layout.memtable, remaining) {
+            (None, []) => true,
+            (Some(usage), [snapshot]) => {
+                snapshot.as_memtable().is_some_and(|memtable| memtable.get_capacity() == usage.capacity)
+                    && (usage.row_count, u64::from(usage.size.live_rows))
+                        == (snapshot.counts.rows, snapshot.count_live_rows())
+                    && !usage.is_full()
+            }
+            _ => false,
+        }
+    }
+}
+
+fn create_error(defect: impl std::fmt::Display) -> Corruption {
+    Corruption::new(format!("the index checkpoint is malformed: {defect}"))
+}

@@ -1,0 +1,228 @@
+//! The single writer of an index.
+
+mod builds;
+mod checkpoint;
+mod policy;
+mod state;
+
+use std::borrow::Cow;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use raftsearch_analyzer::Analyzer;
+use raftsearch_model::limits::MAX_TEXT_BYTES;
+use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, LogIndex, Metadata};
+use raftsearch_runtime::Runtime;
+use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
+
+pub use checkpoint::{Checkpoint, CheckpointJob};
+pub use policy::IndexOptions;
+
+use crate::build::Builder;
+use crate::files::Directory;
+use crate::source::{Snapshot, read_live_row};
+use crate::{IndexError, IndexReader, Result};
+use policy::Policy;
+use state::{LogicalSegment, State, count_text_bytes};
+
+/// [`Backlog::High`] begins at this many memtable rows or memtables, and [`Backlog::Full`] at twice as many.
+const HIGH_BACKLOG_ROWS: u32 = 40 << 10;
+const HIGH_BACKLOG_MEMTABLES: u32 = 24;
+
+/// Whether background builds keep up with writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    /// Builds keep up.
+    Normal,
+    /// Several sealed memtables wait: refuse new writes.
+    High,
+    /// Too many sealed memtables wait: stop applying.
+    Full,
+    /// The last build failed because the disk is full, and is being retried.
+    DiskFull,
+}
+
+/// The single writer. Its reads see its unpublished changes. Dropping it cancels its builds.
+pub struct Index {
+    /// Background builds take the lock briefly to install their segments.
+    state: Arc<Mutex<State>>,
+}
+
+impl Index {
+    /// Opens the checkpoint whose manifest is `manifest` and whose files are in `directory`, or else an empty index.
+    ///
+    /// It reads no segment's content. The time is linear only in the memtable rows, deletions and patches.
+    pub fn open(
+        runtime: Runtime,
+        directory: &Path,
+        settings: &CollectionSettings,
+        options: IndexOptions,
+        manifest: Option<&[u8]>,
+    ) -> Result<Self> {
+        let dimensions = settings.dimensions as usize;
+        if !(1..=MAX_DIMENSIONS).contains(&dimensions) {
+            return Err(IndexError::InvalidArgument(format!(
+                "`dimensions` is {dimensions}, not 1 to {MAX_DIMENSIONS}"
+            )));
+        }
+        let builder = Builder {
+            analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
+                .map_err(|error| IndexError::InvalidArgument(error.message))?,
+            space: VectorSpace::new(dimensions, settings.metric),
+            directory: Directory::open(runtime, directory)?,
+        };
+        let state = Arc::new_cyclic(|this| {
+            Mutex::new(State {
+                this: this.clone(),
+                reader: IndexReader::new(builder.space),
+                builder,
+                policy: Policy::new(settings, &options),
+                layout: Default::default(),
+                snapshots: Vec::new(),
+                log_index: 0,
+                buffers: Default::default(),
+                is_entry_changed: false,
+                has_unpublished_changes: false,
+                is_disk_full: false,
+                corruption: None,
+            })
+        });
+        {
+            let mut state = state.lock();
+            manifest.map_or(Ok(()), |manifest| state.restore_checkpoint(manifest))?;
+            state.publish();
+        }
+        Ok(Self { state })
+    }
+
+    /// Returns the version of the document with `key`.
+    pub fn get_version(&self, key: &DocumentKey) -> Result<Option<LogIndex>> {
+        read_live_row(&self.state.lock().snapshots, key, Snapshot::read_version)
+    }
+
+    /// Returns the document with `key`.
+    pub fn get_document(&self, key: &DocumentKey) -> Result<Option<Document>> {
+        read_live_row(&self.state.lock().snapshots, key, |snapshot, row| snapshot.read_document(row, true))
+    }
+
+    /// Returns the metadata of the document with `key`.
+    pub fn get_metadata(&self, key: &DocumentKey) -> Result<Option<Metadata>> {
+        read_live_row(&self.state.lock().snapshots, key, |snapshot, row| {
+            snapshot.read_metadata(row).map(Cow::into_owned)
+        })
+    }
+
+    /// Creates or replaces the document with `key`. Returns whether a document was replaced.
+    pub fn put(&mut self, key: &DocumentKey, content: Content, version: LogIndex) -> Result<bool> {
+        let mut state = self.lock_intact_state()?;
+        check_content(&content, state.builder.space.get_dimensions())?;
+        state.put(key.into(), content, version)
+    }
+
+    /// Merges `patch` as [`Metadata::merge_patch`] does, without indexing the text or the vector again. Returns whether
+    /// the document exists.
+    pub fn patch_metadata(&mut self, key: &DocumentKey, patch: &Metadata, version: LogIndex) -> Result<bool> {
+        self.lock_intact_state()?.patch_metadata(key.into(), patch, version)
+    }
+
+    /// Deletes the document with `key` in constant time. Returns whether it existed.
+    pub fn delete(&mut self, key: &DocumentKey) -> Result<bool> {
+        self.lock_intact_state()?.delete(key.into())
+    }
+
+    /// Seals the memtable and merges the segments that are not much larger than the newer ones.
+    pub fn compact(&mut self) {
+        self.state.lock().compact();
+    }
+
+    /// Rewrites every memtable and segment that holds a deleted or superseded document or superseded metadata.
+    pub fn purge(&mut self) {
+        self.state.lock().purge();
+    }
+
+    /// Ends the entry at `log_index`, and starts the builds that it calls for. It may be skipped for an entry that
+    /// changed nothing.
+    pub fn finish_entry(&mut self, log_index: LogIndex) {
+        self.state.lock().finish_entry(log_index);
+    }
+
+    /// Makes all finished entries visible, as the view at `log_index`. No entry may be in progress.
+    pub fn publish(&mut self, log_index: LogIndex) {
+        let mut state = self.state.lock();
+        state.log_index = log_index;
+        state.publish();
+    }
+
+    /// Returns the read side.
+    pub fn get_reader(&self) -> IndexReader {
+        self.state.lock().reader.clone()
+    }
+
+    /// Returns whether background builds keep up.
+    pub fn get_backlog(&self) -> Backlog {
+        let state = self.state.lock();
+        let memtables = state.snapshots.iter().filter(|snapshot| snapshot.as_memtable().is_some());
+        let (count, rows) = memtables.fold((0, 0), |(count, rows), memtable| (count + 1, rows + memtable.counts.rows));
+        match (count / HIGH_BACKLOG_MEMTABLES).max(rows / HIGH_BACKLOG_ROWS) {
+            // The next write must run, because it reports the damage.
+            _ if state.corruption.is_some() => Backlog::Normal,
+            2.. => Backlog::Full,
+            _ if state.is_disk_full && state.has_pending_builds() => Backlog::DiskFull,
+            1 => Backlog::High,
+            0 => Backlog::Normal,
+        }
+    }
+
+    /// Returns whether a seal or a merge that the log has called for has not finished.
+    pub fn has_pending_builds(&self) -> bool {
+        self.state.lock().has_pending_builds()
+    }
+
+    /// Captures the state after the last finished entry, without any I/O. No entry may be in progress.
+    pub fn begin_checkpoint(&mut self) -> CheckpointJob {
+        self.state.lock().begin_checkpoint()
+    }
+
+    /// Removes the files of earlier checkpoints that neither the current state nor `retained_files` needs. No
+    /// [`CheckpointJob`] may be running. It blocks.
+    pub fn remove_unused_files(&mut self, retained_files: &[String]) -> Result<()> {
+        let (directory, snapshots) = {
+            let state = self.state.lock();
+            (state.builder.directory.clone(), state.snapshots.clone())
+        };
+        let segment_files = snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| segment.file.get_name());
+        Ok(directory.remove_unused_files(&segment_files.chain(retained_files.iter().map(String::as_str)).collect())?)
+    }
+
+    /// Fails if a background build has found damage.
+    fn lock_intact_state(&self) -> Result<MutexGuard<'_, State>> {
+        let state = self.state.lock();
+        state.corruption.clone().map_or(Ok(state), |corruption| Err(corruption.into()))
+    }
+}
+
+impl Drop for Index {
+    fn drop(&mut self) {
+        self.state.lock().layout.segments.iter().for_each(LogicalSegment::cancel_build);
+    }
+}
+
+fn check_content(content: &Content, dimensions: usize) -> Result<()> {
+    let text_bytes = count_text_bytes(content.text.as_ref());
+    if text_bytes > MAX_TEXT_BYTES {
+        return Err(IndexError::InvalidArgument(format!("`text` has {text_bytes} bytes, more than {MAX_TEXT_BYTES}")));
+    }
+    content.vector.as_ref().map_or(Ok(()), |vector| check_vector(vector, dimensions))
+}
+
+/// Fails unless `vector` has `dimensions` finite components.
+pub(crate) fn check_vector(vector: &[f32], dimensions: usize) -> Result<()> {
+    if vector.len() != dimensions || !vector.iter().fold(true, |are_finite, value| are_finite & value.is_finite()) {
+        let length = vector.len();
+        return Err(IndexError::InvalidArgument(format!(
+            "`vector` has {length} components, but needs {dimensions} finite ones"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,185 @@
+//! When to seal a memtable and which segments to merge. Every input is a function of the log.
+//!
+//! Each search visits every memtable and segment of every shard, but a shard receives only its share of the writes. The
+//! more shards a collection has, the smaller are therefore its memtables and the more eager its merges. Bulk writes
+//! reverse the trade: memtables grow and merges are lazy, until single writes or a compaction follow.
+
+use std::ops::Range;
+
+use raftsearch_model::CollectionSettings;
+use serde::{Deserialize, Serialize};
+
+use crate::posting::MAX_PARTITION_ROWS;
+use crate::segment::format::MAX_SEGMENT_ROWS;
+
+/// The memtable rows of all shards together, outside of bulk writes.
+const COLLECTION_MEMTABLE_ROWS: u32 = 12 << 10;
+const MIN_MEMTABLE_ROWS: u32 = 128;
+const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
+/// Bounds the offsets within a partition to 31 bits.
+const MAX_SEGMENT_TOKENS: u64 = 128 << 20;
+const MAX_SEGMENT_VECTOR_BYTES: u32 = 2 << 30;
+/// A segment is rewritten when its garbage exceeds its live weight divided by this.
+const GARBAGE_DIVISOR: u64 = 3;
+const TOKENS_PER_WEIGHT: u64 = 1024;
+const METADATA_BYTES_PER_WEIGHT: usize = 256;
+
+/// Limits that tests and the simulator lower. All replicas of a shard must use equal options.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexOptions {
+    /// A memtable is sealed at this many rows at the latest. Values above 16,384 count as 16,384.
+    pub max_memtable_rows: u32,
+    /// The text of a segment with at least this many tokens is compressed. Smaller segments are rewritten too often.
+    pub min_compressed_tokens: u64,
+}
+
+impl Default for IndexOptions {
+    fn default() -> Self {
+        Self { max_memtable_rows: 8192, min_compressed_tokens: 8 << 20 }
+    }
+}
+
+/// The content of a memtable or a segment.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Size {
+    pub live_rows: u32,
+    pub live_tokens: u64,
+    /// The weight of the deletions and patches since the rows were written. A typical row weighs 1.
+    pub garbage: u64,
+}
+
+impl Size {
+    pub fn record_deletion(&mut self, length: u32) {
+        self.live_rows -= 1;
+        self.live_tokens = self.live_tokens.saturating_sub(length.into());
+        self.garbage += 1 + u64::from(length) / TOKENS_PER_WEIGHT;
+    }
+
+    pub fn record_patch(&mut self, metadata_bytes: usize) {
+        self.garbage += 1 + (metadata_bytes / METADATA_BYTES_PER_WEIGHT) as u64;
+    }
+
+    /// Returns the size of a segment that is built from both.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            live_rows: self.live_rows + other.live_rows,
+            live_tokens: self.live_tokens + other.live_tokens,
+            garbage: 0,
+        }
+    }
+
+    fn get_weight(&self) -> u64 {
+        u64::from(self.live_rows) + self.live_tokens / TOKENS_PER_WEIGHT
+    }
+}
+
+/// What has been written since the active memtable was created.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MemtableUsage {
+    pub size: Size,
+    pub capacity: u32,
+    pub row_count: u32,
+    /// The bytes of text, vectors and metadata.
+    pub byte_count: u64,
+    /// The log entries that changed any document.
+    pub entry_count: u32,
+}
+
+impl MemtableUsage {
+    pub fn is_full(&self) -> bool {
+        self.row_count >= self.capacity || self.byte_count >= MAX_MEMTABLE_BYTES
+    }
+
+    /// Returns whether the entries averaged more than 1.5 rows.
+    pub fn is_bulk(&self) -> bool {
+        u64::from(self.row_count) * 2 > (u64::from(self.entry_count) + 1) * 3
+    }
+}
+
+/// How much larger than all newer segments together a segment may be and still be merged with them.
+#[derive(Clone, Copy)]
+pub(crate) enum MergeMode {
+    /// A third, which merges four equal segments.
+    Bulk,
+    /// A factor that grows with the shard count.
+    Incremental,
+    /// A large factor.
+    Compaction,
+}
+
+/// The thresholds of one collection.
+pub(crate) struct Policy {
+    base_memtable_rows: u32,
+    max_memtable_rows: u32,
+    max_segment_rows: u32,
+    incremental_ratio: u64,
+    min_compressed_tokens: u64,
+}
+
+impl Policy {
+    pub fn new(settings: &CollectionSettings, options: &IndexOptions) -> Self {
+        let shard_count = settings.shards.max(1);
+        let max_memtable_rows = options.max_memtable_rows.clamp(1, MAX_PARTITION_ROWS);
+        Self {
+            base_memtable_rows: (COLLECTION_MEMTABLE_ROWS / shard_count)
+                .clamp(MIN_MEMTABLE_ROWS, 2048)
+                .min(max_memtable_rows),
+            max_memtable_rows,
+            max_segment_rows: (MAX_SEGMENT_VECTOR_BYTES / 4 / settings.dimensions.max(1)).min(MAX_SEGMENT_ROWS),
+            incremental_ratio: shard_count.isqrt().clamp(2, 24).into(),
+            min_compressed_tokens: options.min_compressed_tokens,
+        }
+    }
+
+    /// Returns the capacity of the memtable that follows `previous`.
+    pub fn get_next_capacity(&self, previous: Option<&MemtableUsage>) -> u32 {
+        match previous {
+            Some(previous) if previous.is_bulk() => (previous.capacity * 4).min(self.max_memtable_rows),
+            _ => self.base_memtable_rows,
+        }
+    }
+
+    /// Returns whether a memtable that is not full is sealed at the end of an entry.
+    pub fn needs_seal(&self, usage: &MemtableUsage) -> bool {
+        usage.row_count >= self.base_memtable_rows && !usage.is_bulk()
+            || usage.size.garbage >= u64::from(usage.capacity) * 4
+    }
+
+    /// Returns whether a memtable holds enough bulk rows to slow searches.
+    pub fn needs_compaction(&self, usage: &MemtableUsage) -> bool {
+        usage.is_bulk() && usage.row_count >= self.base_memtable_rows / 2
+    }
+
+    /// Returns whether a segment is rewritten because of its deletions and patches.
+    pub fn needs_rewrite(&self, size: &Size) -> bool {
+        size.live_rows == 0
+            || size.garbage > size.get_weight() / GARBAGE_DIVISOR + u64::from(self.base_memtable_rows / 2)
+    }
+
+    pub fn compresses_text(&self, size: &Size) -> bool {
+        size.live_tokens >= self.min_compressed_tokens
+    }
+
+    /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.
+    pub fn select_merge(&self, sizes: &[Size], mode: MergeMode) -> Range<usize> {
+        let (numerator, denominator) = match mode {
+            MergeMode::Bulk => (1, 3),
+            MergeMode::Incremental => (self.incremental_ratio, 1),
+            MergeMode::Compaction => (32, 1),
+        };
+        let mut start = sizes.len().saturating_sub(1);
+        let mut newer = Size::default();
+        for (index, &size) in sizes.iter().enumerate().rev() {
+            let merged = newer.merge(size);
+            if merged.live_rows > self.max_segment_rows || merged.live_tokens > MAX_SEGMENT_TOKENS {
+                break;
+            }
+            // The slack of a sixteenth lets segments of almost equal weight merge.
+            if size.get_weight() * denominator * 16 <= newer.get_weight() * numerator * 17 {
+                start = index;
+            }
+            newer = merged;
+        }
+        start..sizes.len()
+    }
+}

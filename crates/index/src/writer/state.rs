@@ -1,0 +1,247 @@
+//! The writer's state and the changes that the log makes to it.
+//!
+//! The state has two levels. The [`Layout`] is logical: it lists the segments that the log has called for, and is equal
+//! on every replica. The snapshots are physical: a segment whose build has not finished is represented by its inputs.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use raftsearch_blockfile::Corruption;
+use raftsearch_model::{Content, LogIndex, Metadata, Text};
+use serde::{Deserialize, Serialize};
+
+use super::policy::{MemtableUsage, MergeMode, Policy, Size};
+use crate::build::Builder;
+use crate::hashing::HashedKey;
+use crate::memtable::{InsertBuffers, Memtable};
+use crate::source::{Counts, Snapshot, find_live_row};
+use crate::{IndexReader, Result, View};
+
+/// A build that has not been installed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PendingBuild {
+    /// The state of each input when the log called for the build.
+    pub input_counts: Vec<Counts>,
+    pub compresses_text: bool,
+    /// It also identifies the build.
+    #[serde(skip)]
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+/// A segment that the log has called for.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LogicalSegment {
+    pub size: Size,
+    pub build: Option<PendingBuild>,
+}
+
+impl LogicalSegment {
+    pub fn get_snapshot_count(&self) -> usize {
+        self.build.as_ref().map_or(1, |build| build.input_counts.len())
+    }
+
+    pub fn cancel_build(&self) {
+        if let Some(build) = &self.build {
+            build.is_cancelled.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Everything that seals and merges are decided by.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Layout {
+    /// Ordered by age.
+    pub segments: Vec<LogicalSegment>,
+    /// `None` until the first row after a seal.
+    pub memtable: Option<MemtableUsage>,
+    /// The last sealed memtable, unless a compaction followed it.
+    pub previous_memtable: Option<MemtableUsage>,
+}
+
+pub(super) struct State {
+    pub this: Weak<Mutex<State>>,
+    pub builder: Builder,
+    pub policy: Policy,
+    pub layout: Layout,
+    /// The snapshots of each logical segment in turn, then that of the active memtable.
+    pub snapshots: Vec<Snapshot>,
+    pub reader: IndexReader,
+    pub log_index: LogIndex,
+    pub buffers: InsertBuffers,
+    /// Whether the current entry has changed a document.
+    pub is_entry_changed: bool,
+    pub has_unpublished_changes: bool,
+    pub is_disk_full: bool,
+    /// Damage that a background build found.
+    pub corruption: Option<Corruption>,
+}
+
+impl State {
+    pub fn put(&mut self, key: HashedKey<'_>, content: Content, version: LogIndex) -> Result<bool> {
+        let is_replacement = self.delete(key)?;
+        self.record_change();
+        let usage = self.layout.memtable.get_or_insert_with(|| {
+            let capacity = self.policy.get_next_capacity(self.layout.previous_memtable.as_ref());
+            self.snapshots.push(Snapshot::from_memtable(Memtable::new(capacity, self.builder.space)));
+            MemtableUsage { capacity, ..MemtableUsage::default() }
+        });
+        usage.byte_count += count_content_bytes(&content) as u64;
+        let snapshot = self.snapshots.last_mut().expect("the active memtable has a snapshot");
+        let length = snapshot.insert_row(key, content, version, self.builder.analyzer, &mut self.buffers);
+        usage.row_count += 1;
+        usage.size.live_rows += 1;
+        usage.size.live_tokens += u64::from(length);
+        if usage.is_full() {
+            self.seal_memtable(None);
+        }
+        Ok(is_replacement)
+    }
+
+    pub fn delete(&mut self, key: HashedKey<'_>) -> Result<bool> {
+        let Some((index, row)) = find_live_row(&self.snapshots, key)? else { return Ok(false) };
+        let length = self.snapshots[index].delete_row(row)?;
+        self.get_size(index).record_deletion(length);
+        self.record_change();
+        Ok(true)
+    }
+
+    pub fn patch_metadata(&mut self, key: HashedKey<'_>, patch: &Metadata, version: LogIndex) -> Result<bool> {
+        let Some((index, row)) = find_live_row(&self.snapshots, key)? else { return Ok(false) };
+        let metadata = self.snapshots[index].read_metadata(row)?.merge_patch(patch);
+        self.get_size(index).record_patch(metadata.as_json().len());
+        self.snapshots[index].patch_row(row, metadata, version);
+        self.record_change();
+        Ok(true)
+    }
+
+    pub fn finish_entry(&mut self, log_index: LogIndex) {
+        self.log_index = log_index;
+        self.has_unpublished_changes = true;
+        if !std::mem::take(&mut self.is_entry_changed) {
+            return;
+        }
+        if let Some(usage) = &mut self.layout.memtable {
+            usage.entry_count = usage.entry_count.saturating_add(1);
+            if self.policy.needs_seal(usage) {
+                self.seal_memtable(None);
+            }
+        }
+        self.rewrite_segments(Policy::needs_rewrite);
+    }
+
+    pub fn compact(&mut self) {
+        self.has_unpublished_changes = true;
+        if self.layout.memtable.is_some() {
+            self.seal_memtable(Some(MergeMode::Compaction));
+        } else {
+            let range = self.select_merge(MergeMode::Compaction);
+            if range.len() > 1 {
+                self.merge_segments(range);
+            }
+        }
+        self.layout.previous_memtable = None;
+    }
+
+    pub fn purge(&mut self) {
+        self.has_unpublished_changes = true;
+        if self.layout.memtable.is_some_and(|usage| usage.size.garbage > 0) {
+            self.seal_memtable(None);
+        }
+        self.rewrite_segments(|_, size| size.garbage > 0);
+    }
+
+    pub fn publish(&mut self) {
+        let Layout { memtable, previous_memtable, .. } = &self.layout;
+        let needs_compaction = previous_memtable.is_some_and(|usage| usage.is_bulk())
+            || memtable.is_some_and(|usage| self.policy.needs_compaction(&usage));
+        let snapshots = self.snapshots.iter().cloned().collect();
+        let view = View { log_index: self.log_index, snapshots, needs_compaction, space: self.builder.space };
+        self.reader.view.store(Arc::new(view));
+        self.has_unpublished_changes = false;
+    }
+
+    /// Returns the indexes of the snapshots of the logical `segments`.
+    pub fn get_snapshot_range(&self, segments: Range<usize>) -> Range<usize> {
+        let count_snapshots = |end| self.layout.segments[..end].iter().map(LogicalSegment::get_snapshot_count).sum();
+        count_snapshots(segments.start)..count_snapshots(segments.end)
+    }
+
+    pub fn has_pending_builds(&self) -> bool {
+        self.layout.segments.iter().any(|segment| segment.build.is_some())
+    }
+
+    fn record_change(&mut self) {
+        self.is_entry_changed = true;
+        self.has_unpublished_changes = true;
+    }
+
+    /// Returns the size of the logical segment or memtable that the snapshot at `snapshot_index` belongs to.
+    fn get_size(&mut self, snapshot_index: usize) -> &mut Size {
+        let mut end = 0;
+        for segment in &mut self.layout.segments {
+            end += segment.get_snapshot_count();
+            if snapshot_index < end {
+                return &mut segment.size;
+            }
+        }
+        &mut self.layout.memtable.as_mut().expect("the last snapshot is the active memtable").size
+    }
+
+    /// Turns the active memtable into a segment, together with the segments that `mode` selects. By default the mode
+    /// follows from the memtable's writes.
+    fn seal_memtable(&mut self, mode: Option<MergeMode>) {
+        let Some(usage) = self.layout.memtable.take() else { return };
+        self.layout.previous_memtable = Some(usage);
+        self.layout.segments.push(LogicalSegment { size: usage.size, build: None });
+        let default_mode = if usage.is_bulk() { MergeMode::Bulk } else { MergeMode::Incremental };
+        self.merge_segments(self.select_merge(mode.unwrap_or(default_mode)));
+    }
+
+    fn select_merge(&self, mode: MergeMode) -> Range<usize> {
+        let sizes: Vec<_> = self.layout.segments.iter().map(|segment| segment.size).collect();
+        self.policy.select_merge(&sizes, mode)
+    }
+
+    fn rewrite_segments(&mut self, needs_rewrite: impl Fn(&Policy, &Size) -> bool) {
+        for index in (0..self.layout.segments.len()).rev() {
+            if needs_rewrite(&self.policy, &self.layout.segments[index].size) {
+                self.merge_segments(index..index + 1);
+            }
+        }
+    }
+
+    /// Replaces the logical `segments` by one of their live rows. Their unfinished builds are no longer needed.
+    fn merge_segments(&mut self, segments: Range<usize>) {
+        let snapshots = self.get_snapshot_range(segments.clone());
+        let replaced = self.layout.segments.drain(segments.clone()).inspect(LogicalSegment::cancel_build);
+        let size = replaced.fold(Size::default(), |size, segment| size.merge(segment.size));
+        if size.live_rows == 0 {
+            self.snapshots.drain(snapshots);
+            return;
+        }
+        let build = PendingBuild {
+            input_counts: self.snapshots[snapshots].iter().map(|snapshot| snapshot.counts).collect(),
+            compresses_text: self.policy.compresses_text(&size),
+            is_cancelled: Arc::default(),
+        };
+        self.start_build(&build);
+        self.layout.segments.insert(segments.start, LogicalSegment { size, build: Some(build) });
+    }
+}
+
+/// Returns the bytes of the text, the vector and the metadata.
+fn count_content_bytes(content: &Content) -> usize {
+    count_text_bytes(content.text.as_ref())
+        + content.vector.as_deref().map_or(0, size_of_val)
+        + content.metadata.as_json().len()
+}
+
+pub(super) fn count_text_bytes(text: Option<&Text>) -> usize {
+    match text {
+        None => 0,
+        Some(Text::Plain(text)) => text.len(),
+        Some(Text::Fields(fields)) => fields.iter().map(|(_, text)| text.len()).sum(),
+    }
+}
