@@ -5,7 +5,6 @@ use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
 
 use super::scope::{Scopes, TenantRows};
 use super::{Candidate, VectorQuery};
-use crate::bitmap::iterate_bits;
 
 /// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
@@ -23,9 +22,7 @@ pub(super) fn rank_documents(
         let mask = scopes.get_mask(scope, scope.candidate_mask);
         match scope.tenant_rows {
             TenantRows::Segment(segment, _) => search.add_segment(index, &segment.vectors, scope.rows.clone(), mask),
-            TenantRows::Memtable(memtable, _) => {
-                search.add_memtable(index, &memtable.vectors, iterate_bits(mask.unwrap_or(&[])))
-            }
+            TenantRows::Memtable(memtable, _) => search.add_memtable(index, &memtable.vectors, mask.unwrap_or(&[])),
         }
         .map_err(remove_tag)?;
     }
