@@ -5,8 +5,8 @@
 //!
 //! | Precision | Size | Content | Read for |
 //! |---|---|---|---|
-//! | code | 2 bits per dimension | the rotated residual | every matching row of a segment |
-//! | byte row | 8 bits per dimension | the rotated residual | a few times k rows, and every matching memtable row |
+//! | code | 2 bits, and again 1 bit, per dimension | the rotated residual | every matching row of a dense range |
+//! | byte row | 8 bits per dimension | the rotated residual | a few times k rows, and every scattered row |
 //! | vector | 32 bits per dimension | the vector as written | about k rows |
 //!
 //! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
@@ -17,6 +17,7 @@
 //! - Stored bytes, scores and search results are identical on every CPU.
 //! - Every returned score is [`VectorSpace::compute_score`] of the query and the vector as written.
 //! - A search returns at least min(`limit`, matching rows that have a vector) hits.
+//! - A result depends only on the sources' rows and masks, not on rows that are appended during the search.
 //! - Damaged bytes cause an error, never a panic.
 //!
 //! The crate knows nothing of documents, tenants' names, filters or files.

@@ -30,6 +30,9 @@ use crate::space::VectorSpace;
 /// The most bytes of rows that are prefetched before they are scored. They must stay in the L1 cache.
 const BATCH_BYTES: usize = 16 << 10;
 
+/// Starting the scan of a run costs as much as reading this many byte rows.
+const RUN_COST_IN_ROWS: usize = 3;
+
 /// A memtable is scanned by codes if its mask has more words than this, with this many matching rows in each.
 const MIN_SCANNED_MEMTABLE_WORDS: usize = 4;
 const MIN_SCANNED_ROWS_PER_WORD: usize = 12;
@@ -256,7 +259,7 @@ impl<'a> VectorSearch<'a> {
                 let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
                 let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
                 // Reading one byte row costs about as much as scanning one block.
-                if kind != PartitionKind::BytesOnly && match_count > run.blocks.len() {
+                if kind != PartitionKind::BytesOnly && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
                     self.code_stage.push_run(run);
                     return Ok(());
                 }
