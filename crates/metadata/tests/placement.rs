@@ -128,6 +128,15 @@ fn down_node_keeps_its_replicas_until_it_is_dead() {
 }
 
 #[test]
+fn dead_node_loses_its_metadata_vote_even_if_it_is_alone_in_its_zone() {
+    let state = create_cluster(4, 3);
+    for dead_node in 1..=4 {
+        let liveness = Liveness { down_nodes: [dead_node].into(), dead_nodes: [dead_node].into() };
+        assert_eq!(plan_metadata_voters(&state, &liveness), Vec::from_iter((1..=4).filter(|&node| node != dead_node)));
+    }
+}
+
+#[test]
 fn drain_is_refused_without_a_node_for_the_replicas() {
     let mut state = create_cluster(3, 0);
     create_collection(&mut state, None, None).unwrap();
