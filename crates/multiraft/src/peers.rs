@@ -10,22 +10,27 @@ use crate::{DiskId, Member, Tuning};
 
 /// A frame is sent at once when it reaches this size.
 const FRAME_FLUSH_BYTES: usize = 1 << 20;
-/// A peer that shares no group gets a heartbeat frame only once in this many ticks.
-const IDLE_HEARTBEAT_TICKS: u64 = 3;
+/// A peer that has had no control message for this many ticks is idle, and gets a frame only once in as many.
+const IDLE_INTERVAL_TICKS: u64 = 10;
+/// With at most this many peers, each gets a frame in every tick.
+const MAX_PEERS_WITHOUT_IDLING: usize = 4;
 
 /// A connected peer from which a frame has arrived.
 pub(crate) struct Peer {
     pub disk: DiskId,
     pub health: NodeHealth,
-    /// The ticks since the last frame. Counting ticks instead of time keeps a stall of this node from being blamed on
-    /// its peers.
-    silent_ticks: u64,
+    /// The tick from which the peer counts as silent. Counting ticks instead of time keeps a stall of this node from
+    /// being blamed on its peers.
+    silence_tick: u64,
 }
 
 #[derive(Default)]
 struct Outbox {
     control: Vec<u8>,
     replication: Vec<u8>,
+    last_control_tick: u64,
+    /// What the last frame has announced.
+    is_idle: bool,
 }
 
 pub(crate) struct Peers {
@@ -34,6 +39,7 @@ pub(crate) struct Peers {
     outboxes: HashMap<NodeId, Outbox>,
     /// The frames that are not empty. It may contain duplicates.
     pending_frames: Vec<(NodeId, Lane)>,
+    tick: u64,
     alive_ticks: u64,
     reachable_ticks: u64,
     /// What this node reports about itself.
@@ -50,6 +56,7 @@ impl Peers {
             peers: HashMap::default(),
             outboxes: HashMap::default(),
             pending_frames: Vec::new(),
+            tick: 0,
             alive_ticks: tuning.count_ticks(tuning.election_timeout),
             reachable_ticks: tuning.count_ticks(tuning.quorum_timeout),
             own_health: NodeHealth::default(),
@@ -69,8 +76,9 @@ impl Peers {
             }
             self.send_empty_frame(node);
         }
-        let previous = self.peers.insert(node, Peer { disk, health: header.health, silent_ticks: 0 });
-        self.has_liveness_changed |= previous.is_none_or(|peer| peer.silent_ticks > self.alive_ticks);
+        let silence_tick = self.tick + if header.is_idle { IDLE_INTERVAL_TICKS } else { 0 };
+        let previous = self.peers.insert(node, Peer { disk, health: header.health, silence_tick });
+        self.has_liveness_changed |= previous.is_none_or(|peer| self.tick > peer.silence_tick + self.alive_ticks);
         Some(disk)
     }
 
@@ -81,7 +89,7 @@ impl Peers {
 
     /// Returns `node` if it was heard within the election timeout.
     pub fn get_live_peer(&self, node: NodeId) -> Option<&Peer> {
-        self.peers.get(&node).filter(|peer| peer.silent_ticks <= self.alive_ticks)
+        self.peers.get(&node).filter(|peer| self.tick <= peer.silence_tick + self.alive_ticks)
     }
 
     /// Returns the node of `member` if it is live and still has the member's disk.
@@ -93,7 +101,7 @@ impl Peers {
     pub fn is_reachable(&self, member: &Member) -> bool {
         self.peers
             .get(&member.node)
-            .is_some_and(|peer| peer.silent_ticks <= self.reachable_ticks && peer.disk == member.disk)
+            .is_some_and(|peer| self.tick <= peer.silence_tick + self.reachable_ticks && peer.disk == member.disk)
     }
 
     pub fn list_live_peers(&self) -> HashSet<NodeId> {
@@ -101,15 +109,14 @@ impl Peers {
     }
 
     pub fn advance_tick(&mut self, tick: u64) {
-        for peer in self.peers.values_mut() {
-            self.has_liveness_changed |= peer.silent_ticks == self.alive_ticks;
-            peer.silent_ticks += 1;
-        }
-        if tick.is_multiple_of(IDLE_HEARTBEAT_TICKS) {
-            for node in self.recovery.get_transport().list_connected_peers() {
-                self.send_empty_frame(node);
-            }
-        }
+        self.tick = tick;
+        let expires_now = |peer: &Peer| peer.silence_tick + self.alive_ticks + 1 == tick;
+        self.has_liveness_changed |= self.peers.values().any(expires_now);
+        let nodes = match tick.is_multiple_of(IDLE_INTERVAL_TICKS) {
+            true => self.recovery.get_transport().list_connected_peers(),
+            false => self.outboxes.iter().filter(|(_, outbox)| !outbox.is_idle).map(|(&node, _)| node).collect(),
+        };
+        nodes.into_iter().for_each(|node| self.send_empty_frame(node));
     }
 
     /// Makes the next flush send a control frame to `node`, even one without messages.
@@ -126,6 +133,9 @@ impl Peers {
 
     pub fn send_to_node(&mut self, node: NodeId, lane: Lane, envelope: &Envelope) {
         self.message_counter.increment(1);
+        if lane == Lane::Control {
+            self.outboxes.entry(node).or_default().last_control_tick = self.tick;
+        }
         let frame = self.open_frame(node, lane);
         envelope.encode_into(frame);
         if frame.len() >= FRAME_FLUSH_BYTES {
@@ -150,11 +160,15 @@ impl Peers {
     }
 
     fn send_frame(&mut self, node: NodeId, lane: Lane) {
-        let Some(frame) = self.outboxes.get_mut(&node).map(|outbox| outbox.get_frame(lane)) else { return };
+        let Some(outbox) = self.outboxes.get_mut(&node) else { return };
+        let is_idle =
+            self.peers.len() > MAX_PEERS_WITHOUT_IDLING && self.tick >= outbox.last_control_tick + IDLE_INTERVAL_TICKS;
+        outbox.is_idle = is_idle;
+        let frame = outbox.get_frame(lane);
         if !frame.is_empty()
             && let Some(watermark) = self.recovery.create_watermark(node)
         {
-            FrameHeader { watermark, health: self.own_health }.encode_into(frame);
+            FrameHeader { watermark, health: self.own_health, is_idle }.encode_into(frame);
             // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
             if self.recovery.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
                 self.frame_counter.increment(1);

@@ -36,6 +36,8 @@ pub(crate) struct NodeHealth {
 pub(crate) struct FrameHeader {
     pub watermark: [u8; WATERMARK_BYTES],
     pub health: NodeHealth,
+    /// Whether the sender's next frame may take the idle interval instead of one tick.
+    pub is_idle: bool,
 }
 
 impl FrameHeader {
@@ -43,8 +45,9 @@ impl FrameHeader {
     pub fn encode_into(&self, frame: &mut [u8]) {
         frame[..WATERMARK_BYTES].copy_from_slice(&self.watermark);
         frame[WATERMARK_BYTES] = WIRE_VERSION;
-        frame[WATERMARK_BYTES + 1] =
-            u8::from(self.health.declines_leadership) | u8::from(self.health.is_disk_full) << 1;
+        frame[WATERMARK_BYTES + 1] = u8::from(self.health.declines_leadership)
+            | u8::from(self.health.is_disk_full) << 1
+            | u8::from(self.is_idle) << 2;
     }
 
     /// Returns the header and the encoded envelopes.
@@ -53,7 +56,7 @@ impl FrameHeader {
         let (&[version, status], envelopes) = rest.split_first_chunk().context("the frame has no version")?;
         ensure!(version == WIRE_VERSION, "the frame has version {version}, expected {WIRE_VERSION}");
         let health = NodeHealth { declines_leadership: status & 1 != 0, is_disk_full: status & 2 != 0 };
-        Ok((Self { watermark, health }, envelopes))
+        Ok((Self { watermark, health, is_idle: status & 4 != 0 }, envelopes))
     }
 }
 

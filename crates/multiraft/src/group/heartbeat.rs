@@ -39,7 +39,7 @@ impl Group {
             let min_index = self.raft.store().get_start_index();
             let progress = self.raft.prs().get(follower.member.replica);
             let is_required = progress.is_some_and(|progress| progress.next_idx <= min_index);
-            let snapshot = (is_required || !follower.has_answered).then(|| SnapshotAdvice {
+            let snapshot = (is_required || follower.may_be_absent()).then(|| SnapshotAdvice {
                 min_index,
                 source: self.select_snapshot_source(context, &follower.member),
                 is_required,

@@ -42,6 +42,12 @@ impl Follower {
             is_reading: false,
         }
     }
+
+    /// Returns whether its node may lack the replica. One that has answered is still lost if its node crashes before
+    /// its creation is durable.
+    pub fn may_be_absent(&self) -> bool {
+        !self.has_answered || self.silent_ticks > RESPONSIVE_TICKS
+    }
 }
 
 /// The state that lasts as long as one term of leadership.

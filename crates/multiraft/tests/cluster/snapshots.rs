@@ -94,7 +94,8 @@ fn a_damaged_replica_is_repaired_from_its_peers() {
         run_group(Tuning::create_for_small_logs(), async |cluster| {
             cluster.write_many(GROUP, 300).await;
             cluster.sleep(500).await;
-            let (path, _) = cluster.list_files(node, "groups").remove(0);
+            // A full file is part of every later checkpoint, on every node.
+let (path, _) = cluster.list_files(node, "groups").into_iter().max_by_key(|(_, length)| *length).unwrap();
             cluster.get_host(node).get_disk().modify_file(&path, |content| content[5] ^= 1).unwrap();
             if restarts {
                 cluster.get_host(node).kill();
@@ -107,7 +108,7 @@ fn a_damaged_replica_is_repaired_from_its_peers() {
             cluster.write_many(GROUP, 5).await;
             cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
             assert_eq!(cluster.get_replica(node, GROUP).get_replica_id(), node);
-            let read_file = |node| cluster.get_host(node).get_disk().read_file(&path).ok();
+            let read_file = |node| cluster.get_host(node).get_disk().read_file(&path).unwrap();
             assert_eq!(read_file(node), read_file(node % 3 + 1));
         });
     }
