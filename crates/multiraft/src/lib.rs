@@ -2,9 +2,9 @@
 //!
 //! One driver task owns the consensus state (`raft-rs`) of every group on the node. Each iteration takes all queued
 //! proposals and peer frames, processes only the groups that they touched, and ends with one WAL batch and one frame
-//! per peer and lane. Groups have no timers: one heartbeat frame per peer lists every shared group. Each replica has an
-//! applier task that runs its [`StateMachine`], so the driver never waits for one. This crate knows nothing of documents
-//! or search.
+//! per peer and lane. One frame per peer and tick carries all heartbeats; idle groups take part in every fifth. Each
+//! replica has an applier task that runs its [`StateMachine`], so the driver never waits for one. This crate knows
+//! nothing of documents or search.
 //!
 //! Invariants:
 //!

@@ -28,6 +28,8 @@ pub(crate) struct Peer {
 struct Outbox {
     control: Vec<u8>,
     replication: Vec<u8>,
+    /// Whether the replication frame and the control frame are in `pending_frames`.
+    is_pending: [bool; 2],
     last_control_tick: u64,
     /// What the last frame has announced.
     is_idle: bool,
@@ -37,7 +39,7 @@ pub(crate) struct Peers {
     recovery: Recovery,
     peers: HashMap<NodeId, Peer>,
     outboxes: HashMap<NodeId, Outbox>,
-    /// The frames that are not empty. It may contain duplicates.
+    /// The frames that the next flush sends. It may contain duplicates.
     pending_frames: Vec<(NodeId, Lane)>,
     tick: u64,
     alive_ticks: u64,
@@ -108,15 +110,24 @@ impl Peers {
         self.peers.keys().copied().filter(|&node| self.get_live_peer(node).is_some()).collect()
     }
 
-    pub fn advance_tick(&mut self, tick: u64) {
+    /// Opens this tick's frames, and returns the peers that have just timed out.
+    pub fn advance_tick(&mut self, tick: u64) -> Vec<NodeId> {
         self.tick = tick;
         let expires_now = |peer: &Peer| peer.silence_tick + self.alive_ticks + 1 == tick;
-        self.has_liveness_changed |= self.peers.values().any(expires_now);
+        let expired: Vec<NodeId> =
+            self.peers.iter().filter(|(_, peer)| expires_now(peer)).map(|(&node, _)| node).collect();
+        self.has_liveness_changed |= !expired.is_empty();
         let nodes = match tick.is_multiple_of(IDLE_INTERVAL_TICKS) {
             true => self.recovery.get_transport().list_connected_peers(),
-            false => self.outboxes.iter().filter(|(_, outbox)| !outbox.is_idle).map(|(&node, _)| node).collect(),
+            false => self
+                .outboxes
+                .iter()
+                .filter(|(_, outbox)| !outbox.is_idle || !outbox.control.is_empty())
+                .map(|(&node, _)| node)
+                .collect(),
         };
         nodes.into_iter().for_each(|node| self.send_empty_frame(node));
+        expired
     }
 
     /// Makes the next flush send a control frame to `node`, even one without messages.
@@ -143,7 +154,15 @@ impl Peers {
         }
     }
 
-    /// Sends every frame that is not empty.
+    /// Adds `envelope` to the next control frame for `node`, without causing one to be sent.
+    pub fn send_with_next_tick(&mut self, node: NodeId, envelope: &Envelope) {
+        self.message_counter.increment(1);
+        let outbox = self.outboxes.entry(node).or_default();
+        outbox.last_control_tick = self.tick;
+        envelope.encode_into(outbox.open_frame(Lane::Control));
+    }
+
+    /// Sends the pending frames.
     pub fn flush(&mut self) {
         while let Some((node, lane)) = self.pending_frames.pop() {
             self.send_frame(node, lane);
@@ -151,12 +170,11 @@ impl Peers {
     }
 
     fn open_frame(&mut self, node: NodeId, lane: Lane) -> &mut Vec<u8> {
-        let frame = self.outboxes.entry(node).or_default().get_frame(lane);
-        if frame.is_empty() {
-            frame.resize(FRAME_HEADER_BYTES, 0);
+        let outbox = self.outboxes.entry(node).or_default();
+        if !std::mem::replace(&mut outbox.is_pending[usize::from(lane == Lane::Control)], true) {
             self.pending_frames.push((node, lane));
         }
-        frame
+        outbox.open_frame(lane)
     }
 
     fn send_frame(&mut self, node: NodeId, lane: Lane) {
@@ -164,6 +182,7 @@ impl Peers {
         let is_idle =
             self.peers.len() > MAX_PEERS_WITHOUT_IDLING && self.tick >= outbox.last_control_tick + IDLE_INTERVAL_TICKS;
         outbox.is_idle = is_idle;
+        outbox.is_pending[usize::from(lane == Lane::Control)] = false;
         let frame = outbox.get_frame(lane);
         if !frame.is_empty()
             && let Some(watermark) = self.recovery.create_watermark(node)
@@ -180,6 +199,15 @@ impl Peers {
 }
 
 impl Outbox {
+    /// Returns the frame of `lane`, with space for its header.
+    fn open_frame(&mut self, lane: Lane) -> &mut Vec<u8> {
+        let frame = self.get_frame(lane);
+        if frame.is_empty() {
+            frame.resize(FRAME_HEADER_BYTES, 0);
+        }
+        frame
+    }
+
     fn get_frame(&mut self, lane: Lane) -> &mut Vec<u8> {
         if lane == Lane::Control { &mut self.control } else { &mut self.replication }
     }

@@ -119,12 +119,15 @@ pub(crate) enum Body {
     ReadProbeResponse {
         context: u64,
     },
-    /// Sent each tick, and whenever the commit index advances.
+    /// Sent in each tick of the group.
     Heartbeat {
         commit: Position,
         snapshot: Option<SnapshotAdvice>,
     },
-    /// Sent each tick in which the follower has heard from its leader.
+    /// A heartbeat that needs no response, sent whenever the commit index advances.
+    CommitNotice {
+        commit: Position,
+    },
     HeartbeatResponse {
         commit: Position,
         is_ready: bool,
@@ -173,6 +176,7 @@ impl Envelope {
             Body::VoteRequest { last, commit, .. } => last.is_valid() && commit.is_valid(),
             Body::VoteResponse { commit, .. }
             | Body::Heartbeat { commit, .. }
+            | Body::CommitNotice { commit }
             | Body::HeartbeatResponse { commit, .. } => commit.is_valid(),
             Body::TimeoutNow | Body::ReadProbe { .. } | Body::ReadProbeResponse { .. } => true,
             Body::RemovalInquiry | Body::Removed | Body::Halt => return self.from != 0,
@@ -260,6 +264,7 @@ impl Envelope {
                 MessageType::MsgHeartbeatResponse
             }
             Body::Heartbeat { .. }
+            | Body::CommitNotice { .. }
             | Body::HeartbeatResponse { .. }
             | Body::RemovalInquiry
             | Body::Removed

@@ -8,13 +8,14 @@ use raftsearch_transport::Transport;
 
 use super::lifecycle::remove_directories;
 use super::{Command, Driver};
+use crate::group::QUIESCENT_TICK_INTERVAL;
 use crate::shared::Shared;
 use crate::snapshot::{Fetch, Fetcher, LocalFiles, Snapshot};
 use crate::wire::SnapshotAdvice;
 use crate::{GroupId, ReplicaId};
 
 /// A request that is not repeated within this many ticks is no longer needed.
-const REQUEST_LIFETIME_TICKS: u64 = 3;
+const REQUEST_LIFETIME_TICKS: u64 = QUIESCENT_TICK_INTERVAL + 2;
 const RETRY_DELAY_TICKS: u64 = 2;
 
 struct Request {

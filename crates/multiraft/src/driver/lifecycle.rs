@@ -102,7 +102,7 @@ impl Driver {
         let target = self.close_group(record.group).and_then(|mut previous| previous.take_local_target());
         match Group::new(&mut self.context, &record, log) {
             Ok(mut group) => {
-                target.into_iter().for_each(|target| group.set_target(target));
+                target.into_iter().for_each(|target| _ = group.set_target(target));
                 group.start_unwritten(&mut self.context, record.resets_log);
                 self.insert_group(group);
             }

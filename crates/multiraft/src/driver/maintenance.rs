@@ -5,7 +5,7 @@ use raftsearch_wal::Sequence;
 use tokio::sync::oneshot::error::TryRecvError;
 
 use super::Driver;
-use crate::group::{Group, Horizons};
+use crate::group::{Group, Horizons, QUIESCENCE_DELAY_TICKS};
 use crate::log_writer::BatchNumber;
 use crate::wire::NodeHealth;
 
@@ -13,6 +13,8 @@ use crate::wire::NodeHealth;
 const TRANSFERS_PER_TICK: usize = 16;
 /// Logs are maintained once in this many ticks, and after each checkpoint.
 const MAINTENANCE_TICKS: u64 = 2;
+/// The interval while nothing is written to the WAL.
+const IDLE_MAINTENANCE_TICKS: u64 = 20;
 
 pub(super) struct Maintenance {
     pub is_requested: bool,
@@ -25,6 +27,10 @@ pub(super) struct Maintenance {
     /// The WAL can be released below the sequence once the batch is durable.
     pending_release: Option<(BatchNumber, Sequence)>,
     cache_bytes: u64,
+    /// The writer's last batch at the previous tick, and the last tick that saw a new one.
+    observed_batch: BatchNumber,
+    write_tick: u64,
+    peer_timeouts: metrics::Counter,
     gauges: Gauges,
 }
 
@@ -54,6 +60,9 @@ impl Maintenance {
             rewrite_bytes: None,
             pending_release: None,
             cache_bytes: 0,
+            observed_batch: 0,
+            write_tick: 0,
+            peer_timeouts: metrics::counter!("raftsearch_raft_peer_timeouts_total"),
             gauges,
         }
     }
@@ -64,9 +73,19 @@ impl Driver {
         self.context.tick += 1;
         self.context.transfer_budget = TRANSFERS_PER_TICK;
         self.update_own_health();
-        self.context.peers.advance_tick(self.context.tick);
+        for node in self.context.peers.advance_tick(self.context.tick) {
+            tracing::info!(node, "a peer has timed out");
+            self.maintenance.peer_timeouts.increment(1);
+            self.update_all_groups(|group, _| group.handle_node_timeout(node));
+        }
         self.update_all_groups(Group::tick);
-        self.maintenance.is_requested |= self.context.tick.is_multiple_of(MAINTENANCE_TICKS);
+        let last_batch = self.context.writer.get_last_batch();
+        if std::mem::replace(&mut self.maintenance.observed_batch, last_batch) != last_batch {
+            self.maintenance.write_tick = self.context.tick;
+        }
+        let is_idle = self.context.tick > self.maintenance.write_tick + QUIESCENCE_DELAY_TICKS;
+        let interval = if is_idle { IDLE_MAINTENANCE_TICKS } else { MAINTENANCE_TICKS };
+        self.maintenance.is_requested |= self.context.tick.is_multiple_of(interval);
         if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
             self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
             self.update_gauges();
@@ -85,7 +104,10 @@ impl Driver {
             maintenance.slow_disk_until = context.now + tuning.slow_disk_penalty;
         }
         let declines_leadership = is_disk_full || context.now < maintenance.slow_disk_until || self.shutdown.is_some();
-        context.peers.own_health = NodeHealth { declines_leadership, is_disk_full };
+        let health = NodeHealth { declines_leadership, is_disk_full };
+        if std::mem::replace(&mut context.peers.own_health, health) != health {
+            context.disturbance_tick = context.tick;
+        }
     }
 
     fn update_gauges(&self) {

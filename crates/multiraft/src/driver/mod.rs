@@ -60,6 +60,7 @@ impl Driver {
             peers: Peers::new(recovery.clone(), tuning),
             now,
             tick: 0,
+            disturbance_tick: 0,
             election_ticks: tuning.count_ticks(tuning.election_timeout),
             quorum_ticks: tuning.count_ticks(tuning.quorum_timeout),
             next_campaign_time: None,
@@ -190,10 +191,7 @@ impl Driver {
                 self.create_group(group, descriptor, configuration);
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
-            Command::SetTarget(id, target) => self.update_group(id, |group, _| {
-                group.set_target(*target);
-                false
-            }),
+            Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
             Command::ForceRecovery { group, epoch, sender } => self.begin_forced_recovery(group, epoch, sender),
             Command::FinishCheckpoint(handle, checkpoint) => {
                 if let Some(group) = self.groups.get_mut(&handle.get_group()).filter(|_| !handle.is_closed()) {
@@ -212,6 +210,7 @@ impl Driver {
                 });
             }
             Command::LeaseSnapshot { group, recipient, min_index, sender } => {
+                self.maintenance.is_requested = true;
                 if let Some(group) = self.groups.get_mut(&group)
                     && let Some(checkpoint) = group.lease_checkpoint(&self.context, &recipient, min_index)
                 {
@@ -322,6 +321,7 @@ impl Driver {
         }
         let has_liveness_changed = std::mem::take(&mut self.context.peers.has_liveness_changed);
         if has_liveness_changed {
+            self.context.disturbance_tick = self.context.tick;
             self.registry.live_peers.store(Arc::new(self.context.peers.list_live_peers()));
         }
         if has_liveness_changed || !self.context.changed_groups.is_empty() {

@@ -21,8 +21,10 @@ const ATTEMPTS_PER_BACKOFF_STEP: u32 = 4;
 const MAX_TERM_BACKOFF_SHIFT: u32 = 6;
 
 pub(super) struct Election {
-    /// The ticks since the last message from the leader, or since the leader became unknown.
-    pub silent_ticks: u64,
+    /// The tick of the last message from a leader.
+    pub contact_tick: u64,
+    /// The tick of the last removal inquiry.
+    pub inquiry_tick: u64,
     campaign_time: Option<Instant>,
     /// The pre-votes since a leader was last known.
     attempt_count: u32,
@@ -34,9 +36,10 @@ pub(super) struct Election {
 }
 
 impl Election {
-    pub fn new(state: HardState) -> Self {
+    pub fn new(state: HardState, tick: u64) -> Self {
         Self {
-            silent_ticks: 0,
+            contact_tick: tick,
+            inquiry_tick: tick,
             campaign_time: None,
             attempt_count: 0,
             vote_change_count: 0,
@@ -52,10 +55,18 @@ impl Group {
         self.election.suspect = std::mem::replace(&mut self.raft.leader_id, INVALID_ID);
     }
 
+    /// Suspects the leader if it is on `node`, and returns whether it is.
+    pub fn handle_node_timeout(&mut self, node: NodeId) -> bool {
+        let is_leader_node = self.find_route(self.raft.leader_id).is_some_and(|leader| leader.node == node);
+        if is_leader_node {
+            self.suspect_leader();
+        }
+        is_leader_node
+    }
+
     /// Reacts to a closed connection. Returns whether the group has a member on `node`.
     pub fn handle_disconnection(&mut self, node: NodeId) -> bool {
-        if !self.is_leader() && self.find_route(self.raft.leader_id).is_some_and(|leader| leader.node == node) {
-            self.suspect_leader();
+        if self.handle_node_timeout(node) {
             return true;
         }
         let mut is_affected = false;

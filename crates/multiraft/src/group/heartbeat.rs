@@ -9,7 +9,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, ProgressState, StateRole};
 use raftsearch_transport::Lane;
 
-use super::{Action, Context, Group};
+use super::{Action, Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::handle::ABSENT;
 use crate::wire::{Body, Position, SnapshotAdvice};
 use crate::{Member, ReplicaId};
@@ -28,7 +28,7 @@ impl Group {
             if !informed_followers.contains(&member.replica)
                 && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
             {
-                self.send_now(context, member, Lane::Replication, Body::Heartbeat { commit, snapshot: None });
+                self.send_now(context, member, Lane::Replication, Body::CommitNotice { commit });
             }
         }
     }
@@ -39,7 +39,7 @@ impl Group {
             let min_index = self.raft.store().get_start_index();
             let progress = self.raft.prs().get(follower.member.replica);
             let is_required = progress.is_some_and(|progress| progress.next_idx <= min_index);
-            let snapshot = (is_required || follower.may_be_absent()).then(|| SnapshotAdvice {
+            let snapshot = (is_required || follower.may_be_absent(context.tick)).then(|| SnapshotAdvice {
                 min_index,
                 source: self.select_snapshot_source(context, &follower.member),
                 is_required,
@@ -61,8 +61,6 @@ impl Group {
             return true;
         }
         if term < self.raft.term {
-            // The newer term makes the sender step down.
-            self.send_heartbeat_response(context, &leader);
             return false;
         }
         let mut has_changed = self.raft.leader_id != leader.replica;
@@ -71,7 +69,7 @@ impl Group {
             has_changed = true;
         }
         self.raft.leader_id = leader.replica;
-        self.election.silent_ticks = 0;
+        self.election.contact_tick = context.tick;
         has_changed |= self.raft.raft_log.maybe_commit(commit.index, commit.term);
 
         let commit_index = self.raft.raft_log.committed;
@@ -97,9 +95,10 @@ impl Group {
         has_changed
     }
 
-    fn send_heartbeat_response(&self, context: &mut Context, leader: &Member) {
+    /// The response travels in the next tick's frame. Its term makes a deposed leader step down.
+    pub(super) fn queue_heartbeat_response(&self, context: &mut Context, leader: &Member) {
         let body = Body::HeartbeatResponse { commit: self.get_commit_position(), is_ready: self.handle.is_ready() };
-        self.send_now(context, leader, Lane::Control, body);
+        context.peers.send_with_next_tick(leader.node, &self.create_envelope(leader.replica, body));
     }
 
     /// Returns whether the group must be processed.
@@ -119,7 +118,7 @@ impl Group {
             return true;
         }
         let Some(follower) = self.find_follower(term, sender.replica) else { return false };
-        (follower.silent_ticks, follower.has_answered) = (0, true);
+        (follower.response_tick, follower.has_answered) = (context.tick, true);
         (follower.is_ready, follower.commit_index) = (is_ready, commit.index);
         self.retransmit_if_stalled(sender.replica)
     }
@@ -142,29 +141,23 @@ impl Group {
         has_diverged
     }
 
+    /// The silence of the leader's whole node is noticed sooner, through [`Group::handle_node_timeout`].
     pub(super) fn tick_follower(&mut self, context: &mut Context) {
-        if let Some(leader) = self.find_route(self.raft.leader_id)
-            && self.election.silent_ticks <= 1
-        {
-            self.send_heartbeat_response(context, leader);
+        if context.tick <= self.election.contact_tick + context.election_ticks + QUIESCENT_TICK_INTERVAL {
+            return;
         }
-        self.election.silent_ticks += 1;
-        if self.raft.leader_id != INVALID_ID && self.election.silent_ticks > context.election_ticks {
+        if self.raft.leader_id != INVALID_ID {
             tracing::debug!(group = %self.id, term = self.raft.term, "the leader timed out");
             context.metrics.leader_timeouts.increment(1);
             self.suspect_leader();
         }
-        if self.election.silent_ticks.is_multiple_of(context.election_ticks + 3) {
-            self.inquire_about_removal(context);
-        }
+        self.inquire_about_removal(context);
     }
 
     pub(super) fn tick_halted(&mut self, context: &mut Context) {
         for member in self.configuration.iter_members().filter(|member| member.replica != self.raft.id) {
             self.send_now(context, member, Lane::Control, Body::Halt);
         }
-        if context.tick.is_multiple_of(context.quorum_ticks) {
-            self.inquire_about_removal(context);
-        }
+        self.inquire_about_removal(context);
     }
 }

@@ -6,18 +6,18 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, ProgressState};
 use raftsearch_model::{LogIndex, NodeId};
 
-use super::{Context, Group};
+use super::{Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::driver::ReadSender;
 use crate::{Configuration, Member, ReplicaId};
 
 /// A follower counts as responsive while its last heartbeat response is at most this old.
-const RESPONSIVE_TICKS: u64 = 3;
+const RESPONSIVE_TICKS: u64 = QUIESCENT_TICK_INTERVAL + 2;
 
 /// What the leader knows about one other member, besides its progress in `raft-rs`.
 pub(super) struct Follower {
     pub member: Member,
-    /// The ticks since its last heartbeat response, or since this leadership began.
-    pub silent_ticks: u64,
+    /// The tick of its last heartbeat response, or at which the leader began to track it.
+    pub response_tick: u64,
     pub has_answered: bool,
     pub is_ready: bool,
     pub commit_index: LogIndex,
@@ -30,10 +30,10 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    fn new(member: Member) -> Self {
+    fn new(member: Member, tick: u64) -> Self {
         Self {
             member,
-            silent_ticks: 0,
+            response_tick: tick,
             has_answered: false,
             is_ready: false,
             commit_index: 0,
@@ -45,8 +45,8 @@ impl Follower {
 
     /// Returns whether its node may lack the replica. One that has answered is still lost if its node crashes before
     /// its creation is durable.
-    pub fn may_be_absent(&self) -> bool {
-        !self.has_answered || self.silent_ticks > RESPONSIVE_TICKS
+    pub fn may_be_absent(&self, tick: u64) -> bool {
+        !self.has_answered || tick > self.response_tick + RESPONSIVE_TICKS
     }
 }
 
@@ -64,7 +64,7 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(term: u64, configuration: &Configuration, leader: ReplicaId) -> Self {
+    pub fn new(term: u64, configuration: &Configuration, leader: ReplicaId, tick: u64) -> Self {
         let mut leadership = Self {
             term,
             followers: Vec::new(),
@@ -74,15 +74,15 @@ impl Leadership {
             previous_commit_index: 0,
             transfer_tick: None,
         };
-        leadership.update_followers(configuration, leader);
+        leadership.update_followers(configuration, leader, tick);
         leadership
     }
 
-    pub fn update_followers(&mut self, configuration: &Configuration, leader: ReplicaId) {
+    pub fn update_followers(&mut self, configuration: &Configuration, leader: ReplicaId, tick: u64) {
         self.followers.retain(|follower| configuration.find_member(follower.member.replica).is_some());
         for member in configuration.iter_members().filter(|member| member.replica != leader) {
             if self.get_follower(member.replica).is_none() {
-                self.followers.push(Follower::new(*member));
+                self.followers.push(Follower::new(*member, tick));
             }
         }
     }
@@ -91,9 +91,9 @@ impl Leadership {
         self.followers.iter().find(|follower| follower.member.replica == replica)
     }
 
-    /// Returns 0 for the leader itself.
-    pub fn count_silent_ticks(&self, replica: ReplicaId) -> u64 {
-        self.get_follower(replica).map_or(0, |follower| follower.silent_ticks)
+    /// Returns whether `replica` is the leader, or has responded within the quorum timeout.
+    pub fn is_in_contact(&self, context: &Context, replica: ReplicaId) -> bool {
+        self.get_follower(replica).is_none_or(|follower| context.tick <= follower.response_tick + context.quorum_ticks)
     }
 }
 
@@ -106,11 +106,11 @@ impl Group {
     }
 
     /// Returns whether `replica` responds, is ready, and has the entries that were committed one tick ago.
-    pub(super) fn is_caught_up(&self, replica: ReplicaId) -> bool {
+    pub(super) fn is_caught_up(&self, context: &Context, replica: ReplicaId) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let Some(follower) = leadership.get_follower(replica) else { return replica == self.raft.id };
         follower.is_ready
-            && follower.silent_ticks <= RESPONSIVE_TICKS
+            && !follower.may_be_absent(context.tick)
             && self.raft.prs().get(replica).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate && progress.matched >= leadership.previous_commit_index
             })
@@ -120,7 +120,7 @@ impl Group {
     pub(super) fn select_snapshot_source(&self, context: &Context, recipient: &Member) -> NodeId {
         let sources = self.configuration.iter_voters().filter(|voter| {
             ![self.raft.id, recipient.replica].contains(&voter.replica)
-                && self.is_caught_up(voter.replica)
+                && self.is_caught_up(context, voter.replica)
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         });
         sources.min_by_key(|voter| self.get_leader_rank(voter)).map_or(context.shared.node, |voter| voter.node)
@@ -128,9 +128,8 @@ impl Group {
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.followers.iter_mut().for_each(|follower| follower.silent_ticks += 1);
-        if !self.configuration.has_quorum(|voter| leadership.count_silent_ticks(voter.replica) <= context.quorum_ticks)
-        {
+
+        if !self.configuration.has_quorum(|voter| leadership.is_in_contact(context, voter.replica)) {
             tracing::debug!(group = %self.id, term = self.raft.term, "stepping down without a majority");
             return self.raft.become_follower(self.raft.term, INVALID_ID);
         }
@@ -166,7 +165,7 @@ impl Group {
         let successors = self.configuration.voters.iter().filter(|voter| {
             voter.replica != self.raft.id
                 && (must_leave || preferred_leader == Some(voter.node))
-                && self.is_caught_up(voter.replica)
+                && self.is_caught_up(context, voter.replica)
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         });
         let Some(&successor) = successors.min_by_key(|voter| self.get_leader_rank(voter)) else { return };

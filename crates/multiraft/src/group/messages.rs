@@ -58,7 +58,12 @@ impl Group {
             Body::Halt if self.configuration.is_removed(sender.replica) => {}
             Body::Halt => self.halt(context, &format!("its replica on node {} is halted", sender.node)),
             Body::Heartbeat { commit, snapshot } => {
-                return self.handle_heartbeat(context, sender, envelope.term, commit, snapshot);
+                let has_changed = self.handle_heartbeat(context, sender, envelope.term, commit, snapshot);
+                self.queue_heartbeat_response(context, &sender);
+                return has_changed;
+            }
+            Body::CommitNotice { commit } => {
+                return self.handle_heartbeat(context, sender, envelope.term, commit, None);
             }
             Body::HeartbeatResponse { commit, is_ready } => {
                 return self.handle_heartbeat_response(context, sender, envelope.term, commit, is_ready);

@@ -39,6 +39,10 @@ use crate::wire::{Position, SnapshotAdvice};
 use crate::{Configuration, GroupId, Member, ReplicaHandle, ReplicaId, Target};
 
 const MAX_INFLIGHT_APPENDS: usize = 256;
+/// A group is quiescent once it has not been processed for this many ticks.
+pub(crate) const QUIESCENCE_DELAY_TICKS: u64 = 10;
+/// A quiescent group takes part in only one of this many ticks.
+pub(crate) const QUIESCENT_TICK_INTERVAL: u64 = 5;
 
 /// Something that a group needs the driver to do.
 pub(crate) enum Action {
@@ -56,6 +60,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub now: Instant,
     pub tick: u64,
+    /// The last tick in which a peer's liveness or this node's health changed, which wakes all groups.
+    pub disturbance_tick: u64,
     pub election_ticks: u64,
     pub quorum_ticks: u64,
     /// The earliest campaign time of any group.
@@ -99,6 +105,8 @@ pub(crate) struct Group {
     pub handle: Arc<ReplicaHandle>,
     /// Whether the group is in the driver's list of groups to process.
     pub is_queued: bool,
+    /// The tick in which the group was last processed.
+    active_tick: u64,
     /// Its applied index is the last entry that was handed to the applier, so a slow state machine delays neither
     /// configuration changes nor elections.
     raft: Raft<ReplicaLog>,
@@ -145,6 +153,7 @@ impl Group {
             id: record.group,
             handle,
             is_queued: false,
+            active_tick: context.tick,
             raft,
             configuration: checkpoint.configuration.clone(),
             local_target: None,
@@ -152,7 +161,7 @@ impl Group {
             durability: Durability::new(record.hard_state),
             held_messages: Vec::new(),
             checkpoints: Checkpoints::new(checkpoint.clone()),
-            election: Election::new(record.hard_state),
+            election: Election::new(record.hard_state, context.tick),
             leadership: None,
             proposals: Vec::new(),
             reads: Vec::new(),
@@ -179,6 +188,7 @@ impl Group {
 
     /// Does all the work that the preceding commands, messages and WAL batch have caused.
     pub fn process(&mut self, context: &mut Context) {
+        self.active_tick = context.tick;
         self.acknowledge_durable_entries();
         self.observe_role(context);
         self.append_proposals(context);
@@ -194,6 +204,10 @@ impl Group {
 
     /// Runs the group's timeouts and sends its heartbeats. Returns whether it must be processed.
     pub fn tick(&mut self, context: &mut Context) -> bool {
+        let is_quiescent = context.tick > self.active_tick.max(context.disturbance_tick) + QUIESCENCE_DELAY_TICKS;
+        if is_quiescent && context.tick % QUIESCENT_TICK_INTERVAL != self.id.0 % QUIESCENT_TICK_INTERVAL {
+            return false;
+        }
         self.observe_role(context);
         if self.handle.is_halted() {
             self.tick_halted(context);
@@ -227,7 +241,7 @@ impl Group {
         if is_leader && self.leadership.is_none() {
             tracing::debug!(group = %self.id, term, "became the leader");
             context.metrics.elections_won.increment(1);
-            self.leadership = Some(Leadership::new(term, &self.configuration, self.raft.id));
+            self.leadership = Some(Leadership::new(term, &self.configuration, self.raft.id, context.tick));
         }
         self.update_campaign_time(context);
     }
@@ -282,9 +296,9 @@ impl Group {
         let is_reachable = |member: &Member| member.replica == self.raft.id || context.peers.is_reachable(member);
         match &self.leadership {
             _ if self.handle.is_halted() => false,
-            Some(leadership) => self.configuration.has_quorum(|member| {
-                is_reachable(member) && leadership.count_silent_ticks(member.replica) <= context.quorum_ticks
-            }),
+            Some(leadership) => self
+                .configuration
+                .has_quorum(|member| is_reachable(member) && leadership.is_in_contact(context, member.replica)),
             None => self.raft.leader_id != raft::INVALID_ID || self.configuration.has_quorum(is_reachable),
         }
     }

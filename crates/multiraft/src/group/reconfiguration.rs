@@ -74,17 +74,20 @@ impl ClusterView for LeaderView<'_> {
     }
 
     fn is_caught_up(&self, member: &Member) -> bool {
-        self.group.is_caught_up(member.replica)
+        self.group.is_caught_up(self.context, member.replica)
     }
 }
 
 impl Group {
-    pub fn set_target(&mut self, mut target: Target) {
+    /// Returns whether the target has changed.
+    pub fn set_target(&mut self, mut target: Target) -> bool {
         target.learners.retain(|node| !target.voters.contains(node));
         let is_newer = self.local_target.as_ref().is_none_or(|current| target.version >= current.version);
-        if is_newer && !target.voters.is_empty() {
+        let is_accepted = is_newer && !target.voters.is_empty() && self.local_target.as_ref() != Some(&target);
+        if is_accepted {
             self.local_target = Some(target);
         }
+        is_accepted
     }
 
     pub fn take_local_target(&mut self) -> Option<Target> {
@@ -127,7 +130,7 @@ impl Group {
             self.raft.apply_conf_change(&change)?;
         }
         if let Some(leadership) = &mut self.leadership {
-            leadership.update_followers(&next, self.raft.id);
+            leadership.update_followers(&next, self.raft.id, context.tick);
         }
         self.handle.configuration.store(next.clone());
         self.configuration = next;
@@ -149,7 +152,11 @@ impl Group {
     }
 
     /// Asks every node that may lead the group. A leader sends nothing to a replica that it has removed.
-    pub(super) fn inquire_about_removal(&self, context: &mut Context) {
+    pub(super) fn inquire_about_removal(&mut self, context: &mut Context) {
+        if context.tick < self.election.inquiry_tick + context.election_ticks {
+            return;
+        }
+        self.election.inquiry_tick = context.tick;
         let mut nodes: Vec<NodeId> = self.configuration.iter_members().map(|member| member.node).collect();
         nodes.extend(&self.get_target().voters);
         nodes.sort_unstable();

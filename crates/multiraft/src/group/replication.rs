@@ -48,7 +48,7 @@ impl Group {
                 // Heartbeats decide whether this is a divergence.
                 return;
             }
-            self.election.silent_ticks = 0;
+            self.election.contact_tick = context.tick;
         }
         self.step(envelope);
     }

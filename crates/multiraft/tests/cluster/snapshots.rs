@@ -95,7 +95,7 @@ fn a_damaged_replica_is_repaired_from_its_peers() {
             cluster.write_many(GROUP, 300).await;
             cluster.sleep(500).await;
             // A full file is part of every later checkpoint, on every node.
-let (path, _) = cluster.list_files(node, "groups").into_iter().max_by_key(|(_, length)| *length).unwrap();
+            let (path, _) = cluster.list_files(node, "groups").into_iter().max_by_key(|(_, length)| *length).unwrap();
             cluster.get_host(node).get_disk().modify_file(&path, |content| content[5] ^= 1).unwrap();
             if restarts {
                 cluster.get_host(node).kill();
