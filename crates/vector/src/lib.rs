@@ -17,7 +17,6 @@
 //! - Stored bytes, scores and search results are identical on every CPU.
 //! - Every returned score is [`VectorSpace::compute_score`] of the query and the vector as written.
 //! - A search returns at least min(`limit`, matching rows that have a vector) hits.
-//! - A result depends only on the sources' rows and masks, not on rows that are appended during the search.
 //! - Damaged bytes cause an error, never a panic.
 //!
 //! The crate knows nothing of documents, tenants' names, filters or files.

@@ -77,7 +77,7 @@ pub struct VectorSearch<'a> {
 
 impl<'a> VectorSearch<'a> {
     /// Starts a search for the `limit` rows that are most similar to `query`, whose components must be finite. Unless
-    /// `exact` is set, about 1% of them are missed in favor of the next best.
+    /// `exact` is set, 1–2% of them are missed in favor of the next best.
     ///
     /// # Panics
     /// If the length of `query` differs from the space's dimensions.

@@ -104,3 +104,18 @@ fn recall_holds_with_one_bit_codes() {
         }
     }
 }
+
+/// The rows of a tight cluster share their code's error, so its effect shows only over many clusters.
+#[test]
+fn no_tight_cluster_is_systematically_missed() {
+    let mut min_recall = 1.0f64;
+    for seed in 0..60 {
+        let mut generator = Generator::new(Distribution::TightClusters, 64, seed);
+        // Each vector is followed by its negation, so that no center separates the rows of a cluster.
+        let add_negation = |vector: Vec<f32>| [Some(vector.iter().map(|component| -component).collect()), Some(vector)];
+        let rows = (0..2000).flat_map(|_| add_negation(generator.generate_vector())).collect();
+        let fixture = Fixture::new(VectorSpace::new(64, Metric::L2), rows, 4000);
+        min_recall = min_recall.min(measure_searches(&fixture, &mut generator, 1.0).0);
+    }
+    assert!(min_recall >= 0.97, "the worst of 60 data sets has recall {min_recall}");
+}
