@@ -9,7 +9,7 @@ use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_index::IndexError;
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::LogIndex;
-use raftsearch_multiraft::ReplicaHandle;
+use raftsearch_multiraft::{Member, ReplicaHandle};
 use raftsearch_shard::ShardReader;
 
 /// A local replica of a shard whose state machine is open.
@@ -27,6 +27,14 @@ impl LocalReplica {
 
     pub fn is_ready(&self) -> bool {
         self.handle.is_ready() && !self.handle.is_closed()
+    }
+
+    /// Returns whether the replica counts in every majority of its group. Until then, the group may not survive the
+    /// loss of another replica, so an operator who waits for `ready` must go on waiting.
+    pub fn is_full_voter(&self) -> bool {
+        let configuration = self.handle.get_configuration();
+        let is_in = |voters: &[Member]| voters.iter().any(|voter| voter.replica == self.handle.get_replica_id());
+        is_in(&configuration.voters) && (!configuration.is_joint() || is_in(&configuration.outgoing_voters))
     }
 
     /// Logs a failed read, and has the replica rebuilt from a peer if its data is damaged.
