@@ -138,6 +138,7 @@ impl Search<'_> {
             let leaderless_shards = self.require_read_indexes(&shards).await?;
             self.abandon_shards(leaderless_shards)?;
         }
+        self.check_future_epochs().await?;
         let mut inexact_parts = Vec::new();
         loop {
             self.gather_parts(std::mem::take(&mut inexact_parts)).await?;
@@ -225,6 +226,22 @@ impl Search<'_> {
             let shards = self.abandoned_shards.iter().copied().collect();
             self.routes.create_shard_error(ErrorCode::ShardsUnreachable, shards)
         })
+    }
+
+    /// Refuses a token whose recovery epoch its shard has not begun. The metadata may lag, so the leader decides.
+    async fn check_future_epochs(&self) -> Result<()> {
+        for token in &self.request.tokens {
+            let epoch = get_epoch(token.index);
+            if epoch == 0 || epoch <= self.routes.get_group(token.shard).get_placement().epoch {
+                continue;
+            }
+            let indexes = self.coordinator.get_read_indexes(self.routes, &[token.shard], self.deadline).await?;
+            if indexes[0].is_some_and(|index| get_epoch(index) < epoch) {
+                let message = format!("`tokens` contains \"{token}\", which is from an unknown recovery epoch");
+                return Err(Error::new(ErrorCode::InvalidToken, message));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a token from before a forced recovery, whose write may be lost although the log is past its index.
