@@ -1,11 +1,10 @@
 //! Bad input gets its documented error and never reaches a log. Input within the limits is accepted.
 
-use std::io::{Read, Write, repeat};
+use std::io::Write;
 use std::net::TcpStream;
 
 use raftsearch_model::Token;
 use reqwest::Method;
-use reqwest::blocking::Body;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -107,18 +106,19 @@ fn forged_tokens_are_refused() {
 fn oversized_bodies_are_refused_however_they_are_sent() {
     let cluster = TestCluster::get_shared();
     let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
-    let chunked_body = Body::new(repeat(b' ').take(40 * MIB as u64));
     let head = format!("POST /v1/collections/{}/bulk HTTP/1.1\r\nHost: localhost\r\n", collection.get_name());
-    // One client waits after its headers, and the other sends the whole body before it reads.
-    for sent_bytes in [0, 300 * MIB] {
+    let (with_length, chunked) = (
+        format!("Content-Length: {}\r\n\r\n", 300 * MIB),
+        format!("Transfer-Encoding: chunked\r\n\r\n{:x}\r\n", 300 * MIB),
+    );
+    // The first client waits after its headers. The others send the whole body before they read.
+    for (framing, sent_mebibytes) in [(&with_length, 0), (&with_length, 300), (&chunked, 300)] {
         let mut stream = TcpStream::connect(cluster.get_http_address(1)).unwrap();
-        write!(stream, "{head}Content-Length: {}\r\n\r\n", 300 * MIB).unwrap();
-        std::io::copy(&mut repeat(b' ').take(sent_bytes as u64), &mut std::io::BufWriter::with_capacity(MIB, &stream))
-            .unwrap();
+        write!(stream, "{head}{framing}").unwrap();
+        (0..sent_mebibytes).for_each(|_| stream.write_all(&vec![b' '; MIB]).unwrap());
         let response = std::io::read_to_string(stream).unwrap();
         assert!(response.starts_with("HTTP/1.1 413") && response.contains("\"too_large\""), "{response}");
     }
-    collection.send_raw(Method::POST, "/bulk", chunked_body).expect_error(413, "too_large");
 }
 
 #[test]
