@@ -55,8 +55,20 @@ restart on a full disk, and one flipped bit would lose the identity.
 That still lets a sole founder found again after a wipe, although other nodes have joined it. Members greet a missing peer
 every 200 ms, so the proposer listens for 500 ms first. Every new cluster pays that once.
 
-## Bug found
+## Bugs found
 
 A crash at every disk operation of the first start lost a whole data directory. The process was killed after `mkdir` and
 before the sync of the parent; the next one saw an existing directory and did not sync either; a power loss then removed
 it. Every start now syncs all ancestors.
+
+A copied directory waited forever for a node that had just been drained (2 of 10,000 simulator seeds). It asked each peer
+for its members only once, and peers forgot a drained node only after 30 s, or never if they restarted in between. It now
+keeps asking, and peers name the nodes that have left.
+
+A test on real processes damaged the three logs in turn, each time waiting until all replicas were `ready`, and the cluster
+stopped serving. A rebuilt replica was `ready` once it had caught up as a learner, while the old disk still counted as a voter.
+Now it is `ready` only as a voter, a node's readiness waits for the same in the metadata group, and a replica writes its
+commit index as soon as a configuration takes effect, instead of up to 100 ms later.
+
+A review of the Raft driver found that a disk which returned intact after an empty one could receive a heartbeat meant for
+the empty disk's learner, and delete its own replica, which still voted. Messages now wait until the peer's disk is known.

@@ -65,7 +65,7 @@ impl State {
     /// Takes in the cluster status of `greeting` on a node that has no confirmed genesis.
     pub fn advance_bootstrap(&mut self, greeting: &Greeting) -> Result<(), String> {
         match (&greeting.status, &greeting.description) {
-            (ClusterStatus::Member(_), Some(ClusterDescription { genesis, addresses })) => {
+            (ClusterStatus::Member(_), Some(ClusterDescription { genesis, addresses, .. })) => {
                 self.confirm_genesis(genesis.clone(), addresses.clone());
             }
             (ClusterStatus::Member(_), None) => {

@@ -1,6 +1,6 @@
 //! The message of the handshake. The request and the response have the same form.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use raftsearch_transport::NodeId;
@@ -24,6 +24,8 @@ pub(crate) struct ClusterDescription {
     pub genesis: Genesis,
     /// Every node that the sender knows, but itself.
     pub addresses: BTreeMap<NodeId, String>,
+    /// The nodes that the sender knows to have left the cluster.
+    pub departed_peers: BTreeSet<NodeId>,
 }
 
 /// What a node says about itself and about the recipient. Everything in it is durable when it is sent.

@@ -92,7 +92,8 @@ impl Boot {
                 let Some(address) = state.get_dial_address(node).filter(|_| is_current && state.is_active()) else {
                     return;
                 };
-                (address.clone(), state.is_handshake_complete(node))
+                // A copy keeps asking, because the member that it waits for may leave the cluster.
+                (address.clone(), state.is_handshake_complete(node) && !state.is_copy)
             };
             if is_complete && self.transport.is_connected(node) {
                 attempts = Attempts::new();

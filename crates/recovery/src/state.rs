@@ -43,8 +43,8 @@ pub(crate) struct State {
     pub departed_peers: BTreeSet<NodeId>,
     /// The directory is a copy that peers have not accepted yet.
     pub is_copy: bool,
-    /// While `is_copy`, the members that the answering peers know.
-    pub reported_members: BTreeSet<NodeId>,
+    /// While `is_copy`, the nodes that have left the cluster according to each peer.
+    pub reported_departures: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// Start-up has finished, so the disk id can no longer change within this process.
     pub is_running: bool,
     pub is_stopped: bool,
@@ -66,7 +66,7 @@ impl State {
             peers: addresses.into_iter().map(create_peer).collect(),
             departed_peers: BTreeSet::new(),
             is_copy,
-            reported_members: BTreeSet::new(),
+            reported_departures: BTreeMap::new(),
             is_running: false,
             is_stopped: false,
         }
@@ -116,7 +116,7 @@ impl State {
 
     /// Returns the peers whose watermarks start-up still waits for.
     pub fn list_unchecked_peers(&self) -> Vec<NodeId> {
-        let is_member = |node| self.reported_members.is_empty() || self.reported_members.contains(node);
+        let is_member = |node| !self.reported_departures.values().any(|departed| departed.contains(node));
         let unchecked = self.peers.iter().filter(|(node, peer)| !peer.has_checked_disk && is_member(*node));
         unchecked.map(|(&node, _)| node).collect()
     }
@@ -134,6 +134,7 @@ impl State {
             description: genesis.map(|genesis| ClusterDescription {
                 genesis: genesis.clone(),
                 addresses: self.identity.addresses.clone(),
+                departed_peers: self.departed_peers.clone(),
             }),
             recipient,
             recipient_watermarks: recipient.map_or(Vec::new(), |node| self.identity.get_watermarks(node).to_vec()),
@@ -187,7 +188,7 @@ impl State {
             return Err(format!("its id is in use by the node at {}", peer.address));
         }
         if let Some(description) = greeting.description.as_ref().filter(|_| self.is_copy) {
-            self.reported_members.extend(description.addresses.keys().chain([&sender]));
+            self.reported_departures.insert(sender, description.departed_peers.clone());
         }
         if self.identity.get_watermarks(sender).iter().any(|stored| greeting.history.is_contradicted_by(stored)) {
             // The watermark stays, and the sender finds it in this node's greeting.

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 /// Waits until a linearizable search covers every shard, and returns its hit count.
-fn count_tickets(collection: &Resource) -> usize {
+pub fn count_tickets(collection: &Resource) -> usize {
     let search = json!({"text": "ticket", "limit": 1000, "consistency": "linearizable"});
     get_ids(&wait_for_success(|| collection.search(search.clone()))).len()
 }

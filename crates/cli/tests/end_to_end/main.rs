@@ -5,6 +5,7 @@ mod bench;
 mod bulk;
 mod collections;
 mod commands;
+mod disks;
 mod documents;
 mod faults;
 mod harness;

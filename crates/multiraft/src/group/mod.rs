@@ -194,6 +194,7 @@ impl Group {
         self.append_proposals(context);
         self.write_changes(context);
         self.dispatch_committed(context);
+        self.write_commit_index_if_reconfigured(context);
         self.observe_role(context);
         self.start_reads();
         self.serve_lagging_followers(context);

@@ -130,6 +130,15 @@ impl Group {
         }
     }
 
+    /// Writes the commit index as soon as a configuration takes effect. A restart in the previous configuration could
+    /// need the vote of a replica that no longer exists.
+    pub(super) fn write_commit_index_if_reconfigured(&mut self, context: &mut Context) {
+        if self.configuration.index > self.durability.written.commit_index {
+            self.write_changes(context);
+            self.write_hard_state(context);
+        }
+    }
+
     /// Notes one record of the batch that has just become durable.
     pub fn handle_durable_record(&mut self, context: &mut Context, owner: RecordOwner, location: RecordLocation) {
         let is_own_batch = context.writer.is_durable(self.durability.first_batch);

@@ -42,6 +42,17 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
     }
 }
 
+/// Returns whether an earlier disk of this node still counts in the metadata group's majority, so that an operator who
+/// went on to replace another node's disk would lose that majority.
+fn has_replaced_voter(member: &Member) -> bool {
+    member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| {
+        let configuration = handle.get_configuration();
+        configuration
+            .iter_voters()
+            .any(|voter| voter.node == member.config.id && voter.replica != handle.get_replica_id())
+    })
+}
+
 async fn wait_until_ready(member: &Member) {
     let is_replica_ready = |group| member.multiraft.get_replica(group).is_some_and(|handle| handle.is_ready());
     let grace_end = member.runtime.now() + READINESS_GRACE;
@@ -50,6 +61,7 @@ async fn wait_until_ready(member: &Member) {
         let is_settled = || {
             state.nodes.values().all(|record| record.is_registered)
                 && is_replica_ready(GroupId::METADATA)
+                && !has_replaced_voter(member)
                 && member.multiraft.list_groups().into_iter().all(is_replica_ready)
         };
         if registration::is_registered(member, &state) && (member.runtime.now() >= grace_end || is_settled()) {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use raftsearch_coordinator::{CollectionRoutes, Placement};
@@ -14,9 +13,6 @@ use raftsearch_shard::ShardDescriptor;
 
 use crate::catalog::{CollectionEntry, LocalReplica, Snapshot};
 use crate::member::Member;
-
-/// How long a removed node stays a peer, so that it can learn of its removal.
-const PEER_REMOVAL_DELAY: Duration = Duration::from_secs(30);
 
 pub(super) async fn follow_changes(member: &Member) -> Infallible {
     let mut subscription = member.multiraft.subscribe();
@@ -53,7 +49,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     let previous = member.catalog.snapshot.load_full();
     let have_nodes_changed = state.nodes != previous.state.nodes;
     if have_nodes_changed {
-        follow_nodes(member, &previous.state, &state);
+        follow_nodes(member, &state);
     }
     if previous.state.nodes.is_empty() {
         member.metadata_route.set_placement(Placement { nodes: state.metadata_target.voters.clone().into(), epoch: 0 });
@@ -81,20 +77,13 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     }
 }
 
-fn follow_nodes(member: &Member, previous: &ClusterState, state: &ClusterState) {
+fn follow_nodes(member: &Member, state: &ClusterState) {
     let recovery = member.multiraft.get_recovery();
     for (&node, record) in state.nodes.iter().filter(|&(&node, _)| node != member.config.id) {
         recovery.add_peer(node, &record.address);
     }
-    for &node in previous.nodes.keys().filter(|node| !state.nodes.contains_key(node)) {
-        let (delay, recovery, catalog) =
-            (member.runtime.sleep(PEER_REMOVAL_DELAY), recovery.clone(), member.catalog.clone());
-        member.runtime.spawn(async move {
-            delay.await;
-            if !catalog.get_state().nodes.contains_key(&node) {
-                recovery.remove_peer(node);
-            }
-        });
+    for &node in state.removed_nodes.keys().filter(|node| !state.nodes.contains_key(node)) {
+        recovery.remove_peer(node);
     }
 }
 

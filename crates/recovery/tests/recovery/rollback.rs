@@ -152,6 +152,22 @@ fn copied_directory_waits_for_every_member() {
 }
 
 #[test]
+fn copied_directory_stops_waiting_for_a_node_that_leaves() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.hosts[1..].iter().for_each(|host| host.kill());
+        cluster.hosts[2].get_disk().restore_files(&image);
+        cluster.start_node(2);
+        cluster.simulation.sleep(30 * SECOND).await;
+        assert!(cluster.get_node(2).is_none());
+        cluster.get_recovery(0).remove_peer(1);
+        cluster.wait_until_linked(&[0, 2]).await;
+        assert_eq!(cluster.get_disk_id(2), disk_id);
+    });
+}
+
+#[test]
 fn ordinary_crashes_are_never_mistaken_for_a_rollback() {
     use rand::Rng;
     for seed in 0..40 {

@@ -1,0 +1,89 @@
+//! Damaged and rolled-back data directories.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+
+use crate::faults::count_tickets;
+use crate::harness::{TestCluster, generate_tickets, wait_for};
+
+fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
+}
+
+fn has_quarantine(directory: &Path) -> bool {
+    list_paths(directory).any(|path| path.file_name().unwrap().to_string_lossy().starts_with("quarantine-"))
+}
+
+/// Changes one bit of the first document's text in the log.
+fn corrupt_log(directory: &Path) {
+    let segment = list_paths(&directory.join("data/wal")).min().unwrap();
+    let mut content = fs::read(&segment).unwrap();
+    let offset = content.windows(6).position(|window| window == b"ticket").unwrap();
+    content[offset] ^= 1;
+    fs::write(segment, content).unwrap();
+}
+
+/// <https://jepsen.io/analyses/nats-2.12.1>
+#[test]
+fn corrupt_log_is_repaired_from_peers() {
+    let mut cluster = TestCluster::start(3);
+    let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 3}));
+    for id in [1, 2, 3] {
+        collections[0].load(generate_tickets(10 * id as usize));
+        collections[0].wait_until_converged(3);
+        cluster.list_nodes().into_iter().for_each(|id| cluster.kill_node(id).unwrap());
+        if id > 1 {
+            assert!(has_quarantine(&cluster.get_data_directory(id - 1)));
+        }
+        corrupt_log(&cluster.get_data_directory(id));
+        cluster.start_all().unwrap();
+        assert_eq!(count_tickets(&collections[id as usize - 1]), 10 * id as usize);
+        collections[0].wait_until_converged(3);
+    }
+}
+
+#[test]
+fn single_node_with_a_corrupt_log_exits_and_keeps_its_files() {
+    let mut cluster = TestCluster::start(1);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    (1..=2).for_each(|count| drop(collection.load(generate_tickets(count))));
+    cluster.kill_node(1).unwrap();
+    corrupt_log(&cluster.get_data_directory(1));
+    let error = format!("{:#}", cluster.start_all().unwrap_err());
+    assert!(error.contains("no peer is known to repair it from"), "{error}");
+    assert!(!has_quarantine(&cluster.get_data_directory(1)));
+}
+
+#[test]
+fn late_evidence_of_a_rollback_restarts_the_node_without_losing_a_write() {
+    let mut cluster = TestCluster::start(3);
+    let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 3}));
+    collections[0].load(generate_tickets(10));
+    cluster.stop_node(3).unwrap();
+    let directory = cluster.get_data_directory(3);
+    let mut paths = vec![directory.join("identity-a"), directory.join("identity-b")];
+    paths.extend(list_paths(&directory.join("data/wal")));
+    let contents: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).collect();
+    cluster.start_all().unwrap();
+    collections[0].load(generate_tickets(20));
+    collections[0].wait_until_converged(3);
+    cluster.list_nodes().into_iter().for_each(|id| cluster.kill_node(id).unwrap());
+
+    // Overwriting keeps the inodes, as a block-level snapshot does.
+    paths.iter().zip(contents).for_each(|(path, content)| fs::write(path, content).unwrap());
+    let count_starts = |cluster: &TestCluster| {
+        fs::read_to_string(cluster.get_log_path(3)).unwrap().matches("the data directory is in use").count()
+    };
+    let start_count = count_starts(&cluster);
+    cluster.start_node(3).unwrap();
+    wait_for("node 3 to stop waiting for its peers", || (count_starts(&cluster) > start_count).then_some(()));
+    assert!(!has_quarantine(&directory));
+    cluster.start_all().unwrap();
+    assert_eq!(count_tickets(&collections[0]), 20);
+    wait_for("node 3 to replace its disk", || has_quarantine(&directory).then_some(()));
+    cluster.wait_until_ready(3).unwrap();
+    collections[0].wait_until_converged(3);
+    assert_eq!(count_tickets(&collections[2]), 20);
+}
