@@ -1,7 +1,7 @@
 //! Opening and verifying a file.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
@@ -99,8 +99,20 @@ impl BlockFile {
         self.length
     }
 
-    /// Verifies every block, including those that were verified before.
+    /// Verifies every block, including those that were verified before. Reads of the first damaged block fail from
+    /// then on.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
-        (0..self.blocks.data.len().div_ceil(BLOCK_BYTES)).try_for_each(|index| self.blocks.verify_block(index))
+        for index in 0..self.blocks.data.len().div_ceil(BLOCK_BYTES) {
+            let (word, bit) = (&self.verified_blocks[index / 64], 1 << (index % 64));
+            let result = self.blocks.verify_block(index);
+            if result.is_ok() != (word.load(Ordering::Relaxed) & bit != 0) {
+                match result {
+                    Ok(()) => word.fetch_or(bit, Ordering::Relaxed),
+                    Err(_) => word.fetch_and(!bit, Ordering::Relaxed),
+                };
+            }
+            result?;
+        }
+        Ok(())
     }
 }

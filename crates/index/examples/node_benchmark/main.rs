@@ -1,0 +1,316 @@
+//! Measures the CPU time that one node's indexes need for a bulk load, writes and searches.
+//!
+//! `cargo run --release -p raftsearch-index --example node_benchmark -- --directory DIRECTORY`
+
+mod measurement;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::hint::black_box;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use raftsearch_blockfile::BlockFile;
+use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, Query, SearchPlan, View};
+use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation};
+use raftsearch_runtime::Runtime;
+use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
+
+use measurement::{format_distribution, get_memory_bytes, get_process_time, get_thread_time, measure_time};
+use workload::Workload;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Searches and writes alternate at 25:6.
+const WRITES_PER_25_SEARCHES: u64 = 6;
+const FETCHED_HIT_COUNT: usize = 10;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Holds the indexes. If an earlier run has loaded them, they are opened instead.
+    #[arg(long)]
+    directory: PathBuf,
+    #[arg(long, default_value_t = 1_000_000)]
+    documents: u64,
+    /// The shards on the node.
+    #[arg(long, default_value_t = 12)]
+    shards: u32,
+    /// The shards of the whole collection; by default --shards.
+    #[arg(long)]
+    collection_shards: Option<u32>,
+    #[arg(long, default_value_t = 64)]
+    dimensions: usize,
+    #[arg(long)]
+    single_tenant: bool,
+    /// A directory with documents.jsonl and queries.jsonl, whose `text` replaces the generated text.
+    #[arg(long)]
+    text: Option<PathBuf>,
+    /// The documents of one log entry of the load.
+    #[arg(long, default_value_t = 100)]
+    entry_documents: usize,
+    #[arg(long, default_value_t = 4)]
+    load_threads: usize,
+    /// The writes before the searches. With 0, no write runs between searches either.
+    #[arg(long, default_value_t = 100_000)]
+    writes: u64,
+    /// The searches of each kind.
+    #[arg(long, default_value_t = 20_000)]
+    searches: u64,
+    #[arg(long, value_delimiter = ',', default_value = "hybrid,keyword,vector")]
+    kinds: Vec<SearchKind>,
+    #[arg(long, default_value_t = 50)]
+    limit: usize,
+    /// Joins the text of this many searches in each query.
+    #[arg(long, default_value_t = 1)]
+    joined_searches: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum SearchKind {
+    Hybrid,
+    Keyword,
+    Vector,
+}
+
+struct Shard {
+    number: u32,
+    index: Index,
+    log_index: LogIndex,
+}
+
+impl Shard {
+    fn apply_entry(&mut self, operations: impl IntoIterator<Item = Operation>) -> anyhow::Result<()> {
+        self.log_index += 1;
+        for Operation { key, change, .. } in operations {
+            match change {
+                Change::Put(content) => self.index.put(&key, content, self.log_index),
+                Change::Patch(patch) => self.index.patch_metadata(&key, &patch.metadata, self.log_index),
+                Change::Delete => self.index.delete(&key),
+            }?;
+        }
+        self.index.finish_entry(self.log_index);
+        self.index.publish(self.log_index);
+        Ok(())
+    }
+
+    fn wait_until(&self, condition: impl Fn(&Index) -> bool) {
+        while !condition(&self.index) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+struct Benchmark {
+    arguments: Arguments,
+    workload: Workload,
+    shards: Vec<Shard>,
+    write_count: u64,
+}
+
+impl Benchmark {
+    fn get_manifest_path(&self, shard: u32) -> PathBuf {
+        self.arguments.directory.join(format!("{shard}.manifest"))
+    }
+
+    /// Returns whether the shards were loaded earlier.
+    fn open_shards(&mut self, runtime: &Runtime) -> anyhow::Result<bool> {
+        let settings = CollectionSettings {
+            dimensions: self.arguments.dimensions as u32,
+            metric: Metric::Cosine,
+            shards: self.arguments.collection_shards.unwrap_or(self.arguments.shards),
+            replicas: 1,
+            multi_tenant: !self.arguments.single_tenant,
+            analyzer: "standard".into(),
+            analyzer_version: 1,
+        };
+        self.shards.clear();
+        for number in 0..self.arguments.shards {
+            let manifest = std::fs::read(self.get_manifest_path(number)).ok();
+            let directory = self.arguments.directory.join(number.to_string());
+            let index =
+                Index::open(runtime.clone(), &directory, &settings, IndexOptions::default(), manifest.as_deref())?;
+            self.shards.push(Shard { number, log_index: index.get_reader().get_view().get_log_index(), index });
+        }
+        Ok(self.get_manifest_path(0).exists())
+    }
+
+    fn load_documents(&mut self, runtime: &Runtime) -> anyhow::Result<()> {
+        let Self { arguments, workload, shards, .. } = self;
+        let start_time = get_process_time();
+        let chunks = shards.chunks_mut((arguments.shards as usize).div_ceil(arguments.load_threads));
+        let (apply_time, loader_time) = std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                chunks.map(|shards| scope.spawn(|| load_shards(arguments, workload, shards))).collect();
+            threads.into_iter().try_fold((0.0, 0.0), |(apply_sum, loader_sum), thread| {
+                let (apply_time, loader_time) = thread.join().expect("a loader has panicked")?;
+                anyhow::Ok((apply_sum + apply_time, loader_sum + loader_time))
+            })
+        })?;
+        self.finish_builds();
+        let load_end_time = get_process_time();
+        for shard in &mut self.shards {
+            shard.index.compact();
+            shard.index.publish(shard.log_index);
+        }
+        self.finish_builds();
+        let count = self.arguments.documents as f64;
+        println!(
+            "load, µs per document: apply {:.2}, builds {:.2}, final compaction {:.2}",
+            apply_time / count,
+            (load_end_time - start_time - loader_time) / count,
+            (get_process_time() - load_end_time) / count
+        );
+        let mut section_bytes = BTreeMap::<String, u64>::new();
+        for shard in 0..self.arguments.shards {
+            let checkpoint = self.shards[shard as usize].index.begin_checkpoint().run()?;
+            std::fs::write(self.get_manifest_path(shard), checkpoint.manifest)?;
+            for name in checkpoint.files {
+                let path = self.arguments.directory.join(shard.to_string()).join(&name);
+                for (section, length) in BlockFile::open(&name, runtime.disk.map_file(&path)?)?.list_sections() {
+                    *section_bytes.entry(section.to_owned()).or_default() += length;
+                }
+            }
+        }
+        section_bytes.values_mut().for_each(|bytes| *bytes /= self.arguments.documents);
+        println!("section bytes per document: {section_bytes:?}");
+        Ok(())
+    }
+
+    fn finish_builds(&self) {
+        self.shards.iter().for_each(|shard| shard.wait_until(|index| !index.has_pending_builds()));
+    }
+
+    fn apply_write(&mut self, total_time: &mut f64) -> anyhow::Result<()> {
+        let corpus = &self.workload.corpus;
+        let mut operation = corpus.generate_operation(&corpus.generate_write(self.write_count));
+        if let Change::Put(content) = operation.change {
+            operation.change = Change::Put(self.workload.adapt_content(content, !self.write_count));
+        }
+        self.write_count += 1;
+        let shard = &mut self.shards[operation.key.compute_shard(self.arguments.shards) as usize];
+        measure_time(total_time, || shard.apply_entry([operation]))?;
+        // At real write rates, most builds finish before the next seal.
+        shard.wait_until(|index| !index.has_pending_builds());
+        Ok(())
+    }
+
+    fn measure_writes(&mut self) -> anyhow::Result<()> {
+        let (start_time, mut apply_time) = (get_process_time() - get_thread_time(), 0.0);
+        (0..self.arguments.writes).try_for_each(|_| self.apply_write(&mut apply_time))?;
+        let build_time = get_process_time() - get_thread_time() - start_time;
+        let count = self.arguments.writes as f64;
+        println!("writes, µs each: apply and publish {:.2}, builds {:.2}", apply_time / count, build_time / count);
+        Ok(())
+    }
+
+    fn measure_searches(&mut self, kind: SearchKind, first_search: u64) -> anyhow::Result<()> {
+        let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
+        let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
+        for index in first_search..first_search + self.arguments.searches {
+            let mut query = self.workload.generate_query(index, self.arguments.joined_searches, self.arguments.limit);
+            query.keyword.take_if(|_| kind == SearchKind::Vector);
+            query.vector.take_if(|_| kind == SearchKind::Keyword);
+            let mut search_time = 0.0;
+            score_sum += run_search(&readers, &query, &mut search_time, &mut fetch_time)?;
+            search_times.push(search_time);
+            if self.arguments.writes > 0 && index % 25 < WRITES_PER_25_SEARCHES {
+                self.apply_write(&mut 0.0)?;
+            }
+        }
+        let fetch_time = fetch_time / self.arguments.searches as f64;
+        let distribution = format_distribution(&mut search_times);
+        println!("{kind:?} search, µs: {distribution}; fetch {fetch_time:.1}; keyword score sum {score_sum:.6}");
+        Ok(())
+    }
+
+    fn print_storage(&self) {
+        let summaries: Vec<_> =
+            self.shards.iter().map(|shard| shard.index.get_reader().get_view().get_storage_summary()).collect();
+        let count = self.arguments.documents as f64;
+        println!(
+            "{} segments, {} memtable rows; bytes per document: disk {:.0}, process heap {:.0}, mapped {:.0}",
+            summaries.iter().map(|summary| summary.segment_count).sum::<u64>(),
+            summaries.iter().map(|summary| summary.memtable_row_count).sum::<u64>(),
+            summaries.iter().map(|summary| summary.segment_bytes).sum::<u64>() as f64 / count,
+            get_memory_bytes("RssAnon") / count,
+            get_memory_bytes("RssFile") / count
+        );
+    }
+}
+
+/// Loads the documents of the adjacent `shards`. Returns the CPU time of the index calls and that of the whole thread.
+fn load_shards(arguments: &Arguments, workload: &Workload, shards: &mut [Shard]) -> anyhow::Result<(f64, f64)> {
+    let mut entries = vec![Vec::new(); shards.len()];
+    let mut apply_time = 0.0;
+    let mut apply_entry = |shard: &mut Shard, entry: &mut Vec<Operation>| {
+        shard.wait_until(|index| index.get_backlog() == Backlog::Normal);
+        measure_time(&mut apply_time, || shard.apply_entry(entry.drain(..)))
+    };
+    for document in (0..arguments.documents).map(|position| workload.corpus.get_load_index(position)) {
+        let key = workload.corpus.get_key(document);
+        let slot = key.compute_shard(arguments.shards).wrapping_sub(shards[0].number) as usize;
+        let Some(entry) = entries.get_mut(slot) else { continue };
+        let content = workload.adapt_content(workload.corpus.generate_content(document), document);
+        entry.push(Operation { key, change: Change::Put(content), if_version: None });
+        if entry.len() >= arguments.entry_documents {
+            apply_entry(&mut shards[slot], entry)?;
+        }
+    }
+    shards.iter_mut().zip(&mut entries).try_for_each(|(shard, entry)| apply_entry(shard, entry))?;
+    Ok((apply_time, get_thread_time()))
+}
+
+/// Searches and fetches the best hits. Returns the sum of the keyword scores, by which runs can be compared.
+#[inline(never)]
+fn run_search(
+    readers: &[IndexReader],
+    query: &Query,
+    search_time: &mut f64,
+    fetch_time: &mut f64,
+) -> anyhow::Result<f64> {
+    let (views, candidates) = measure_time(search_time, || {
+        let views: Vec<_> = readers.iter().map(IndexReader::get_view).collect();
+        let candidates = SearchPlan::new(&views.iter().map(AsRef::as_ref).collect::<Vec<&View>>(), query)?.execute()?;
+        anyhow::Ok((views, candidates))
+    })?;
+    let keyword_hits = candidates.keyword.iter().map(|hit| &hit.candidate);
+    let hits = keyword_hits.clone().take(FETCHED_HIT_COUNT / 2).chain(&candidates.vector).take(FETCHED_HIT_COUNT);
+    measure_time(fetch_time, || {
+        for hit in hits {
+            black_box(views[hit.view as usize].fetch_document(hit.row, false)?);
+        }
+        anyhow::Ok(())
+    })?;
+    Ok(keyword_hits.map(|hit| hit.score).sum())
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime = executor.block_on(async { raftsearch_runtime::system::create_runtime() });
+    let kind = if arguments.single_tenant { CorpusKind::SingleTenant } else { CorpusKind::Helpdesk };
+    let corpus =
+        Corpus::new(CorpusSpec { dimensions: arguments.dimensions, ..CorpusSpec::new(kind, arguments.documents) });
+    let workload = Workload::new(corpus, arguments.text.as_deref())?;
+    let mut benchmark = Benchmark { arguments, workload, shards: Vec::new(), write_count: 0 };
+
+    let start_time = Instant::now();
+    if benchmark.open_shards(&runtime)? {
+        println!("opened in {:.1?}", start_time.elapsed());
+    } else {
+        benchmark.load_documents(&runtime)?;
+    }
+    benchmark.print_storage();
+    // It maps and verifies every block, as a node that has served for a while has done.
+    benchmark.shards.iter().try_for_each(|shard| shard.index.get_reader().get_view().scrub())?;
+    if benchmark.arguments.writes > 0 {
+        benchmark.measure_writes()?;
+    }
+    for (round, kind) in (0..).zip(benchmark.arguments.kinds.clone()) {
+        benchmark.measure_searches(kind, round * benchmark.arguments.searches)?;
+    }
+    benchmark.print_storage();
+    Ok(())
+}

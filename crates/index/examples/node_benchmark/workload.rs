@@ -1,0 +1,74 @@
+//! The documents and queries of the benchmark.
+
+use std::path::Path;
+
+use anyhow::Context;
+use raftsearch_analyzer::Analyzer;
+use raftsearch_index::{KeywordQuery, Query, VectorQuery};
+use raftsearch_model::{Content, Text};
+use raftsearch_workload::Corpus;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// A generated corpus whose text may be replaced by that of a data set.
+pub struct Workload {
+    pub corpus: Corpus,
+    /// The documents and the queries of the data set.
+    real_text: Option<(Vec<String>, Vec<String>)>,
+    analyzer: Analyzer,
+}
+
+impl Workload {
+    pub fn new(corpus: Corpus, text_directory: Option<&Path>) -> anyhow::Result<Self> {
+        let read_data_set = |directory: &Path| {
+            anyhow::Ok((read_texts(&directory.join("documents.jsonl"))?, read_texts(&directory.join("queries.jsonl"))?))
+        };
+        let real_text = text_directory.map(read_data_set).transpose()?;
+        Ok(Self { corpus, real_text, analyzer: Analyzer::new("standard", Analyzer::CURRENT_VERSION)? })
+    }
+
+    /// With a data set, replaces the text by the start of one of its documents and the end of another.
+    pub fn adapt_content(&self, mut content: Content, seed: u64) -> Content {
+        if let Some((documents, _)) = &self.real_text {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let fraction = random.random::<f64>();
+            let [start, end] = [0, 1].map(|_| {
+                let text = &documents[random.random_range(0..documents.len())];
+                let middle = text.floor_char_boundary((text.len() as f64 * fraction) as usize);
+                text.split_at(text[..middle].rfind(' ').unwrap_or(0))
+            });
+            content.text = Some(Text::Plain(format!("{} {}", start.0, end.1)));
+        }
+        content
+    }
+
+    /// Returns the hybrid query at `index`. Its text is that of `search_count` searches together.
+    pub fn generate_query(&self, index: u64, search_count: u64, limit: usize) -> Query {
+        let generate_text = |index| match &self.real_text {
+            Some((_, queries)) => queries.choose(&mut SmallRng::seed_from_u64(index)).cloned(),
+            None => self.corpus.generate_search(index).request.text,
+        };
+        let texts: Vec<_> = (index * search_count..(index + 1) * search_count).filter_map(generate_text).collect();
+        let request = self.corpus.generate_search(index * search_count).request;
+        Query {
+            tenant: request.tenant,
+            keyword: Some(KeywordQuery {
+                terms: self.analyzer.analyze_query(&texts.join(" ")),
+                limit,
+                statistics: None,
+            }),
+            vector: request.vector.map(|vector| VectorQuery { vector, limit, exact: false }),
+            filter: request.filter,
+        }
+    }
+}
+
+fn read_texts(path: &Path) -> anyhow::Result<Vec<String>> {
+    let lines = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let parse_line = |line| {
+        let object: serde_json::Value = serde_json::from_str(line)?;
+        Ok(object["text"].as_str().context("a line has no string `text`")?.to_owned())
+    };
+    lines.lines().map(parse_line).collect()
+}
