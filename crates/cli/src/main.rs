@@ -3,6 +3,7 @@
 mod connection;
 mod credentials;
 mod demo;
+mod import;
 mod local_cluster;
 mod node;
 mod output;
@@ -43,6 +44,8 @@ enum Command {
     Search(search::Arguments),
     /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
     Bench(Box<raftsearch_bench::Arguments>),
+    /// Load a JSON Lines or CSV file, which may be gzipped, into a collection.
+    Import(import::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),
+        Command::Import(arguments) => run_async(import::run(arguments)),
     };
     match result {
         Err(error) if !is_closed_output(&error) => {

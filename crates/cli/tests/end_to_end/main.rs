@@ -9,6 +9,7 @@ mod disks;
 mod documents;
 mod faults;
 mod harness;
+mod import;
 mod membership;
 mod ranking;
 mod relevance;

@@ -1,0 +1,187 @@
+//! Records the outcomes of rows: the counts, the file of rejected rows, and the checkpoint.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use raftsearch_client::ClientError;
+use raftsearch_model::{ErrorCode, WriteResult};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::source::Row;
+use crate::output::print_line;
+
+const CHECKPOINT_VERSION: u32 = 1;
+/// How many rejections are also shown on the terminal.
+const SHOWN_REJECTIONS: u64 = 5;
+
+#[derive(clap::Args)]
+pub struct ReportArguments {
+    /// Record the progress in this file, and resume from it if it exists. A finished import removes it.
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    /// Append rejected rows, with their line numbers and reasons, to this JSON Lines file.
+    #[arg(long, value_name = "FILE", default_value = "rejected-rows.jsonl")]
+    rejects: PathBuf,
+    /// Stop once more rows than this have been rejected.
+    #[arg(long, value_name = "ROWS", default_value_t = 10_000)]
+    max_rejects: u64,
+}
+
+/// What a checkpoint belongs to.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Identity {
+    version: u32,
+    collection: String,
+    file_bytes: u64,
+    file_modified: SystemTime,
+}
+
+/// The outcomes of a prefix of the file's rows.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counts {
+    imported: u64,
+    skipped: u64,
+    rejected: u64,
+}
+
+pub struct Report {
+    arguments: ReportArguments,
+    /// Present exactly if there is a checkpoint file.
+    identity: Option<Identity>,
+    counts: Counts,
+    /// Whether a version conflict means that the row is skipped on purpose.
+    skips_conflicts: bool,
+    progress_bar: ProgressBar,
+}
+
+/// Formats a rejection for the terminal.
+pub fn describe_rejection(line_number: u64, reason: &str) -> String {
+    format!("line {line_number}: {}", reason.replace(char::is_control, " "))
+}
+
+impl Report {
+    pub fn open(
+        arguments: ReportArguments,
+        collection: &str,
+        file: &Path,
+        skips_conflicts: bool,
+        progress_bar: ProgressBar,
+    ) -> Result<Self> {
+        let (mut identity, mut counts) = (None, Counts::default());
+        if let Some(path) = &arguments.checkpoint {
+            let metadata = fs::metadata(file)
+                .ok()
+                .filter(fs::Metadata::is_file)
+                .context("--checkpoint needs a regular input file")?;
+            let identity = identity.insert(Identity {
+                version: CHECKPOINT_VERSION,
+                collection: collection.to_owned(),
+                file_bytes: metadata.len(),
+                file_modified: metadata.modified()?,
+            });
+            counts =
+                read_checkpoint(path, identity).with_context(|| format!("cannot resume from {}", path.display()))?;
+        }
+        Ok(Self { arguments, identity, counts, skips_conflicts, progress_bar })
+    }
+
+    /// Returns how many rows from the start of the file have an outcome.
+    pub fn get_row_count(&self) -> u64 {
+        self.counts.imported + self.counts.skipped + self.counts.rejected
+    }
+
+    /// Records the next `rows` of the file. `outcomes` has an item for each row without a defect.
+    pub fn record_batch(&mut self, rows: &[Row], outcomes: Vec<raftsearch_model::Result<WriteResult>>) -> Result<()> {
+        let (mut counts, mut outcomes, mut rejections) = (self.counts, outcomes.into_iter(), String::new());
+        for row in rows {
+            let reason = match &row.defect {
+                Some(defect) => defect.clone(),
+                None => match outcomes.next().context("the bulk response has too few items")? {
+                    Ok(_) => {
+                        counts.imported += 1;
+                        continue;
+                    }
+                    Err(error) if self.skips_conflicts && error.code == ErrorCode::VersionConflict => {
+                        counts.skipped += 1;
+                        continue;
+                    }
+                    Err(error) => describe_row_error(row, ClientError::Api(error))?,
+                },
+            };
+            counts.rejected += 1;
+            if counts.rejected <= SHOWN_REJECTIONS {
+                self.progress_bar.suspend(|| eprintln!("{}", describe_rejection(row.line_number, &reason)));
+            }
+            rejections += &format!("{}\n", json!({"line": row.line_number, "reason": reason, "row": row.json}));
+        }
+        self.save_progress(counts, &rejections)?;
+        let limit = self.arguments.max_rejects;
+        ensure!(counts.rejected <= limit, "more rows were rejected than --max-rejects {limit} allows");
+        Ok(())
+    }
+
+    fn save_progress(&mut self, counts: Counts, rejections: &str) -> Result<()> {
+        if !rejections.is_empty() {
+            let path = &self.arguments.rejects;
+            let file = File::options().create(true).append(true).open(path);
+            file.and_then(|mut file| file.write_all(rejections.as_bytes()))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        self.counts = counts;
+        self.progress_bar.set_message(format!("{} rows", self.get_row_count()));
+        if let Some(path) = &self.arguments.checkpoint {
+            let temporary_path = path.with_added_extension("tmp");
+            let written = fs::write(&temporary_path, serde_json::to_vec(&(&self.identity, counts))?);
+            written
+                .and_then(|()| fs::rename(&temporary_path, path))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Prints the counts, and fails if `result` is an error or a row was rejected.
+    pub fn finish(self, result: Result<()>) -> Result<()> {
+        self.progress_bar.finish_and_clear();
+        let Counts { imported, skipped, rejected } = self.counts;
+        let elapsed = self.progress_bar.elapsed();
+        print_line(format_args!("{imported} rows imported, {skipped} skipped, {rejected} rejected in {elapsed:.1?}"))?;
+        if let Some(path) = self.arguments.checkpoint.filter(|path| path.exists()) {
+            result.context("the import stopped, and the same command resumes it")?;
+            fs::remove_file(path)?;
+        } else {
+            result?;
+        }
+        ensure!(rejected == 0, "{rejected} rows were rejected; see {}", self.arguments.rejects.display());
+        Ok(())
+    }
+}
+
+/// Returns the reason for rejecting `row`, or fails if `error` is not the row's fault.
+fn describe_row_error(row: &Row, error: ClientError) -> Result<String> {
+    match error {
+        ClientError::Api(ref api_error) if !error.is_transient() && api_error.code != ErrorCode::CollectionNotFound => {
+            // The server numbers the lines of the request, not those of the file.
+            let message = api_error.message.strip_prefix("line ").and_then(|rest| rest.split_once(": "));
+            Ok(message.map_or(api_error.message.as_str(), |(_, reason)| reason).to_owned())
+        }
+        error => bail!("cannot write the row on line {}: {error}", row.line_number),
+    }
+}
+
+fn read_checkpoint(path: &Path, identity: &Identity) -> Result<Counts> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Counts::default()),
+        result => result?,
+    };
+    let (stored_identity, counts): (Identity, Counts) = serde_json::from_slice(&bytes)?;
+    ensure!(
+        stored_identity == *identity,
+        "it belongs to another collection, input file or release; delete it to start over"
+    );
+    Ok(counts)
+}
