@@ -1,0 +1,184 @@
+"""The synchronous and the asynchronous client. They add I/O to the shared calls."""
+
+import asyncio
+import functools
+import os
+import ssl
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, Concatenate, ParamSpec, Self
+
+import httpx
+
+from ._calls import ClusterCalls, CollectionCalls
+from ._retries import Attempt, Call, Cluster, Reply, T
+
+_DEFAULT_URL = "http://127.0.0.1:7701"
+
+P = ParamSpec("P")
+
+
+def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callable[Concatenate[Any, P], T]:
+    """Turn a call into a method of a class whose `_http` is an `httpx.Client`."""
+
+    @functools.wraps(start_call)
+    def run_call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        call = start_call(self, *args, **kwargs)
+        reply: Reply = None
+        while True:
+            try:
+                step = call.send(reply)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            if not isinstance(step, Attempt):
+                time.sleep(step)
+                continue
+            try:
+                reply = self._http.send(step.build_request(self._http))
+            except httpx.RequestError as error:
+                reply = error
+
+    return run_call
+
+
+def _make_async(
+    start_call: Callable[Concatenate[Any, P], Call[T]],
+) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
+    """Turn a call into a method of a class whose `_http` is an `httpx.AsyncClient`."""
+
+    @functools.wraps(start_call)
+    async def run_call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        call = start_call(self, *args, **kwargs)
+        reply: Reply = None
+        while True:
+            try:
+                step = call.send(reply)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            if not isinstance(step, Attempt):
+                await asyncio.sleep(step)
+                continue
+            try:
+                reply = await self._http.send(step.build_request(self._http))
+            except httpx.RequestError as error:
+                reply = error
+
+    return run_call
+
+
+class _ClientBase(ClusterCalls):
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        api_key: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        retry_timeout: float = 10.0,
+    ) -> None:
+        """Create a client, which connects on first use.
+
+        Args:
+            urls: The nodes, which get requests in turn. By default `$RAFTSEARCH_URL`, or else the local node.
+            api_key: The key of a cluster with credentials. By default `$RAFTSEARCH_API_KEY`.
+            ca_file: The PEM certificate that signed the nodes' certificates. By default `$RAFTSEARCH_CA_FILE`, or else
+                the public authorities.
+            retry_timeout: How many seconds transient errors are retried.
+        """
+        self._cluster = Cluster(os.getenv("RAFTSEARCH_URL", _DEFAULT_URL) if urls is None else urls, retry_timeout)
+        api_key = api_key or os.getenv("RAFTSEARCH_API_KEY")
+        ca_file = ca_file or os.getenv("RAFTSEARCH_CA_FILE")
+        headers = {"Content-Type": "application/json"}
+        if api_key:
+            headers["Authorization"] = f"Bearer {api_key.strip()}"
+        self._open_pool(headers=headers, verify=ssl.create_default_context(cafile=ca_file) if ca_file else True)
+
+    def _open_pool(self, **options: Any) -> None:
+        raise NotImplementedError
+
+
+class Collection(CollectionCalls):
+    """A handle for the documents of a collection. It may be shared by threads."""
+
+    def __init__(self, http: httpx.Client, cluster: Cluster, name: str) -> None:
+        super().__init__(cluster, name)
+        self._http = http
+
+    put = _make_blocking(CollectionCalls._put)
+    patch = _make_blocking(CollectionCalls._patch)
+    delete = _make_blocking(CollectionCalls._delete)
+    get = _make_blocking(CollectionCalls._get)
+    write_bulk = _make_blocking(CollectionCalls._write_bulk)
+    search = _make_blocking(CollectionCalls._search)
+
+
+class Client(_ClientBase):
+    """A connection pool to a cluster. It fails over between nodes, and retries writes under idempotency keys."""
+
+    def _open_pool(self, **options: Any) -> None:
+        self._http = httpx.Client(**options)
+
+    def open_collection(self, name: str) -> Collection:
+        """Return a handle for the collection `name`, without checking that it exists."""
+        return Collection(self._http, self._cluster, name)
+
+    create_collection = _make_blocking(ClusterCalls._create_collection)
+    get_collection = _make_blocking(ClusterCalls._get_collection)
+    list_collections = _make_blocking(ClusterCalls._list_collections)
+    drop_collection = _make_blocking(ClusterCalls._drop_collection)
+    get_shards = _make_blocking(ClusterCalls._get_shards)
+    get_nodes = _make_blocking(ClusterCalls._get_nodes)
+
+    def close(self) -> None:
+        """Close all connections."""
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+class AsyncCollection(CollectionCalls):
+    """The asynchronous form of `Collection`."""
+
+    def __init__(self, http: httpx.AsyncClient, cluster: Cluster, name: str) -> None:
+        super().__init__(cluster, name)
+        self._http = http
+
+    put = _make_async(CollectionCalls._put)
+    patch = _make_async(CollectionCalls._patch)
+    delete = _make_async(CollectionCalls._delete)
+    get = _make_async(CollectionCalls._get)
+    write_bulk = _make_async(CollectionCalls._write_bulk)
+    search = _make_async(CollectionCalls._search)
+
+
+class AsyncClient(_ClientBase):
+    """The asynchronous form of `Client`, for `asyncio`."""
+
+    def _open_pool(self, **options: Any) -> None:
+        self._http = httpx.AsyncClient(**options)
+
+    def open_collection(self, name: str) -> AsyncCollection:
+        """Return a handle for the collection `name`, without checking that it exists."""
+        return AsyncCollection(self._http, self._cluster, name)
+
+    create_collection = _make_async(ClusterCalls._create_collection)
+    get_collection = _make_async(ClusterCalls._get_collection)
+    list_collections = _make_async(ClusterCalls._list_collections)
+    drop_collection = _make_async(ClusterCalls._drop_collection)
+    get_shards = _make_async(ClusterCalls._get_shards)
+    get_nodes = _make_async(ClusterCalls._get_nodes)
+
+    async def aclose(self) -> None:
+        """Close all connections."""
+        await self._http.aclose()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.aclose()

@@ -1,0 +1,68 @@
+"""The exceptions of the client."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+_TRANSIENT_CODES = frozenset(
+    {"overloaded", "no_quorum", "shards_unreachable", "token_not_reached", "outcome_unknown", "disk_full"}
+)
+
+
+class RaftsearchError(Exception):
+    """The base of this package's exceptions."""
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the same request may succeed later or through another node."""
+        return False
+
+
+class UnavailableError(RaftsearchError):
+    """No node gave a valid response. A write that fails with this was not sent."""
+
+    def __init__(self, message: str, was_sent: bool = False) -> None:
+        super().__init__(message)
+        self.was_sent = was_sent
+
+    @property
+    def is_transient(self) -> bool:
+        """Always true."""
+        return True
+
+
+class ApiError(RaftsearchError):
+    """An error response.
+
+    Attributes:
+        code: The machine-readable cause, such as `invalid_request` or `no_quorum`.
+        message: A description that names the field and the value.
+        unreachable_shards: The affected shards, for `shards_unreachable` and `token_not_reached`.
+    """
+
+    def __init__(self, code: str, message: str, unreachable_shards: Sequence[int] = ()) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+        self.unreachable_shards = list(unreachable_shards)
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the same request may succeed later or through another node."""
+        return self.code in _TRANSIENT_CODES
+
+
+class VersionConflictError(ApiError):
+    """`if_version` differs from the document's version."""
+
+
+class OutcomeUnknownError(ApiError):
+    """The write may or may not have been applied."""
+
+
+def parse_error(error: Mapping[str, Any]) -> ApiError:
+    """Convert the `error` object of a response."""
+    classes = {"version_conflict": VersionConflictError, "outcome_unknown": OutcomeUnknownError}
+    return classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))

@@ -1,0 +1,169 @@
+"""Failover and retries, without I/O.
+
+A `Call` is a generator that yields an `Attempt` or a delay in seconds. The synchronous and asynchronous clients only
+perform these steps, so they share all other logic.
+"""
+
+import itertools
+import json
+import random
+import time
+from collections.abc import Callable, Generator, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import date
+from typing import Any, TypeAlias, TypeVar
+
+import httpx
+
+from ._errors import ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError, parse_error
+from ._types import Json, WriteResult
+
+CONNECT_TIMEOUT = 1.0
+_TRANSFER_TIMEOUT = 1.0
+_NODE_COOLDOWN = 5.0
+_INITIAL_DELAY = 0.02
+_MAX_DELAY = 1.0
+_NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+_REJECTION_CODES = frozenset({"invalid_request", "not_found", "version_conflict", "idempotency_conflict", "too_large"})
+
+
+@dataclass(frozen=True)
+class Request:
+    """A request that any node can answer. `timeout` is how many seconds the node may work on it."""
+
+    method: str
+    path: str
+    timeout: float
+    body: bytes = b""
+    parameters: Mapping[str, Any] = field(default_factory=dict)
+    idempotency_key: str | None = None
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """A request for the node at `url`."""
+
+    url: str
+    request: Request
+
+    def build_request(self, http: httpx.Client | httpx.AsyncClient) -> httpx.Request:
+        """Return the HTTP request."""
+        request = self.request
+        return http.build_request(
+            request.method,
+            self.url + request.path,
+            params={name: value for name, value in request.parameters.items() if value is not None},
+            content=request.body,
+            headers={} if request.idempotency_key is None else {"Idempotency-Key": request.idempotency_key},
+            timeout=httpx.Timeout(request.timeout + _TRANSFER_TIMEOUT, connect=CONNECT_TIMEOUT),
+        )
+
+
+T = TypeVar("T")
+Reply: TypeAlias = httpx.Response | httpx.RequestError | None
+Call: TypeAlias = Generator[Attempt | float, Reply, T]
+Outcome: TypeAlias = WriteResult | RaftsearchError
+
+
+def encode_json(value: object) -> bytes:
+    """Encode `value`, which may hold NumPy values, mappings and dates."""
+    return json.dumps(value, separators=(",", ":"), allow_nan=False, default=_convert_value).encode()
+
+
+def _convert_value(value: Any) -> object:
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    if isinstance(value, date):
+        return value.isoformat()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"{value!r:.64} of type {type(value).__name__} cannot be encoded as JSON")
+
+
+class _Backoff:
+    """Exponential backoff with jitter. While nodes fail to respond, each other node is first tried at once."""
+
+    def __init__(self, retry_timeout: float, node_count: int) -> None:
+        self._deadline = time.monotonic() + retry_timeout
+        self._delay = _INITIAL_DELAY
+        self._failover_count = node_count - 1
+
+    def compute_delay(self, error: RaftsearchError) -> float | None:
+        """Return the seconds until the next attempt after `error`, or None if there is none."""
+        if isinstance(error, UnavailableError) and self._failover_count > 0:
+            self._failover_count -= 1
+            return 0.0
+        delay = self._delay * random.uniform(0.5, 1)
+        self._delay = min(2 * self._delay, _MAX_DELAY)
+        return delay if error.is_transient and time.monotonic() + delay <= self._deadline else None
+
+
+class Cluster:
+    """Sends requests to a cluster's nodes in turn."""
+
+    def __init__(self, urls: str | Sequence[str], retry_timeout: float) -> None:
+        urls = urls.split(",") if isinstance(urls, str) else urls
+        self._urls = [("" if "://" in url else "http://") + url.strip().rstrip("/") for url in urls]
+        if not self._urls:
+            raise ValueError("`urls` is empty, but it must name a node")
+        self._retry_timeout = retry_timeout
+        self._counter = itertools.count()
+        self._skipped_until = dict.fromkeys(self._urls, 0.0)
+
+    def send_idempotent(self, request: Request) -> Call[Json]:
+        """Send a request that is safe to repeat."""
+        backoff = _Backoff(self._retry_timeout, len(self._urls))
+        while True:
+            reply = yield from self._send_once(request)
+            if not isinstance(reply, RaftsearchError):
+                return reply
+            if (delay := backoff.compute_delay(reply)) is None:
+                raise reply
+            yield delay
+
+    def send_write(self, request: Request, count: int, parse: Callable[[Json], list[Outcome]]) -> Call[list[Outcome]]:
+        """Send `count` operations under one idempotency key until each has a final outcome or the retries end."""
+        backoff = _Backoff(self._retry_timeout, len(self._urls))
+        known: list[Outcome] = [UnavailableError("the write was not sent")] * count
+        while True:
+            reply = yield from self._send_once(request)
+            attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
+            # A refusal speaks of its own attempt alone, so it never hides an earlier result.
+            known = [max(new, old, key=_rank_outcome) for new, old in zip(attempt, known, strict=True)]
+            errors = (outcome for outcome in known if isinstance(outcome, RaftsearchError) and outcome.is_transient)
+            error = reply if isinstance(reply, RaftsearchError) else next(errors, None)
+            if error is None or (delay := backoff.compute_delay(error)) is None:
+                return known
+            yield delay
+
+    def _send_once(self, request: Request) -> Call[Json | RaftsearchError]:
+        start, now = next(self._counter) % len(self._urls), time.monotonic()
+        url = min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
+        reply = _parse_reply(url, (yield Attempt(url, request)))
+        self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
+        return reply
+
+
+def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
+    if not isinstance(reply, httpx.Response):
+        return UnavailableError(f"no response from {url}: {reply!r}", not isinstance(reply, _NOT_SENT_ERRORS))
+    try:
+        body: Json = reply.json()
+        return body if reply.is_success else parse_error(body["error"])
+    except (ValueError, KeyError, TypeError):
+        return UnavailableError(f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}", True)
+
+
+def _mark_outcome_unknown(error: RaftsearchError) -> Outcome:
+    if isinstance(error, UnavailableError) and error.was_sent:
+        return OutcomeUnknownError("outcome_unknown", f"the write may have been applied: {error}")
+    return error
+
+
+def _rank_outcome(outcome: Outcome) -> int:
+    """Return how much `outcome` says about the write: not sent < refused < unknown < rejected < committed."""
+    if isinstance(outcome, WriteResult):
+        return 4
+    if isinstance(outcome, ApiError):
+        return 3 if outcome.code in _REJECTION_CODES else 2 if outcome.code == "outcome_unknown" else 1
+    return 0

@@ -1,0 +1,153 @@
+"""The arguments and results of calls."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, Protocol, Required, TypeAlias, TypedDict, TypeVar
+
+from ._errors import ApiError, RaftsearchError
+
+
+class Array(Protocol):
+    """A one-dimensional NumPy array or PyTorch tensor."""
+
+    def tolist(self) -> Any:
+        """Return the elements as Python numbers."""
+
+
+Vector: TypeAlias = Sequence[float] | Array
+Text: TypeAlias = str | Mapping[str, str]
+Json: TypeAlias = dict[str, Any]
+
+
+class WriteOptions(TypedDict, total=False):
+    """The keyword arguments of a single write.
+
+    Attributes:
+        tenant: Required exactly in a multi-tenant collection.
+        if_version: The version that the document must have; 0 means that it must not exist.
+        timeout_ms: How long one attempt waits for the commit.
+        idempotency_key: Shared by all attempts; random by default.
+    """
+
+    tenant: str | None
+    if_version: int | None
+    timeout_ms: int
+    idempotency_key: str
+
+
+class BulkLine(TypedDict, total=False):
+    """One operation of a bulk write. `op` is `put` by default."""
+
+    op: Literal["put", "patch", "delete"]
+    id: Required[str]
+    tenant: str | None
+    text: Text | None
+    vector: Vector | None
+    metadata: Mapping[str, Any] | None
+    if_version: int | None
+
+
+class SearchOptions(TypedDict, total=False):
+    """The keyword arguments of a search, which are the fields of the HTTP request."""
+
+    tenant: str | None
+    filter: Mapping[str, Any] | None
+    limit: int
+    offset: int
+    rank_window: int
+    fusion: Mapping[str, Any]
+    exact: bool
+    tokens: Sequence[str]
+    timeout_ms: int
+    allow_partial: bool
+    consistency: Literal["validated", "linearizable", "local"]
+    include_vector: bool
+    include_positions: bool
+
+
+@dataclass(frozen=True, kw_only=True)
+class CollectionInfo:
+    """A collection's settings. `document_count` is None in the result of a creation."""
+
+    name: str
+    dimensions: int
+    metric: str
+    shards: int
+    replicas: int
+    multi_tenant: bool
+    analyzer: str
+    document_count: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class WriteResult:
+    """A committed write. A search that carries `token` reflects it."""
+
+    token: str
+    shard: int
+    version: int
+    result: Literal["created", "updated", "deleted", "not_found"]
+
+
+@dataclass(frozen=True)
+class BulkResult:
+    """The outcome of each line of a bulk write, in order."""
+
+    items: list[WriteResult | ApiError]
+
+    @property
+    def errors(self) -> dict[int, ApiError]:
+        """The errors by the indexes of their lines."""
+        return {index: item for index, item in enumerate(self.items) if isinstance(item, ApiError)}
+
+
+class BulkError(RaftsearchError):
+    """Some lines of a bulk write failed. `result` has the outcome of every line."""
+
+    def __init__(self, result: BulkResult) -> None:
+        super().__init__(result)
+        self.result = result
+
+    def __str__(self) -> str:
+        index, error = next(iter(self.result.errors.items()))
+        return f"{len(self.result.errors)} of {len(self.result.items)} lines failed, first at index {index}: {error}"
+
+
+@dataclass(frozen=True, kw_only=True)
+class Document:
+    """One version of a stored document."""
+
+    id: str
+    version: int
+    tenant: str | None = None
+    text: str | dict[str, str] | None = None
+    vector: list[float] | None = None
+    metadata: Json = field(default_factory=dict)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Hit(Document):
+    """A document that a search found. A ranking's score is None if the hit is outside that ranking's window."""
+
+    score: float
+    keyword_score: float | None = None
+    vector_score: float | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class SearchResult:
+    """The answer to a search. `unreachable_shards` is empty unless the search had `allow_partial`."""
+
+    hits: list[Hit]
+    total_shards: int
+    unreachable_shards: list[int]
+    took_ms: float
+    positions: dict[str, int] | None = None
+
+
+_Result = TypeVar("_Result", CollectionInfo, WriteResult, Document, Hit, SearchResult)
+
+
+def parse_result(result_type: type[_Result], body: Json) -> _Result:
+    """Convert a response object, and ignore the fields that a newer server has added."""
+    return result_type(**{item.name: body[item.name] for item in fields(result_type) if item.name in body})

@@ -1,0 +1,137 @@
+"""A LangChain vector store. It needs the `langchain` extra of this package."""
+
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, Self
+
+import numpy as np
+from langchain_core.documents import Document
+from langchain_core.embeddings import Embeddings
+from langchain_core.vectorstores import VectorStore
+from langchain_core.vectorstores.utils import maximal_marginal_relevance
+
+from . import BulkLine, Client, Hit, _types
+
+
+class RaftsearchVectorStore(VectorStore):
+    """Stores documents in a collection, and searches with the tokens of its own writes.
+
+    Keyword arguments of searches, such as `filter={"status": "open"}`, are those of `Collection.search`.
+    """
+
+    def __init__(
+        self, client: Client, collection: str, embedding: Embeddings, *, tenant: str | None = None, hybrid: bool = False
+    ) -> None:
+        """Open the collection, and create it with default settings if it does not exist.
+
+        Args:
+            client: The cluster.
+            collection: The collection's name.
+            embedding: The model that embeds documents and queries.
+            tenant: The tenant of all documents and searches. Required exactly in a multi-tenant collection.
+            hybrid: Whether a search by text fuses a BM25 ranking with the vector ranking.
+        """
+        if collection not in client.list_collections():
+            dimensions = len(embedding.embed_query("dimensions"))
+            client.create_collection(collection, dimensions, multi_tenant=tenant is not None)
+        self._client = client
+        self._session = client.open_collection(collection).start_session()
+        self._embedding = embedding
+        self._tenant = tenant
+        self._hybrid = hybrid
+
+    @classmethod
+    def from_texts(
+        cls,
+        texts: list[str],
+        embedding: Embeddings,
+        metadatas: list[dict[str, Any]] | None = None,
+        *,
+        ids: list[str] | None = None,
+        **kwargs: Any,
+    ) -> Self:
+        """Create a store from `texts`. `kwargs` has `client`, `collection` and the constructor's other arguments."""
+        store = cls(embedding=embedding, **kwargs)
+        store.add_texts(texts, metadatas, ids=ids)
+        return store
+
+    @property
+    def embeddings(self) -> Embeddings:
+        """The model that embeds documents and queries."""
+        return self._embedding
+
+    def add_texts(
+        self,
+        texts: Iterable[str],
+        metadatas: list[dict[str, Any]] | None = None,
+        *,
+        ids: Sequence[str | None] | None = None,
+        **kwargs: Any,
+    ) -> list[str]:
+        """Embed and store `texts`, replacing documents with the same ids, and return the ids."""
+        texts = list(texts)
+        stored_ids = [id or str(uuid.uuid4()) for id in ids or [None] * len(texts)]
+        rows = zip(
+            stored_ids, texts, self._embedding.embed_documents(texts), metadatas or [{}] * len(texts), strict=True
+        )
+        self._session.write_bulk(
+            [
+                BulkLine(id=id, tenant=self._tenant, text=text, vector=vector, metadata=metadata)
+                for id, text, vector, metadata in rows
+            ]
+        )
+        return stored_ids
+
+    def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
+        """Delete the documents of `ids` that exist."""
+        if ids is None:
+            raise ValueError("`ids` is None, but it must list the documents to delete")
+        self._session.write_bulk(BulkLine(op="delete", id=id, tenant=self._tenant) for id in ids)
+        return True
+
+    def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
+        """Return the documents of `ids` that exist."""
+        documents = (self._session.get(id, tenant=self._tenant) for id in ids)
+        return [_convert_document(document) for document in documents if document]
+
+    def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
+        """Return the `k` best documents for `query`."""
+        return [document for document, _ in self.similarity_search_with_score(query, k, **kwargs)]
+
+    def similarity_search_with_score(self, query: str, k: int = 4, **kwargs: Any) -> list[tuple[Document, float]]:
+        """Return the `k` best documents with their scores, where higher is better."""
+        hits = self._search(query if self._hybrid else None, self._embedding.embed_query(query), k, kwargs)
+        return [(_convert_document(hit), hit.score) for hit in hits]
+
+    def similarity_search_by_vector(self, embedding: list[float], k: int = 4, **kwargs: Any) -> list[Document]:
+        """Return the `k` documents nearest to `embedding`."""
+        return [_convert_document(hit) for hit in self._search(None, embedding, k, kwargs)]
+
+    def max_marginal_relevance_search(
+        self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
+    ) -> list[Document]:
+        """Return `k` diverse documents among the `fetch_k` nearest to `query`."""
+        embedding = self._embedding.embed_query(query)
+        return self.max_marginal_relevance_search_by_vector(embedding, k, fetch_k, lambda_mult, **kwargs)
+
+    def max_marginal_relevance_search_by_vector(
+        self, embedding: list[float], k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
+    ) -> list[Document]:
+        """Return `k` diverse documents among the `fetch_k` nearest to `embedding`."""
+        hits = self._search(None, embedding, fetch_k, kwargs | {"include_vector": True})
+        indexes = maximal_marginal_relevance(np.array(embedding), [hit.vector or [] for hit in hits], lambda_mult, k)
+        return [_convert_document(hits[index]) for index in indexes]
+
+    def _select_relevance_score_fn(self) -> Callable[[float], float]:
+        metric = self._client.get_collection(self._session.name).metric
+        if self._hybrid or metric != "cosine":
+            raise ValueError(f"relevance scores need `hybrid=False` and the metric cosine; the metric is {metric}")
+        return lambda similarity: min(max(similarity, 0.0), 1.0)
+
+    def _search(self, text: str | None, vector: list[float], limit: int, options: dict[str, Any]) -> list[Hit]:
+        return self._session.search(text, vector=vector, limit=limit, tenant=self._tenant, **options).hits
+
+
+def _convert_document(document: _types.Document) -> Document:
+    text = "\n".join(document.text.values()) if isinstance(document.text, dict) else document.text or ""
+    return Document(id=document.id, page_content=text, metadata=document.metadata)

@@ -1,0 +1,67 @@
+"""Retries against scripted responses."""
+
+import json
+from typing import Any
+
+import httpx
+import pytest
+
+from raftsearch import ApiError, Client, Collection, OutcomeUnknownError, UnavailableError
+
+COMMITTED = {"token": "t", "shard": 0, "version": 5, "result": "deleted"}
+REFUSED = {"error": {"code": "no_quorum", "message": "scripted"}}
+
+
+def open_collection(
+    script: list[dict[str, Any] | Exception], retry_timeout: float
+) -> tuple[Collection, list[httpx.Request]]:
+    requests: list[httpx.Request] = []
+
+    def respond(request: httpx.Request) -> httpx.Response:
+        requests.append(request)
+        step = script.pop(0)
+        if isinstance(step, Exception):
+            raise step
+        return httpx.Response(503 if "error" in step else 200, json=step)
+
+    client = Client(["first.invalid", "second.invalid"], retry_timeout=retry_timeout)
+    client._http = httpx.Client(transport=httpx.MockTransport(respond))
+    return client.open_collection("tickets"), requests
+
+
+def test_attempts_share_one_key_and_skip_a_failed_node() -> None:
+    collection, requests = open_collection([httpx.ReadTimeout("scripted"), REFUSED, COMMITTED], 60)
+    assert collection.delete("1").version == 5
+    assert [request.url.host for request in requests] == ["first.invalid", "second.invalid", "second.invalid"]
+    assert len({request.headers["Idempotency-Key"] for request in requests}) == 1
+
+
+@pytest.mark.parametrize(
+    ("script", "expected"),
+    [
+        ([httpx.ReadTimeout("scripted"), REFUSED], OutcomeUnknownError),
+        ([httpx.ConnectError("scripted"), REFUSED], ApiError),
+        ([httpx.ConnectError("scripted"), httpx.ConnectError("scripted")], UnavailableError),
+    ],
+)
+def test_write_is_refused_only_if_no_attempt_can_have_applied(script: list[Any], expected: type[Exception]) -> None:
+    collection, _ = open_collection(script, 0)
+    with pytest.raises(expected) as raised:
+        collection.delete("1")
+    assert raised.type is expected
+
+
+def test_bulk_keeps_the_results_of_earlier_attempts() -> None:
+    collection, _ = open_collection([{"items": [COMMITTED, REFUSED]}, {"items": [REFUSED, COMMITTED]}], 60)
+    assert collection.write_bulk([{"id": "1"}, {"id": "2"}]).errors == {}
+
+
+def test_session_sends_the_newest_token_of_each_shard() -> None:
+    writes = [COMMITTED, COMMITTED | {"token": "older", "version": 4}, COMMITTED | {"token": "other", "shard": 1}]
+    collection, requests = open_collection([{"items": writes}, REFUSED], 0)
+    session = collection.start_session()
+    session.write_bulk([{"id": "1"}] * 3)
+    with pytest.raises(ApiError):
+        session.search("a", tokens=["own"])
+    assert json.loads(requests[1].content)["tokens"] == ["own", "t", "other"]
+    assert collection.tokens == []
