@@ -1,8 +1,9 @@
 //! The options of commands that talk to a running cluster.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use raftsearch_client::{Client, ClientOptions};
 
 /// How long an interactive command retries before it reports an error.
@@ -20,10 +21,24 @@ pub struct ConnectionArguments {
         default_value = "http://127.0.0.1:7701"
     )]
     urls: Vec<String>,
+    /// A file that holds the API key [default: the key in RAFTSEARCH_API_KEY].
+    #[arg(long, env = "RAFTSEARCH_API_KEY_FILE", value_name = "FILE")]
+    api_key_file: Option<PathBuf>,
+    /// The certificate of the authority that signed the nodes' certificates [default: the system's authorities].
+    #[arg(long, env = "RAFTSEARCH_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
 }
 
 impl ConnectionArguments {
     pub fn create_client(&self, retry_timeout: Duration) -> Result<Client> {
-        Ok(Client::with_options(&self.urls, ClientOptions { retry_timeout, ..ClientOptions::default() })?)
+        let api_key = match &self.api_key_file {
+            Some(path) => {
+                Some(std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?)
+            }
+            None => std::env::var("RAFTSEARCH_API_KEY").ok(),
+        };
+        let options =
+            ClientOptions { retry_timeout, api_key, ca_file: self.ca_file.clone(), ..ClientOptions::default() };
+        Ok(Client::with_options(&self.urls, options)?)
     }
 }

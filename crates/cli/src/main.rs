@@ -15,7 +15,7 @@ use std::io::ErrorKind;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -49,7 +49,18 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    match run_command() {
+        Err(error) if !is_closed_output(&error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+fn run_command() -> Result<()> {
+    let matches = node::apply_settings_file(Arguments::command())?.get_matches();
+    match Arguments::from_arg_matches(&matches)?.command {
         Command::Node(arguments) => run_async(node::run(arguments)),
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
         Command::Bench(arguments) => raftsearch_bench::run(*arguments),
@@ -58,13 +69,6 @@ fn main() -> ExitCode {
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),
         Command::Import(arguments) => run_async(import::run(arguments)),
-    };
-    match result {
-        Err(error) if !is_closed_output(&error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-        _ => ExitCode::SUCCESS,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Calls that concern the cluster and whole collections.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,11 +24,20 @@ pub struct ClientOptions {
     pub connect_timeout: Duration,
     /// How long transient errors are retried. Even with zero, each other node is tried once if a node does not respond.
     pub retry_timeout: Duration,
+    /// The API key of a cluster that has credentials.
+    pub api_key: Option<String>,
+    /// The PEM file of the authority that signed the nodes' certificates. By default the system's are trusted.
+    pub ca_file: Option<PathBuf>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { connect_timeout: Duration::from_secs(1), retry_timeout: Duration::from_secs(10) }
+        Self {
+            connect_timeout: Duration::from_secs(1),
+            retry_timeout: Duration::from_secs(10),
+            api_key: None,
+            ca_file: None,
+        }
     }
 }
 

@@ -24,6 +24,7 @@ mod client;
 mod collection;
 mod error;
 mod retry;
+mod tls;
 mod transport;
 
 pub use client::{Client, ClientOptions};

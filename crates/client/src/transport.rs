@@ -5,14 +5,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, StatusCode, Uri};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
 
+use crate::tls::create_tls_config;
 use crate::{ClientError, ClientOptions, Result};
 
 /// How long a node that failed to respond is skipped while another node is available.
@@ -46,7 +48,8 @@ struct Endpoint {
 
 /// The connections to a cluster's nodes.
 pub(crate) struct Transport {
-    http: HttpClient<HttpConnector, Full<Bytes>>,
+    http: HttpClient<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    authorization: Option<HeaderValue>,
     endpoints: Vec<Endpoint>,
     next_endpoint: AtomicUsize,
     pub options: ClientOptions,
@@ -63,8 +66,12 @@ impl Transport {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(options.connect_timeout));
+        connector.enforce_http(false);
+        let uses_tls = endpoints.iter().any(|endpoint| endpoint.url.starts_with("https:"));
+        let connector = HttpsConnector::from((connector, create_tls_config(uses_tls, options.ca_file.as_deref())?));
+        let authorization = options.api_key.as_deref().map(format_authorization).transpose()?;
         let http = HttpClient::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
-        Ok(Self { http, endpoints, next_endpoint: AtomicUsize::new(0), options })
+        Ok(Self { http, authorization, endpoints, next_endpoint: AtomicUsize::new(0), options })
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -111,6 +118,9 @@ impl Transport {
             .method(&request.method)
             .uri(format!("{url}{}", request.target))
             .header(CONTENT_TYPE, "application/json");
+        if let Some(authorization) = &self.authorization {
+            builder = builder.header(AUTHORIZATION, authorization);
+        }
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("idempotency-key", key);
         }
@@ -141,9 +151,16 @@ fn normalize_url(url: &str) -> Result<String> {
     let scheme = if url.contains("://") { "" } else { "http://" };
     let normalized = format!("{scheme}{}", url.trim_end_matches('/'));
     match normalized.parse::<Uri>() {
-        Ok(uri) if uri.scheme_str() == Some("http") => Ok(normalized),
-        _ => Err(ClientError::InvalidArgument(format!("the URL {url:?} must have the form http://host:port"))),
+        Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => Ok(normalized),
+        _ => Err(ClientError::InvalidArgument(format!("the URL {url:?} must have the form http[s]://host:port"))),
     }
+}
+
+fn format_authorization(api_key: &str) -> Result<HeaderValue> {
+    let mut value = HeaderValue::try_from(format!("Bearer {}", api_key.trim()))
+        .map_err(|_| ClientError::InvalidArgument("`api_key` has a character that a header cannot hold".to_owned()))?;
+    value.set_sensitive(true);
+    Ok(value)
 }
 
 fn describe_root_cause(mut error: &dyn std::error::Error) -> String {

@@ -28,6 +28,8 @@ impl ClusterState {
                 self.collections.retain(|_, collection| collection.id != id);
                 self.last_drop_index = index;
             }
+            Command::CreateKey { key, base_index } => return self.create_key(*key, base_index),
+            Command::RevokeKey(id) => self.revoke_key(&id, index),
             Command::ReportConfigurations(reports) => reports.into_iter().for_each(|report| self.record_report(report)),
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
             Command::SetMetadataVoters { base_version, voters } => {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use raftsearch_model::{CollectionId, LogIndex, NodeId, Result};
+use raftsearch_model::{ApiKey, CollectionId, LogIndex, NodeId, Result};
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,15 @@ pub enum Command {
     BeginDrop(CollectionId),
     /// Removes a collection whose shards have all committed their final entry.
     FinishDrop(CollectionId),
+    /// Stores an API key.
+    CreateKey {
+        /// The key.
+        key: Box<ApiKey>,
+        /// The proposer's applied index.
+        base_index: LogIndex,
+    },
+    /// Deletes the API key with this id.
+    RevokeKey(String),
     /// Records where shards' replicas are.
     ReportConfigurations(Vec<ConfigurationReport>),
     /// Changes where shards' replicas should be.

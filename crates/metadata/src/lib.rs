@@ -11,6 +11,7 @@
 mod apply;
 mod command;
 mod creation;
+mod keys;
 mod placement;
 mod rebalance;
 mod state;

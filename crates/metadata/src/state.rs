@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use raftsearch_model::{CollectionId, CollectionSettings, LogIndex, NodeId, get_epoch};
+use raftsearch_model::{ApiKey, CollectionId, CollectionSettings, LogIndex, NodeId, get_epoch};
 use raftsearch_multiraft::{DiskId, GroupId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +102,10 @@ pub struct ClusterState {
     pub next_group: u64,
     /// The log index at which a collection was last dropped.
     pub last_drop_index: LogIndex,
+    /// The API keys, by id.
+    pub api_keys: Arc<BTreeMap<String, Arc<ApiKey>>>,
+    /// The log index at which a key was last revoked.
+    pub last_revocation_index: LogIndex,
     /// The membership of the metadata group. Every node that does not vote is a learner.
     pub metadata_target: Target,
 }

@@ -3,6 +3,7 @@
 //! The `serde` implementations of these types define their binary form in the log and between nodes, unless a type
 //! says that it is JSON. The [`json`] module has the forms of the HTTP interface, and [`limits`] has its size limits.
 
+mod access;
 mod cluster;
 mod collection;
 mod document;
@@ -15,6 +16,7 @@ mod token;
 mod validation;
 mod write;
 
+pub use access::*;
 pub use cluster::*;
 pub use collection::*;
 pub use document::*;

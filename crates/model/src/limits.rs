@@ -30,6 +30,10 @@ pub const MAX_TENANT_BYTES: usize = 256;
 pub const MAX_COLLECTION_NAME_BYTES: usize = 128;
 /// The size of an idempotency key.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+/// The API keys of a cluster.
+pub const MAX_KEYS: usize = 50_000;
+/// The size of an API key's name, scope and filter.
+pub const MAX_KEY_BYTES: usize = 4096;
 /// The length of a vector.
 pub const MAX_DIMENSIONS: usize = 4096;
 /// The shards of a collection.

@@ -12,6 +12,7 @@ use raftsearch_model::{Error, ErrorCode, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
+use crate::deadline::compute_transfer_timeout;
 use crate::response::ApiError;
 use crate::state::ServerState;
 
@@ -19,9 +20,6 @@ use crate::state::ServerState;
 const SMALL_BODY_BYTES: usize = 64 << 10;
 /// The total size of the large bodies whose requests are in progress.
 const MAX_RESERVED_BYTES: usize = 8 * MAX_BODY_BYTES;
-/// A body may take this long, plus the time of its bytes at [`MIN_BYTES_PER_SECOND`].
-const BASE_TIMEOUT: Duration = Duration::from_secs(30);
-const MIN_BYTES_PER_SECOND: usize = 64 << 10;
 
 /// The memory and the threads that large bodies share.
 pub(crate) struct BodyPool {
@@ -81,13 +79,13 @@ impl RequestBody {
         pool.run_job(bytes.len(), move || decode(&bytes)).await
     }
 
-    async fn read(mut body: Body, pool: &BodyPool) -> Result<Self> {
+    async fn read(mut body: Body, pool: &BodyPool, client_timeout: Duration) -> Result<Self> {
         let check_length = |length| check_limit("the byte length of the request body", length, MAX_BODY_BYTES);
         check_length(body.size_hint().lower() as usize)?;
         let start = Instant::now();
         let (mut buffer, mut length, mut reservation) = (Vec::new(), 0, None);
         while !body.is_end_stream() {
-            let timeout = BASE_TIMEOUT + Duration::from_secs((length / MIN_BYTES_PER_SECOND) as u64);
+            let timeout = compute_transfer_timeout(client_timeout, length);
             let frame = match timeout_at(start + timeout, body.frame()).await {
                 Ok(Some(Ok(frame))) => frame,
                 Ok(None) => break,
@@ -111,7 +109,9 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &Arc<ServerState>) -> Result<Self, ApiError> {
-        Self::read(request.into_body(), &state.bodies).await.map_err(ApiError::with_unread_body)
+        Self::read(request.into_body(), &state.bodies, state.config.client_timeout)
+            .await
+            .map_err(ApiError::with_unread_body)
     }
 }
 
@@ -126,15 +126,16 @@ mod tests {
     #[tokio::test]
     async fn large_bodies_are_refused_while_the_pool_is_exhausted() {
         let pool = BodyPool::new();
+        let read_body = |bytes: Bytes| RequestBody::read(bytes.into(), &pool, Duration::from_secs(60));
         let large_body = Bytes::from(vec![b' '; MAX_BODY_BYTES]);
         let mut bodies = Vec::new();
         for _ in 0..MAX_RESERVED_BYTES / MAX_BODY_BYTES {
-            bodies.push(RequestBody::read(large_body.clone().into(), &pool).await.unwrap());
+            bodies.push(read_body(large_body.clone()).await.unwrap());
         }
-        let refused = RequestBody::read(large_body.clone().into(), &pool).await;
+        let refused = read_body(large_body.clone()).await;
         assert_eq!(refused.err().map(|error| error.code), Some(ErrorCode::Overloaded));
-        assert!(RequestBody::read("{}".into(), &pool).await.is_ok());
+        assert!(read_body("{}".into()).await.is_ok());
         bodies.pop();
-        assert!(RequestBody::read(large_body.into(), &pool).await.is_ok());
+        assert!(read_body(large_body).await.is_ok());
     }
 }

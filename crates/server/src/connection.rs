@@ -1,4 +1,4 @@
-//! Accepts connections and serves HTTP/1.1 on them.
+//! Accepts connections and serves HTTP/1.1 on them, over TLS if the node has credentials.
 
 use std::convert::Infallible;
 use std::io;
@@ -8,24 +8,39 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
-use axum::response::Response;
+use axum::body::HttpBody;
+use axum::response::{IntoResponse, Response};
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use raftsearch_model::{Error, ErrorCode};
 use raftsearch_node::Node;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
+use crate::authentication::Encrypted;
 use crate::body::BodyPool;
+use crate::config::{Security, ServerConfig};
+use crate::deadline::{ConnectionDeadline, ObservedStream};
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
+use crate::request_log::{REQUEST_ID, RequestLog};
+use crate::response::ApiError;
 use crate::routes::create_router;
 use crate::state::ServerState;
 
 const LISTEN_BACKLOG: u32 = 4096;
+/// The connections past the limit that are answered with `overloaded` at once. Further ones are just closed.
+const MAX_EXCESS_CONNECTIONS: usize = 256;
+/// The size of a connection's read buffer, which also bounds a request's headers.
+const MAX_BUFFER_BYTES: usize = 128 << 10;
+/// The first byte that a TLS client sends.
+const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// The pause after a failed `accept`, which usually means that the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long requests in progress may take once the server stops.
@@ -45,14 +60,21 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// output of `stop`.
 pub async fn serve<T>(
     listener: TcpListener,
+    config: ServerConfig,
     node: Node,
     recorder: MetricsRecorder,
     stop: impl Future<Output = T>,
 ) -> T {
-    let router = create_router(Arc::new(ServerState { node, recorder, bodies: BodyPool::new() }));
-    let server = Arc::new(HttpServer { router, metrics: RequestMetrics::new() });
-    // Each connection holds a receiver until it has no request in progress.
-    let stop_sender = watch::Sender::new(());
+    let state = Arc::new(ServerState { config, node, recorder, bodies: BodyPool::new() });
+    let server = Arc::new(HttpServer {
+        router: create_router(state.clone()),
+        connections: Semaphore::new(state.config.max_connections),
+        excess_connections: Semaphore::new(MAX_EXCESS_CONNECTIONS),
+        stop_sender: watch::Sender::new(false),
+        metrics: RequestMetrics::new(),
+        log: RequestLog::new(),
+        state,
+    });
     let mut stop = pin!(stop);
     let output = loop {
         let accepted = tokio::select! {
@@ -61,7 +83,7 @@ pub async fn serve<T>(
             accepted = listener.accept() => accepted,
         };
         match accepted {
-            Ok((stream, _)) => drop(tokio::spawn(server.clone().serve_connection(stream, stop_sender.subscribe()))),
+            Ok((stream, _)) => drop(tokio::spawn(server.clone().serve_connection(stream))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -69,56 +91,119 @@ pub async fn serve<T>(
         }
     };
     drop(listener);
-    stop_sender.send_replace(());
-    if tokio::time::timeout(SHUTDOWN_TIMEOUT, stop_sender.closed()).await.is_err() {
+    server.stop_sender.send_replace(true);
+    if timeout(SHUTDOWN_TIMEOUT, server.stop_sender.closed()).await.is_err() {
         tracing::warn!("HTTP requests are still in progress {SHUTDOWN_TIMEOUT:?} after the stop");
     }
     output
 }
 
 struct HttpServer {
+    state: Arc<ServerState>,
     router: Router,
+    connections: Semaphore,
+    excess_connections: Semaphore,
+    /// Each connection holds a receiver while it may have a request in progress.
+    stop_sender: watch::Sender<bool>,
     metrics: RequestMetrics,
+    log: RequestLog,
+}
+
+/// What a request needs to know of its connection.
+struct ConnectionState {
+    is_encrypted: bool,
+    is_excess: bool,
+    deadline: ConnectionDeadline,
 }
 
 impl HttpServer {
-    async fn serve_connection(self: Arc<Self>, mut stream: TcpStream, stop: watch::Receiver<()>) {
-        // A failure means that the client is already gone, which the first read reports.
-        let _ = stream.set_nodelay(true);
-        if let Err(error) = self.serve_requests(&mut stream, stop).await {
+    async fn serve_connection(self: Arc<Self>, mut stream: TcpStream) {
+        let client_timeout = self.state.config.client_timeout;
+        let result = if let Ok(_permit) = self.connections.try_acquire() {
+            self.serve_stream(&mut stream, false).await
+        } else if let Ok(_permit) = self.excess_connections.try_acquire() {
+            timeout(client_timeout, self.serve_stream(&mut stream, true)).await.unwrap_or(Ok(()))
+        } else {
+            Err(io::Error::other("there are too many connections"))
+        };
+        if let Err(error) = result {
             tracing::debug!(%error, "an HTTP connection failed");
         }
-        // The outcome does not matter: the connection is closed in any case.
-        let _ = tokio::time::timeout(LINGER_TIMEOUT, discard_input(stream)).await;
+    }
+
+    async fn serve_stream(&self, stream: &mut TcpStream, is_excess: bool) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let ServerConfig { security, client_timeout, .. } = &self.state.config;
+        let mut connection =
+            ConnectionState { is_encrypted: false, is_excess, deadline: ConnectionDeadline::new(*client_timeout) };
+        // The same port serves health probes without TLS, and tells other plain clients what is wrong.
+        if let Security::Credentials { tls, .. } = security
+            && timeout(*client_timeout, peek_byte(stream)).await?? == TLS_HANDSHAKE_RECORD
+        {
+            let mut tls_stream =
+                timeout(*client_timeout, TlsAcceptor::from(tls.clone()).accept(&mut *stream)).await??;
+            connection.is_encrypted = true;
+            self.serve_requests(&mut tls_stream, connection).await?;
+        } else {
+            self.serve_requests(stream, connection).await?;
+        }
+        timeout(LINGER_TIMEOUT, discard_input(stream)).await?
     }
 
     async fn serve_requests(
-        self: Arc<Self>,
-        stream: &mut TcpStream,
-        mut stop: watch::Receiver<()>,
-    ) -> hyper::Result<()> {
-        let service = service_fn(move |request| self.clone().handle_request(request));
-        let mut connection = pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        state: ConnectionState,
+    ) -> io::Result<()> {
+        let mut stop = self.stop_sender.subscribe();
+        let stream = TokioIo::new(ObservedStream { stream, deadline: &state.deadline });
+        let service = service_fn(|request| self.handle_request(request, &state));
+        let mut connection =
+            pin!(http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(stream, service));
         tokio::select! {
             biased;
-            result = &mut connection => return result,
-            _ = stop.changed() => connection.as_mut().graceful_shutdown(),
+            result = &mut connection => return result.map_err(io::Error::other),
+            () = state.deadline.wait_until_expired() => return Err(io::ErrorKind::TimedOut.into()),
+            _ = stop.wait_for(|is_stopping| *is_stopping) => connection.as_mut().graceful_shutdown(),
         }
-        connection.await
+        connection.await.map_err(io::Error::other)
     }
 
-    async fn handle_request(self: Arc<Self>, request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn handle_request(
+        &self,
+        mut request: Request<Incoming>,
+        connection: &ConnectionState,
+    ) -> Result<Response, Infallible> {
         let start = Instant::now();
-        let metrics = self.metrics.select_operation(request.method(), request.uri().path());
-        let Ok(response) = self.router.clone().call(request).await;
-        metrics.record(response.status(), start.elapsed());
+        connection.deadline.begin_request();
+        let (id, method, uri) =
+            (self.log.assign_id(request.headers()), request.method().clone(), request.uri().clone());
+        if connection.is_encrypted {
+            request.extensions_mut().insert(Encrypted);
+        }
+        let mut response = if connection.is_excess {
+            let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
+            ApiError::with_unread_body(Error::new(ErrorCode::Overloaded, message)).into_response()
+        } else {
+            self.router.clone().call(request).await?
+        };
+        let elapsed = start.elapsed();
+        self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
+        self.log.record(&id, &method, &uri, &response, elapsed);
+        response.headers_mut().insert(REQUEST_ID, id);
+        connection.deadline.begin_response(response.body().size_hint().lower() as usize);
         Ok(response)
     }
 }
 
+async fn peek_byte(stream: &TcpStream) -> io::Result<u8> {
+    let mut byte = [0];
+    stream.peek(&mut byte).await.map(|_| byte[0])
+}
+
 /// Reads until the client closes its side. Closing a socket with unread input resets the connection, and a client that
 /// is still sending a refused body would then never see the error response.
-async fn discard_input(mut stream: TcpStream) -> io::Result<u64> {
+async fn discard_input(stream: &mut TcpStream) -> io::Result<()> {
     stream.shutdown().await?;
-    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    tokio::io::copy(stream, &mut tokio::io::sink()).await.map(drop)
 }

@@ -1,21 +1,28 @@
-//! The HTTP interface of a node: routes, JSON errors, limits, metrics and the OpenAPI document.
+//! The HTTP interface of a node: routes, JSON errors, access control, limits, metrics and the OpenAPI document.
 //!
 //! Invariants:
 //! - Every error response to a well-formed HTTP request has the JSON form of [`raftsearch_model::Error`].
 //! - A body is parsed as JSON whatever its `Content-Type`. A large one is parsed off the async workers.
 //! - The bodies that are in progress have a bounded total size.
+//! - Every route under `/v1` authenticates its caller before it reads the body, and authorizes it before it acts.
 //! - Each route is declared once, so the router and the OpenAPI document cannot differ.
 //!
 //! This crate is not simulated, so it uses Tokio directly.
 
+mod authentication;
+mod authorization;
 mod body;
+mod config;
 mod connection;
+mod deadline;
 mod extract;
 mod monitoring;
+mod request_log;
 mod response;
 mod routes;
 mod state;
 
+pub use config::{Security, ServerConfig};
 pub use connection::{bind_listener, serve};
 pub use monitoring::MetricsRecorder;
 pub use routes::generate_openapi;

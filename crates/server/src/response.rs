@@ -1,12 +1,14 @@
 //! JSON responses.
 
 use axum::body::Body;
-use axum::http::header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, ErrorResponseJson, SuccessJson};
 use raftsearch_model::{Error, ErrorCode};
 use serde::Serialize;
+
+use crate::request_log::LogEntry;
 
 /// What a handler returns.
 pub(crate) type ApiResult = Result<JsonBody, ApiError>;
@@ -54,10 +56,17 @@ impl From<Error> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = self.error.code;
+        let log_entry = (code.get_http_status() >= 500).then(|| LogEntry::Failure(format!("{code}: {}", self.error)));
         let mut response = JsonBody::encode(&ErrorResponseJson::from(self.error)).into_response();
         *response.status_mut() = StatusCode::from_u16(code.get_http_status()).expect("each code has a valid status");
         if code == ErrorCode::Overloaded {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if code == ErrorCode::Unauthenticated {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if let Some(entry) = log_entry {
+            response.extensions_mut().insert(entry);
         }
         if self.closes_connection {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

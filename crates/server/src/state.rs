@@ -6,12 +6,14 @@ use axum::extract::State;
 use raftsearch_node::Node;
 
 use crate::body::BodyPool;
+use crate::config::ServerConfig;
 use crate::monitoring::MetricsRecorder;
 
 /// The extractor of the [`ServerState`].
 pub(crate) type SharedState = State<Arc<ServerState>>;
 
 pub(crate) struct ServerState {
+    pub config: ServerConfig,
     pub node: Node,
     pub recorder: MetricsRecorder,
     pub bodies: BodyPool,

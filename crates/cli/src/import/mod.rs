@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use raftsearch_model::json;
+use raftsearch_model::{WriteOptions, json};
 
 use self::mapping::Mapping;
 use self::report::{Report, ReportArguments};
@@ -60,7 +60,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return print_lines(rows, &mapping);
     }
     // A wrong URL or name is reported at once, not after the retries that a running import deserves.
-    arguments.connection.create_client(Duration::ZERO)?.get_shards(&collection, false).await?;
+    arguments
+        .connection
+        .create_client(Duration::ZERO)?
+        .open_collection(&collection)
+        .write_bulk(&[], &WriteOptions::default())
+        .await?;
     let client = arguments.connection.create_client(Duration::from_secs(arguments.retry_timeout.into()))?;
     let mut report = Report::open(arguments.report, &collection, &file, mapping.no_overwrite, progress_bar)?;
     let batches = batch::read_batches(rows, mapping, report.get_row_count(), arguments.batch_size as usize);

@@ -4,6 +4,7 @@
 //! bytes and the types of this crate, and borrow instead of copying where they can. A request with an unknown field is
 //! refused; a response with one is accepted. In a request, `null` means the same as an absent field.
 
+mod access;
 mod cluster;
 mod document;
 mod error;
@@ -15,6 +16,7 @@ mod value;
 mod vector;
 mod write;
 
+pub use access::*;
 pub use cluster::*;
 pub use document::*;
 pub use error::*;

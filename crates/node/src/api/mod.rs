@@ -3,6 +3,7 @@
 mod cluster;
 mod collections;
 mod documents;
+mod keys;
 
 use std::future::Future;
 use std::sync::Arc;

@@ -2,10 +2,11 @@
 
 use axum::extract::State;
 use raftsearch_model::json::{self, CollectionJson, CollectionListJson, ShardListJson, SuccessJson};
-use raftsearch_model::{CollectionInfo, CollectionRequest, check_collection_name};
+use raftsearch_model::{Action, CollectionInfo, CollectionRequest, check_collection_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters};
 use crate::response::{ApiResult, JsonBody};
@@ -29,8 +30,10 @@ pub(super) struct ShardsQuery {
 /// Lists the names of all collections.
 #[utoipa::path(get, path = "/v1/collections", tag = "collections",
     responses((status = 200, description = "The names.", body = CollectionListJson)))]
-pub(super) async fn list_collections(State(state): SharedState) -> ApiResult {
-    Ok(JsonBody::encode(&CollectionListJson { collections: state.node.list_collections().await? }))
+pub(super) async fn list_collections(State(state): SharedState, caller: Caller) -> ApiResult {
+    let mut collections = state.node.list_collections().await?;
+    collections.retain(|name| caller.may_access_collection(name));
+    Ok(JsonBody::encode(&CollectionListJson { collections }))
 }
 
 /// Creates a collection, and returns once every shard accepts writes. Repeating it with equal settings succeeds.
@@ -39,9 +42,11 @@ pub(super) async fn list_collections(State(state): SharedState) -> ApiResult {
     responses((status = 200, description = "The settings, with all defaults resolved.", body = CollectionJson)))]
 pub(super) async fn create_collection(
     State(state): SharedState,
+    caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     mut body: RequestBody,
 ) -> ApiResult {
+    caller.authorize_collection(&[Action::Admin], &collection)?;
     check_collection_name(&collection)?;
     let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     request.check()?;
@@ -54,8 +59,10 @@ pub(super) async fn create_collection(
     responses((status = 200, description = "The collection.", body = CollectionJson)))]
 pub(super) async fn get_collection(
     State(state): SharedState,
+    caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
+    caller.authorize_collection(INSPECTION, &collection)?;
     let CollectionInfo { settings, document_count } = state.node.get_collection(&collection).await?;
     Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: Some(document_count) }))
 }
@@ -65,8 +72,10 @@ pub(super) async fn get_collection(
     responses((status = 200, description = "No node serves the collection any more.", body = SuccessJson)))]
 pub(super) async fn drop_collection(
     State(state): SharedState,
+    caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
+    caller.authorize_collection(&[Action::Admin], &collection)?;
     state.node.drop_collection(&collection).await?;
     Ok(JsonBody::encode_success())
 }
@@ -77,8 +86,10 @@ pub(super) async fn drop_collection(
     responses((status = 200, description = "The shards.", body = ShardListJson)))]
 pub(super) async fn get_shards(
     State(state): SharedState,
+    caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<ShardsQuery>,
 ) -> ApiResult {
+    caller.authorize_collection(INSPECTION, &collection)?;
     Ok(JsonBody::encode(&ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
 }

@@ -7,11 +7,12 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
-use raftsearch_model::{Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
+use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::collections::CollectionPath;
+use crate::authorization::Caller;
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, parse_write_options};
 use crate::response::{ApiError, ApiResult, JsonBody};
@@ -69,7 +70,7 @@ struct IdempotencyHeader {
     idempotency_key: Option<String>,
 }
 
-/// Everything about a single write except its change.
+/// Everything about a single write except its change. Extracting it authorizes the write.
 pub(super) struct WriteTarget {
     collection: String,
     key: DocumentKey,
@@ -81,9 +82,12 @@ impl FromRequestParts<Arc<ServerState>> for WriteTarget {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> Result<Self, ApiError> {
+        let caller = Caller::from_request_parts(parts, state).await?;
         let PathParameters(DocumentPath { collection, id }) = PathParameters::from_request_parts(parts, state).await?;
         let QueryParameters::<WriteQuery>(query) = QueryParameters::from_request_parts(parts, state).await?;
         let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
+        caller.authorize_collection(&[Action::Write], &collection)?;
+        caller.authorize_tenant(&key.tenant)?;
         let options = parse_write_options(query.timeout_ms, &parts.headers)?;
         Ok(Self { collection, key, if_version: query.if_version, options })
     }
@@ -131,12 +135,22 @@ pub(super) async fn delete_document(State(state): SharedState, target: WriteTarg
     responses((status = 200, description = "The current version.", body = DocumentJson)))]
 pub(super) async fn get_document(
     State(state): SharedState,
+    caller: Caller,
     PathParameters(DocumentPath { collection, id }): PathParameters<DocumentPath>,
     QueryParameters(query): QueryParameters<ReadQuery>,
 ) -> ApiResult {
+    caller.authorize_collection(&[Action::Search], &collection)?;
     let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
     let timeout = query.timeout_ms.map_or(Ok(DEFAULT_READ_TIMEOUT), json::parse_timeout)?;
-    Ok(JsonBody(json::encode_document(&state.node.get_document(&collection, key, timeout).await?)))
+    caller.authorize_tenant(&key.tenant)?;
+    // A document that the key's filter hides looks exactly like an absent one.
+    let not_found =
+        Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
+    match state.node.get_document(&collection, key, timeout).await {
+        Ok(document) if caller.may_read(&document) => Ok(JsonBody(json::encode_document(&document))),
+        Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
+        _ => Err(not_found.into()),
+    }
 }
 
 /// Applies one operation for each line of a JSON Lines body.
@@ -148,16 +162,20 @@ pub(super) async fn get_document(
     responses((status = 200, description = "The outcome of each line.", body = BulkResponseJson)))]
 pub(super) async fn write_bulk(
     State(state): SharedState,
+    caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<BulkQuery>,
     headers: HeaderMap,
     mut body: RequestBody,
 ) -> ApiResult {
-    let options = parse_write_options(query.timeout_ms, &headers)?;
+    caller.authorize_collection(&[Action::Write], &collection)?;
+    let options = caller.isolate_bulk_options(parse_write_options(query.timeout_ms, &headers)?);
     let lines = body.parse(&state.bodies, json::decode_bulk_request).await?;
     let mut operations = Vec::with_capacity(lines.len());
+    let mut accept_operation =
+        |operation: Operation| caller.authorize_tenant(&operation.key.tenant).map(|()| operations.push(operation));
     let line_errors: Vec<Option<Error>> =
-        lines.into_iter().map(|line| line.map(|operation| operations.push(operation)).err()).collect();
+        lines.into_iter().map(|line| line.and_then(&mut accept_operation).err()).collect();
     let outcomes = state.node.write_bulk(&collection, operations, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());

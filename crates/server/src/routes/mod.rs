@@ -3,6 +3,7 @@
 mod cluster;
 mod collections;
 mod documents;
+mod keys;
 mod search;
 mod system;
 
@@ -13,6 +14,7 @@ use axum::http::{Method, StatusCode, Uri};
 use raftsearch_model::json::ErrorResponseJson;
 use raftsearch_model::{Error, ErrorCode};
 use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -39,6 +41,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(system::get_openapi))
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::drain_node))
+        .routes(routes!(keys::create_key, keys::list_keys))
+        .routes(routes!(keys::revoke_key))
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))
         .routes(routes!(collections::get_shards))
@@ -57,6 +61,10 @@ pub fn generate_openapi() -> utoipa::openapi::OpenApi {
     let mut document = declare_routes().into_openapi();
     let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorResponse"))).build();
     let error = ResponseBuilder::new().description("An error.").content("application/json", content).build();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("api_key", scheme);
+    // The empty requirement stands for a cluster without credentials.
+    document.security = Some(vec![SecurityRequirement::new("api_key", [""; 0]), SecurityRequirement::default()]);
     for path in document.paths.paths.values_mut() {
         let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
         for operation in operations.into_iter().flatten() {

@@ -8,7 +8,8 @@ use axum::response::IntoResponse;
 use raftsearch_model::json::{self, SuccessJson};
 use raftsearch_model::{Error, ErrorCode};
 
-use crate::response::{ApiResult, JsonBody};
+use crate::authorization::{Caller, INSPECTION};
+use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::SharedState;
 
 /// Succeeds while the process is up.
@@ -31,9 +32,10 @@ pub(super) async fn get_readiness(State(state): SharedState) -> ApiResult {
 /// Returns the node's metrics in the Prometheus text format.
 #[utoipa::path(get, path = "/metrics", tag = "system",
     responses((status = 200, description = "The metrics.", body = String, content_type = "text/plain")))]
-pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+pub(super) async fn get_metrics(State(state): SharedState, caller: Caller) -> Result<impl IntoResponse, ApiError> {
+    caller.authorize_cluster(INSPECTION)?;
     let text = tokio::task::spawn_blocking(move || state.recorder.render()).await.unwrap_or_default();
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
 /// Returns this OpenAPI document.

@@ -1,0 +1,85 @@
+//! `raftsearch node`.
+
+mod arguments;
+mod settings_file;
+
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use raftsearch_credentials::Credentials;
+use raftsearch_node::{Node, StopReason};
+use raftsearch_runtime::system::create_runtime;
+use raftsearch_server::MetricsRecorder;
+use tracing_subscriber::EnvFilter;
+
+pub use self::arguments::Arguments;
+use self::arguments::LogFormat;
+pub use self::settings_file::apply_settings_file;
+use crate::signals::StopSignals;
+
+/// How long the transfer of leaderships may delay the exit. Every acknowledged write is already on disk.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let credentials = arguments.credentials.as_ref().map(Credentials::new);
+    let server_config = arguments.create_server_config(credentials.as_ref())?;
+    let node_config = arguments.create_node_config()?;
+    let mut runtime = create_runtime();
+    if let Some(credentials) = &credentials {
+        runtime.network = Arc::new(credentials.load_peer_network()?);
+    }
+
+    initialize_logging(arguments.log_format);
+    if let Err(error) = raftsearch_launcher::raise_file_limit() {
+        tracing::warn!(%error, "cannot raise the limit of open files");
+    }
+    let recorder = MetricsRecorder::install()?;
+    let mut signals = StopSignals::install()?;
+    let (id, http_address) = (node_config.id, arguments.http_addr);
+    let listener = raftsearch_server::bind_listener(http_address)
+        .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
+    let node = Node::start(runtime, node_config).await?;
+    tracing::info!(id, %http_address, "the node has started");
+
+    let stop = async {
+        tokio::select! {
+            () = signals.wait() => None,
+            reason = node.wait_until_stopped() => Some(reason),
+        }
+    };
+    let reason = raftsearch_server::serve(listener, server_config, node.clone(), recorder, stop).await;
+    if tokio::time::timeout(SHUTDOWN_TIMEOUT, node.shutdown()).await.is_err() {
+        tracing::warn!("the shutdown has not finished after {SHUTDOWN_TIMEOUT:?}; exiting without it");
+    }
+    match reason {
+        None => tracing::info!("the node has stopped after a signal"),
+        Some(StopReason::Removed) => tracing::info!("the node has left the cluster"),
+        Some(StopReason::DiskRejected) => return Err(restart_process()),
+        Some(StopReason::Failed(message)) => bail!(message),
+    }
+    Ok(())
+}
+
+/// Replaces the process with a new one that has the same id and arguments. Returns only if that fails.
+fn restart_process() -> anyhow::Error {
+    tracing::warn!("restarting, because a peer has proved that the data directory was rolled back");
+    let error = match std::env::current_exe() {
+        Ok(binary) => Command::new(binary).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    };
+    anyhow::Error::new(error).context("cannot restart the node; start it again with the same arguments")
+}
+
+/// Logs to the standard error, at the levels that `RUST_LOG` gives.
+fn initialize_logging(format: LogFormat) {
+    let filter = EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env_lossy();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+}

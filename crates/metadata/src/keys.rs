@@ -1,0 +1,52 @@
+//! Stores and revokes API keys.
+
+use std::sync::Arc;
+
+use raftsearch_model::limits::{MAX_KEYS, check_limit};
+use raftsearch_model::{ApiKey, Error, ErrorCode, LogIndex, Result};
+
+use crate::{ClusterState, Outcome};
+
+impl ClusterState {
+    /// Stores `key`. A proposal from before the last revocation is outdated: it might bring a revoked key back.
+    pub(crate) fn create_key(&mut self, key: ApiKey, base_index: LogIndex) -> Result<Outcome> {
+        if self.api_keys.contains_key(&key.id) {
+            return Ok(Outcome::Done);
+        }
+        if base_index < self.last_revocation_index {
+            return Ok(Outcome::Outdated);
+        }
+        check_limit("the number of API keys", self.api_keys.len() + 1, MAX_KEYS)?;
+        Arc::make_mut(&mut self.api_keys).insert(key.id.clone(), Arc::new(key));
+        Ok(Outcome::Done)
+    }
+
+    pub(crate) fn revoke_key(&mut self, id: &str, index: LogIndex) {
+        if Arc::make_mut(&mut self.api_keys).remove(id).is_some() {
+            self.last_revocation_index = index;
+        }
+    }
+
+    /// Fails unless the key `id` exists.
+    pub fn check_key_exists(&self, id: &str) -> Result<()> {
+        let create_error = || Error::new(ErrorCode::NotFound, format!("the API key \"{id:.64}\" does not exist"));
+        self.api_keys.contains_key(id).then_some(()).ok_or_else(create_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Command;
+
+    #[test]
+    fn late_duplicate_does_not_restore_a_revoked_key() {
+        let key = ApiKey { id: "a".to_owned(), secret_hash: [0; 32], grant: Default::default() };
+        let creation = Command::CreateKey { key: Box::new(key), base_index: 0 };
+        let mut state = ClusterState::default();
+        assert_eq!(state.apply_command(1, creation.clone()), Ok(Outcome::Done));
+        assert_eq!(state.apply_command(2, Command::RevokeKey("a".to_owned())), Ok(Outcome::Done));
+        assert_eq!(state.apply_command(3, creation), Ok(Outcome::Outdated));
+        assert!(state.api_keys.is_empty());
+    }
+}

@@ -1,0 +1,91 @@
+//! API keys and what they allow.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::limits::{MAX_KEY_BYTES, check_limit};
+use crate::{Error, Filter, Result, check_collection_name};
+
+/// A kind of request. No action implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Search and read documents.
+    Search,
+    /// Write and delete documents.
+    Write,
+    /// Read the state of nodes, collections and shards, and the metrics.
+    Monitor,
+    /// Create, describe and drop collections. Without a list of collections, also manage nodes, aliases and keys.
+    Admin,
+}
+
+impl fmt::Display for Action {
+    /// Writes the action as it appears in JSON.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// What an API key allows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// A description for people.
+    pub name: String,
+    /// The allowed actions.
+    pub actions: Vec<Action>,
+    /// The names that requests may use for their collection, or `None` for all.
+    pub collections: Option<Vec<String>>,
+    /// The tenants, or `None` for all.
+    pub tenants: Option<Vec<String>>,
+    /// A filter that every document which the key reads must match.
+    pub filter: Option<Filter>,
+    /// The Unix time, in seconds, from which the key is refused.
+    pub expires_at: Option<u64>,
+}
+
+impl Grant {
+    /// Checks that every restriction can be enforced on every action.
+    pub fn check(&self) -> Result<()> {
+        let size = postcard::to_stdvec(self).expect("a grant has a known length").len();
+        check_limit("the byte size of the key's settings", size, MAX_KEY_BYTES)?;
+        let lists = [
+            ("actions", self.actions.is_empty()),
+            ("collections", self.collections.as_ref().is_some_and(Vec::is_empty)),
+            ("tenants", self.tenants.as_ref().is_some_and(Vec::is_empty)),
+        ];
+        if let Some((field, _)) = lists.iter().find(|(_, is_empty)| *is_empty) {
+            return Err(Error::invalid_request(format!("`{field}` is [], so the key would allow nothing")));
+        }
+        self.collections.iter().flatten().try_for_each(|name| check_collection_name(name))?;
+        if self.tenants.iter().flatten().any(String::is_empty) {
+            return Err(Error::invalid_request("`tenants` contains \"\", but a tenant must not be empty"));
+        }
+        if self.filter.is_some() && self.actions.iter().any(|&action| action != Action::Search) {
+            return Err(Error::invalid_request("a key with `filter` may have only the action `search`"));
+        }
+        if self.tenants.is_some() && self.actions.iter().any(|action| matches!(action, Action::Monitor | Action::Admin))
+        {
+            return Err(Error::invalid_request("a key with `tenants` may have only the actions `search` and `write`"));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the key has expired at `unix_seconds`.
+    pub fn has_expired(&self, unix_seconds: u64) -> bool {
+        self.expires_at.is_some_and(|expiry| expiry <= unix_seconds)
+    }
+}
+
+/// A stored API key. Its secret is not stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ApiKey {
+    /// The public id, which is also part of the secret.
+    pub id: String,
+    /// The SHA-256 hash of the secret.
+    pub secret_hash: [u8; 32],
+    /// What the key allows.
+    pub grant: Grant,
+}

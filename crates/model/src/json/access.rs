@@ -1,0 +1,70 @@
+//! The JSON forms of API keys.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::filter::{decode_filter, format_filter};
+use super::parse::decode;
+use crate::{Action, ApiKey, Grant, Result};
+
+/// What a new API key allows.
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = KeyRequest)]
+pub struct KeyRequestJson<'a> {
+    /// A description for people.
+    name: Option<String>,
+    actions: Vec<Action>,
+    /// The names that requests may use for their collection; by default all.
+    collections: Option<Vec<String>>,
+    /// The tenants; by default all.
+    tenants: Option<Vec<String>>,
+    /// A filter that every document which the key reads must match.
+    #[serde(borrow)]
+    #[schema(value_type = Option<Object>)]
+    filter: Option<&'a RawValue>,
+    /// The Unix time, in seconds, from which the key is refused; by default never.
+    expires_at: Option<u64>,
+}
+
+/// Decodes the body that creates an API key.
+pub fn decode_grant(body: &[u8]) -> Result<Grant> {
+    let KeyRequestJson { name, actions, collections, tenants, filter, expires_at } = decode(body)?;
+    let filter = filter.map(|filter| decode_filter(filter.get())).transpose()?;
+    Ok(Grant { name: name.unwrap_or_default(), actions, collections, tenants, filter, expires_at })
+}
+
+/// An API key.
+#[derive(Serialize, ToSchema)]
+#[schema(as = Key)]
+pub struct KeyJson {
+    id: String,
+    /// The secret for the header `Authorization: Bearer SECRET`. Only the response to the creation has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    secret: Option<String>,
+    name: String,
+    actions: Vec<Action>,
+    collections: Option<Vec<String>>,
+    tenants: Option<Vec<String>>,
+    filter: Option<Value>,
+    expires_at: Option<u64>,
+}
+
+impl KeyJson {
+    /// Describes `key`.
+    pub fn new(key: &ApiKey, secret: Option<String>) -> Self {
+        let Grant { name, actions, collections, tenants, filter, expires_at } = key.grant.clone();
+        let filter = filter.as_ref().map(format_filter);
+        Self { id: key.id.clone(), secret, name, actions, collections, tenants, filter, expires_at }
+    }
+}
+
+/// All API keys.
+#[derive(Serialize, ToSchema)]
+#[schema(as = KeyList)]
+pub struct KeyListJson {
+    /// The keys, in ascending order of id.
+    pub keys: Vec<KeyJson>,
+}

@@ -1,0 +1,55 @@
+//! Stores, finds and revokes API keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_metadata::{Command, Outcome};
+use raftsearch_model::{ApiKey, Result};
+
+use super::{ADMINISTRATION_TIMEOUT, Access};
+use crate::Node;
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// Stores `key`, whose id must be new.
+    pub async fn create_key(&self, key: &ApiKey) -> Result<()> {
+        key.grant.check()?;
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        loop {
+            let base_index = context.member.catalog.get_state().index;
+            let command = Command::CreateKey { key: Box::new(key.clone()), base_index };
+            if context.member.propose_command(command, context.deadline).await? == Outcome::Done {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the key `id` from the local metadata. Only an unknown id is checked against the metadata group, so that
+    /// a new key works at once on every node, and known keys work while that group has no majority.
+    pub async fn find_key(&self, id: &str) -> Result<Option<Arc<ApiKey>>> {
+        let context = self.begin_request(Access::Read, LOOKUP_TIMEOUT).await?;
+        let find_locally = || context.member.catalog.snapshot.load().state.api_keys.get(id).cloned();
+        // Until the node is ready, its metadata may still hold keys that were revoked while it was down.
+        if let Some(key) = find_locally().filter(|_| self.is_ready()) {
+            return Ok(Some(key));
+        }
+        context.sync_catalog().await?;
+        Ok(find_locally())
+    }
+
+    /// Returns all keys, in ascending order of id.
+    pub async fn list_keys(&self) -> Result<Vec<Arc<ApiKey>>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        Ok(context.member.catalog.get_state().api_keys.values().cloned().collect())
+    }
+
+    /// Deletes the key `id`. Each other node refuses it once it has applied the change.
+    pub async fn revoke_key(&self, id: &str) -> Result<()> {
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        context.member.catalog.get_state().check_key_exists(id)?;
+        context.member.propose_command(Command::RevokeKey(id.to_owned()), context.deadline).await.map(drop)
+    }
+}

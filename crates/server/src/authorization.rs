@@ -1,0 +1,103 @@
+//! Decides what a caller may do.
+
+use std::sync::Arc;
+
+use raftsearch_columns::{CompiledFilter, ParsedRow};
+use raftsearch_model::{
+    Action, ApiKey, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
+};
+
+/// The actions that may read the state of nodes and collections.
+pub(crate) const INSPECTION: &[Action] = &[Action::Monitor, Action::Admin];
+
+/// The authenticated sender of a request. Every handler of `/v1` extracts it first, before the body is read.
+pub(crate) enum Caller {
+    /// The holder of the admin key, or anyone if the node has no credentials.
+    Unrestricted,
+    Key(Arc<ApiKey>),
+}
+
+fn check_permission(is_allowed: bool, subject: std::fmt::Arguments<'_>) -> Result<()> {
+    is_allowed
+        .then_some(())
+        .ok_or_else(|| Error::new(ErrorCode::Forbidden, format!("the API key does not allow {subject}")))
+}
+
+fn is_in_scope(scope: Option<&Vec<String>>, name: &str) -> bool {
+    scope.is_none_or(|names| names.iter().any(|allowed| allowed == name))
+}
+
+impl Caller {
+    fn get_grant(&self) -> Option<&Grant> {
+        match self {
+            Self::Unrestricted => None,
+            Self::Key(key) => Some(&key.grant),
+        }
+    }
+
+    fn get_collections(&self) -> Option<&Vec<String>> {
+        self.get_grant()?.collections.as_ref()
+    }
+
+    fn get_tenants(&self) -> Option<&Vec<String>> {
+        self.get_grant()?.tenants.as_ref()
+    }
+
+    fn get_filter(&self) -> Option<&Filter> {
+        self.get_grant()?.filter.as_ref()
+    }
+
+    pub fn may_access_collection(&self, collection: &str) -> bool {
+        is_in_scope(self.get_collections(), collection)
+    }
+
+    fn check_actions(&self, actions: &[Action]) -> Result<()> {
+        let is_allowed =
+            self.get_grant().is_none_or(|grant| actions.iter().any(|action| grant.actions.contains(action)));
+        check_permission(is_allowed, format_args!("the action `{}`", actions[0]))
+    }
+
+    /// Checks for one of `actions` on the whole cluster.
+    pub fn authorize_cluster(&self, actions: &[Action]) -> Result<()> {
+        self.check_actions(actions)?;
+        check_permission(self.get_collections().is_none(), format_args!("requests about the whole cluster"))
+    }
+
+    /// Checks for one of `actions` on `collection`. A request for documents must also check each tenant.
+    pub fn authorize_collection(&self, actions: &[Action], collection: &str) -> Result<()> {
+        self.check_actions(actions)?;
+        check_permission(self.may_access_collection(collection), format_args!("the collection \"{collection:.128}\""))
+    }
+
+    pub fn authorize_tenant(&self, tenant: &str) -> Result<()> {
+        check_permission(is_in_scope(self.get_tenants(), tenant), format_args!("`tenant` \"{tenant:.64}\""))
+    }
+
+    /// Checks the tenant of `request`, and adds the key's filter to it.
+    pub fn restrict_search(&self, mut request: SearchRequest) -> Result<SearchRequest> {
+        self.authorize_tenant(&request.tenant)?;
+        // Log positions advance with the writes of all tenants.
+        check_permission(
+            !request.include_positions || self.get_tenants().is_none(),
+            format_args!("`include_positions`"),
+        )?;
+        if let Some(filter) = self.get_filter() {
+            request.filter = Some(Filter::And([filter.clone()].into_iter().chain(request.filter).collect()));
+        }
+        Ok(request)
+    }
+
+    /// Returns whether `document` matches the key's filter.
+    pub fn may_read(&self, document: &Document) -> bool {
+        self.get_filter()
+            .is_none_or(|filter| ParsedRow::new(&document.content.metadata).matches(&CompiledFilter::new(filter)))
+    }
+
+    /// Makes the idempotency key of a tenant's bulk request private to its API key, because it spans a whole shard.
+    pub fn isolate_bulk_options(&self, mut options: WriteOptions) -> WriteOptions {
+        if let (Self::Key(key), Some(_)) = (self, self.get_tenants()) {
+            options.idempotency_key = options.idempotency_key.map(|text| format!("{}\n{text}", key.id));
+        }
+        options
+    }
+}

@@ -1,0 +1,34 @@
+//! The server's settings.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How the server protects and reports its requests.
+pub struct ServerConfig {
+    /// Who may send requests.
+    pub security: Security,
+    /// The client connections that are served at once.
+    pub max_connections: usize,
+    /// How long a client may take to finish a TLS handshake, to send a request's headers, to send its body, and to read
+    /// a response. A body gets one more second for each 64 KiB.
+    pub client_timeout: Duration,
+    /// A search that takes at least this long is logged.
+    pub slow_search_threshold: Duration,
+}
+
+/// Who may send requests.
+pub enum Security {
+    /// Any program on this machine, but no web page of another origin.
+    Loopback,
+    /// Any program that reaches the listener, but no web page of another origin.
+    Open,
+    /// The holders of API keys.
+    Credentials {
+        /// The server's certificate.
+        tls: Arc<rustls::ServerConfig>,
+        /// The secret that may do everything.
+        admin_key: String,
+        /// Whether keys are also accepted without TLS, from a proxy that has terminated it.
+        allows_plain_http: bool,
+    },
+}
