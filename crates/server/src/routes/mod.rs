@@ -2,6 +2,7 @@
 
 mod cluster;
 mod collections;
+mod console;
 mod documents;
 mod keys;
 mod search;
@@ -53,7 +54,11 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
 }
 
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
-    Router::from(declare_routes()).fallback(refuse_path).method_not_allowed_fallback(refuse_method).with_state(state)
+    Router::from(declare_routes())
+        .merge(console::create_console_router())
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .with_state(state)
 }
 
 /// Returns the OpenAPI document of all routes.
