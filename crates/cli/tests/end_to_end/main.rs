@@ -1,5 +1,6 @@
 //! Tests of the public interface against real `raftsearch` processes, with plain HTTP and JSON.
 
+mod access;
 mod bad_input;
 mod bench;
 mod bulk;
@@ -11,6 +12,7 @@ mod faults;
 mod harness;
 mod import;
 mod membership;
+mod operation;
 mod ranking;
 mod relevance;
 mod search;

@@ -1,0 +1,210 @@
+//! TLS, API keys, and the protection of a node without credentials.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use reqwest::blocking::Client;
+use reqwest::{Certificate, Method};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::*;
+
+const TICKETS: &str = "/v1/collections/tickets";
+
+/// A cluster with credentials and the multi-tenant collection `tickets`.
+struct SecureCluster {
+    cluster: TestCluster,
+    credentials: TempDir,
+    https: Client,
+    admin_key: String,
+}
+
+impl SecureCluster {
+    fn start(node_count: usize) -> Self {
+        let credentials = tempfile::tempdir().unwrap();
+        let directory = credentials.path().to_str().unwrap();
+        run_command(&["create-credentials", directory]).unwrap();
+        let read_file = |name| std::fs::read_to_string(format!("{directory}/node/{name}")).unwrap();
+        let authority = Certificate::from_pem(read_file("ca.pem").as_bytes()).unwrap();
+        let cluster = Self {
+            cluster: TestCluster::start_with(node_count, |config| {
+                config.node_arguments = vec![format!("--credentials={directory}/node")];
+                config.environment = vec![("RUST_LOG".into(), "info,raftsearch_server=debug".into())];
+            }),
+            https: Client::builder().no_proxy().timeout(TIMEOUT).add_root_certificate(authority).build().unwrap(),
+            admin_key: read_file("admin-key").trim().to_owned(),
+            credentials,
+        };
+        cluster.send_as_admin(Method::PUT, TICKETS, json!({"dimensions": 2, "shards": 1, "multi_tenant": true}));
+        cluster
+    }
+
+    fn get_url(&self, node: u64) -> String {
+        format!("https://{}", self.cluster.get_http_address(node))
+    }
+
+    /// Sends a request to the last node.
+    fn send(&self, key: &str, method: Method, path: &str, body: impl ToString) -> Reply {
+        let url = self.get_url(self.cluster.list_nodes().len() as u64) + path;
+        send(self.https.request(method, url).bearer_auth(key).header("Idempotency-Key", "key").body(body.to_string()))
+    }
+
+    /// Sends a request that must succeed to the first node.
+    #[track_caller]
+    fn send_as_admin(&self, method: Method, path: &str, body: impl ToString) -> Value {
+        let request = self.https.request(method, self.get_url(1) + path);
+        send(request.bearer_auth(&self.admin_key).body(body.to_string())).expect_success()
+    }
+
+    fn create_key(&self, grant: Value) -> String {
+        self.send_as_admin(Method::POST, "/v1/keys", grant)["secret"].as_str().unwrap().to_owned()
+    }
+
+    fn load_tickets(&self) {
+        let tickets = [("acme", "1", "public"), ("acme", "2", "internal"), ("globex", "3", "public")];
+        let lines = tickets.map(|(tenant, id, visibility)| {
+            json!({"tenant": tenant, "id": id, "text": "ticket", "vector": [1, 0], "metadata": {"visibility": visibility}})
+        });
+        assert_eq!(self.send_as_admin(Method::POST, &format!("{TICKETS}/bulk"), format_lines(lines))["errors"], false);
+    }
+
+    /// Returns the method and a path of each route that is not public, with `tenant` wherever the URL takes one.
+    fn list_routes(&self, tenant: &str) -> Vec<(Method, String)> {
+        let document = self.send("", Method::GET, "/openapi.json", "").expect_success();
+        let mut routes = Vec::new();
+        for (template, operations) in document["paths"].as_object().unwrap() {
+            let path = template.replace("{collection}", "tickets").replace("{tenant}", tenant).replace("{id}", "3");
+            let query = if path.contains("/documents/") { format!("?tenant={tenant}") } else { String::new() };
+            let methods = operations.as_object().unwrap().keys().map(|method| method.to_uppercase().parse().unwrap());
+            routes.extend(methods.map(|method| (method, path.replace(['{', '}'], "") + &query)));
+        }
+        routes.retain(|(_, path)| !["/health", "/ready", "/openapi.json"].contains(&path.as_str()));
+        routes
+    }
+}
+
+#[test]
+fn every_route_needs_tls_and_a_key_that_allows_it() {
+    let cluster = SecureCluster::start(1);
+    let other_collection = json!({"actions": ["search", "write", "monitor", "admin"], "collections": ["articles"]});
+    let foreign_key = cluster.create_key(other_collection);
+    let wrong_secret = format!("{}x", &foreign_key[..foreign_key.len() - 1]);
+    for (method, path) in cluster.list_routes("acme") {
+        for key in ["", "rsk_unknown_key", &wrong_secret] {
+            cluster.send(key, method.clone(), &path, "{}").expect_error(401, "unauthenticated");
+        }
+        let plain_request = cluster.cluster.connect(1).build_request(method.clone(), &path);
+        send(plain_request.bearer_auth(&cluster.admin_key)).expect_error(401, "unauthenticated");
+        let reply = cluster.send(&foreign_key, method, &path, "{}");
+        assert!(reply.status == 403 || reply.body == json!({"collections": []}), "{path} gave {reply:?}");
+    }
+
+    let directory = cluster.credentials.path().join("node").display().to_string();
+    let options = [format!("--url={}", cluster.get_url(1)), format!("--api-key-file={directory}/admin-key")];
+    let status = ["status", &options[0], &options[1], &format!("--ca-file={directory}/ca.pem")];
+    assert!(run_command(&status).unwrap().contains("tickets"));
+    assert!(run_command(&status[..3]).unwrap_err().contains("certificate"));
+}
+
+#[test]
+fn tenant_key_reaches_no_other_tenant() {
+    let cluster = SecureCluster::start(1);
+    cluster.load_tickets();
+    let [acme, globex] = ["acme", "globex"]
+        .map(|tenant| cluster.create_key(json!({"actions": ["search", "write"], "tenants": [tenant]})));
+    for (method, path) in cluster.list_routes("globex") {
+        let body = match path.rsplit('/').next().unwrap() {
+            "bulk" => json!({"tenant": "globex", "id": "3"}),
+            "mget" => json!({"tenant": "globex", "ids": ["3"]}),
+            _ => json!({"tenant": "globex", "text": "ticket"}),
+        };
+        let reply = cluster.send(&acme, method, &path, body);
+        let is_refused = reply.status == 403 || reply.body["items"][0]["error"]["code"] == "forbidden";
+        assert!(is_refused || path == "/v1/collections", "{path} gave {reply:?}");
+    }
+
+    let search = |body: Value| cluster.send(&acme, Method::POST, &format!("{TICKETS}/search"), body);
+    assert_eq!(get_ids(&search(json!({"tenant": "acme", "text": "ticket"})).expect_success()), ["1", "2"]);
+    search(json!({"tenant": "acme", "text": "ticket", "include_positions": true})).expect_error(403, "forbidden");
+    // Both requests have the same idempotency key and go to the same shard.
+    for (key, tenant) in [(&acme, "acme"), (&globex, "globex")] {
+        let reply = cluster.send(key, Method::POST, &format!("{TICKETS}/bulk"), json!({"tenant": tenant, "id": "4"}));
+        assert_eq!(reply.expect_success()["items"][0]["result"], "created");
+    }
+}
+
+#[test]
+fn filter_of_a_key_hides_documents() {
+    let cluster = SecureCluster::start(1);
+    cluster.load_tickets();
+    let key = cluster.create_key(json!({"actions": ["search"], "filter": {"visibility": "public"}}));
+    let post = |route: &str, mut body: Value| {
+        body["tenant"] = json!("acme");
+        cluster.send(&key, Method::POST, &format!("{TICKETS}/{route}"), body)
+    };
+    assert_eq!(get_ids(&post("search", json!({"text": "ticket", "vector": [1, 0]})).expect_success()), ["1"]);
+    assert!(get_ids(&post("search", json!({"text": "ticket", "filter": {"visibility": "internal"}})).body).is_empty());
+
+    let path = format!("{TICKETS}/documents/2?tenant=acme");
+    cluster.send(&key, Method::GET, &path.replace("/2", "/1"), "").expect_success();
+    cluster.send(&key, Method::DELETE, &path, "").expect_error(403, "forbidden");
+    let hidden = cluster.send(&key, Method::GET, &path, "").expect_error(404, "not_found");
+    cluster.send_as_admin(Method::DELETE, &path, "");
+    assert_eq!(cluster.send(&key, Method::GET, &path, "").expect_error(404, "not_found"), hidden);
+
+    let writer = json!({"actions": ["write"], "filter": {"visibility": "public"}});
+    cluster.send(&cluster.admin_key, Method::POST, "/v1/keys", writer).expect_invalid("`filter`");
+}
+
+#[test]
+fn keys_work_on_every_node_until_they_expire_or_are_revoked() {
+    let mut cluster = SecureCluster::start(3);
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
+    let expiring_key = cluster.create_key(json!({"actions": ["monitor"], "expires_at": now + 10}));
+    let key = cluster.send_as_admin(Method::POST, "/v1/keys", json!({"name": "prometheus", "actions": ["monitor"]}));
+    let secret = key["secret"].as_str().unwrap();
+    cluster.send(secret, Method::GET, "/metrics", "").expect_success();
+    cluster.send(secret, Method::DELETE, TICKETS, "").expect_error(403, "forbidden");
+
+    cluster.cluster.stop_all().unwrap();
+    cluster.cluster.start_all().unwrap();
+    cluster.send(secret, Method::GET, "/v1/cluster", "").expect_success();
+    let listing = cluster.send_as_admin(Method::GET, "/v1/keys", "").to_string();
+    assert!(listing.contains("prometheus") && !listing.contains(secret), "{listing}");
+    cluster.send_as_admin(Method::DELETE, &format!("/v1/keys/{}", key["id"].as_str().unwrap()), "");
+    for secret in [secret, &expiring_key] {
+        wait_for("the key to be refused", || {
+            (cluster.send(secret, Method::GET, "/metrics", "").status == 401).then_some(())
+        });
+    }
+
+    let mut search_files = std::process::Command::new("grep");
+    search_files
+        .args(["-rqF", "-e", secret, "-e", &cluster.admin_key])
+        .arg(cluster.cluster.get_data_directory(1).join(".."));
+    assert_eq!(search_files.status().unwrap().code(), Some(1), "a data directory or a log holds a secret");
+}
+
+#[test]
+fn web_pages_of_other_origins_are_refused_without_credentials() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    let write = |name, value: &str| {
+        send(collection.build_request(Method::POST, "/bulk").header(name, value).body(r#"{"id": "1"}"#))
+    };
+    for (name, value) in [
+        ("Origin", "https://example.com"),
+        ("Origin", "http://127.0.0.1:1"),
+        ("Origin", "null"),
+        ("Sec-Fetch-Site", "cross-site"),
+        ("Host", "rebound.example.com:7701"),
+        ("Host", "127.0.0.1.example.com"),
+    ] {
+        write(name, value).expect_error(403, "forbidden");
+    }
+    collection.get("/documents/1").expect_error(404, "not_found");
+    for (name, value) in [("Origin", &*cluster.get_url(1)), ("Host", "localhost:7701"), ("Host", "[::1]:7701")] {
+        write(name, value).expect_success();
+    }
+    cluster.connect(1).post("/v1/keys", json!({"actions": ["search"]})).expect_invalid("--credentials");
+}
