@@ -44,7 +44,8 @@ impl RequestLog {
     pub fn record(&self, id: &HeaderValue, method: &Method, uri: &Uri, response: &Response, elapsed: Duration) {
         let (request_id, path) = (id.to_str().unwrap_or_default(), uri.path());
         let (status, elapsed_ms) = (response.status().as_u16(), elapsed.as_micros() as f64 / 1000.0);
-        match response.extensions().get().filter(|_| self.admit_line()) {
+        // A failed readiness probe is an expected answer.
+        match response.extensions().get().filter(|_| path != "/ready" && self.admit_line()) {
             Some(LogEntry::SlowSearch { tenant, description }) => {
                 tracing::warn!(request_id, path, status, elapsed_ms, tenant, description, "slow search");
             }
