@@ -1,0 +1,79 @@
+# Prometheus alerting rules for nodes that are scraped under the job `raftsearch`.
+groups:
+  - name: raftsearch
+    rules:
+      - alert: RaftsearchNodeDown
+        expr: up{job="raftsearch"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, so its shards have one replica fewer."
+      - alert: RaftsearchShardWithoutLeader
+        expr: raftsearch_raft_leaderless_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader, so their shards refuse writes."
+      - alert: RaftsearchShardHalted
+        expr: raftsearch_raft_halted_replicas > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have halted because their logs diverged."
+      - alert: RaftsearchDamagedReplica
+        expr: increase(raftsearch_raft_damaged_replicas_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data and rebuilds it from its peers. Check its disk."
+      - alert: RaftsearchFrequentElections
+        expr: sum(increase(raftsearch_raft_leader_timeouts_total[5m])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Leaders keep timing out. Check the network and the disks."
+      - alert: RaftsearchFailingRequests
+        expr: >-
+          sum(rate(raftsearch_http_requests_total{operation!="other",status=~"5.."}[5m]))
+          / sum(rate(raftsearch_http_requests_total{operation!="other"}[5m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of searches, reads and writes fail."
+      - alert: RaftsearchOverloaded
+        expr: >-
+          sum by (instance) (rate(raftsearch_admission_refusals_total[5m])
+          or rate(raftsearch_http_requests_total{status="429"}[5m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because of load."
+      - alert: RaftsearchSlowSearches
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (
+          rate(raftsearch_http_request_duration_seconds_bucket{operation="search"}[5m]))) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The search p99 is {{ $value | humanizeDuration }}."
+      - alert: RaftsearchSlowDisk
+        expr: histogram_quantile(0.99, rate(raftsearch_wal_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The fdatasync p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: RaftsearchApplyLag
+        expr: raftsearch_raft_unapplied_bytes > 64 * 1024 * 1024
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} applies its logs more slowly than it receives them."
+      - alert: RaftsearchFailingIndexBuilds
+        expr: increase(raftsearch_index_build_failures_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write segments. Check its disk space."
+      - alert: RaftsearchDiskFilling
+        expr: predict_linear(raftsearch_disk_available_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 6 hours."

@@ -1,0 +1,101 @@
+# Three founding nodes; pods beyond the third join them. A node's id is its pod's ordinal plus 1.
+#
+#   raftsearch create-credentials credentials --host raftsearch --host raftsearch.default.svc
+#   kubectl create secret generic raftsearch-credentials --from-file=credentials/node
+#   kubectl apply -f deploy/kubernetes.yaml
+apiVersion: v1
+kind: Service
+metadata:
+  name: raftsearch
+spec:
+  selector: { app: raftsearch }
+  ports: [{ name: https, port: 7701 }]
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: raftsearch-peers
+spec:
+  clusterIP: None
+  # Nodes must find each other before they are ready.
+  publishNotReadyAddresses: true
+  selector: { app: raftsearch }
+  ports: [{ name: peer, port: 7801 }]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: raftsearch
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: raftsearch }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: raftsearch
+spec:
+  serviceName: raftsearch-peers
+  replicas: 3
+  # The founders become ready only together.
+  podManagementPolicy: Parallel
+  # Gives a restarted node's replicas time to catch up before the next node stops.
+  minReadySeconds: 30
+  selector:
+    matchLabels: { app: raftsearch }
+  template:
+    metadata:
+      labels: { app: raftsearch }
+    spec:
+      enableServiceLinks: false
+      securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: raftsearch }
+      containers:
+        - name: raftsearch
+          image: raftsearch # replace with the image that you built from deploy/Dockerfile
+          command:
+            - sh
+            - -ec
+            - |
+              id=`expr "${HOSTNAME##*-}" + 1`
+              peers=raftsearch-peers:7801
+              if [ "$id" -le 3 ]; then
+                exec raftsearch node --id "$id" \
+                  --initial-cluster "1=raftsearch-0.$peers,2=raftsearch-1.$peers,3=raftsearch-2.$peers"
+              fi
+              exec raftsearch node --id "$id" --advertise-addr "$HOSTNAME.$peers" \
+                --join "raftsearch-0.$peers,raftsearch-1.$peers,raftsearch-2.$peers"
+          env:
+            - { name: RAFTSEARCH_DATA_DIR, value: /var/lib/raftsearch/node }
+            - { name: RAFTSEARCH_CREDENTIALS, value: /etc/raftsearch/credentials }
+            - { name: RAFTSEARCH_LOG_FORMAT, value: json }
+          ports:
+            - { name: https, containerPort: 7701 }
+            - { name: peer, containerPort: 7801 }
+          startupProbe:
+            httpGet: { path: /health, port: https }
+            failureThreshold: 60
+          readinessProbe:
+            httpGet: { path: /ready, port: https }
+          resources:
+            requests: { cpu: "2", memory: 8Gi }
+          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/raftsearch }
+            - { name: credentials, mountPath: /etc/raftsearch/credentials, readOnly: true }
+      volumes:
+        - name: credentials
+          secret: { secretName: raftsearch-credentials, defaultMode: 0440 }
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 100Gi }
