@@ -27,7 +27,13 @@ pub struct BlockFileWriter {
 impl BlockFileWriter {
     /// Starts writing to the empty `file`.
     pub fn new(file: Box<dyn File>) -> Self {
-        Self { file, buffer: Vec::new(), flushed_length: 0, checksums: Vec::new(), sections: Vec::new() }
+        Self {
+            file,
+            buffer: Vec::with_capacity(BUFFER_BYTES),
+            flushed_length: 0,
+            checksums: Vec::new(),
+            sections: Vec::new(),
+        }
     }
 
     /// Ends the current section and begins one called `name`.
@@ -64,7 +70,7 @@ impl BlockFileWriter {
     pub fn finish(mut self) -> io::Result<(Box<dyn File>, u128)> {
         self.end_section();
         let data_length = self.get_length();
-        self.append_checksums();
+        self.append_checksums(self.buffer.len());
         let mut hasher = Xxh3::new();
         hasher.update(bytemuck::cast_slice(&self.checksums));
         hasher.update(&postcard::to_stdvec(&self.sections).map_err(io::Error::other)?);
@@ -96,10 +102,23 @@ impl BlockFileWriter {
         }
     }
 
-    fn append_checksums(&mut self) {
-        for block in self.buffer.chunks(BLOCK_BYTES) {
+    /// Appends the checksums that are missing for the first `length` bytes of the buffer.
+    fn append_checksums(&mut self, length: usize) {
+        let start = self.checksums.len() * BLOCK_BYTES - self.flushed_length as usize;
+        for block in self.buffer[start..length].chunks(BLOCK_BYTES) {
             self.checksums.push(compute_block_checksum(self.checksums.len(), block));
         }
+    }
+
+    /// Checksums the completed blocks while they are in the cache, and writes the buffer if it is full.
+    fn complete_blocks(&mut self) -> io::Result<()> {
+        self.append_checksums(self.buffer.len() / BLOCK_BYTES * BLOCK_BYTES);
+        if self.buffer.len() == BUFFER_BYTES {
+            self.file.write_all_at(&self.buffer, self.flushed_length)?;
+            self.flushed_length += BUFFER_BYTES as u64;
+            self.buffer.clear();
+        }
+        Ok(())
     }
 }
 
@@ -107,12 +126,10 @@ impl Write for BlockFileWriter {
     #[inline]
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         let length = data.len().min(BUFFER_BYTES - self.buffer.len());
+        let completes_block = self.buffer.len() % BLOCK_BYTES + length >= BLOCK_BYTES;
         self.buffer.extend_from_slice(&data[..length]);
-        if self.buffer.len() == BUFFER_BYTES {
-            self.append_checksums();
-            self.file.write_all_at(&self.buffer, self.flushed_length)?;
-            self.flushed_length += BUFFER_BYTES as u64;
-            self.buffer.clear();
+        if completes_block {
+            self.complete_blocks()?;
         }
         Ok(length)
     }

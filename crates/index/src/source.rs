@@ -169,7 +169,7 @@ impl Snapshot {
             (Some(patch), _) => Cow::Borrowed(&patch.metadata),
             (None, Source::Memtable(memtable)) => Cow::Borrowed(&memtable.rows.get_row(row).metadata),
             (None, Source::Segment(segment)) => {
-                Cow::Owned(Metadata::from_stored_json(segment.rows.read_record(row)?.0.metadata.to_owned()))
+                Cow::Owned(segment.rows.decode_metadata(&segment.rows.read_record(row)?)?)
             }
         })
     }
@@ -179,6 +179,15 @@ impl Snapshot {
         match &self.source {
             Source::Memtable(memtable) => memtable.rows.prefetch_row(row),
             Source::Segment(segment) => segment.rows.prefetch_row_header(row),
+        }
+    }
+
+    /// Starts loading the text and the metadata of `row`. It reads what [`Snapshot::prefetch_id`] loads.
+    #[inline]
+    pub fn prefetch_content(&self, row: u32) {
+        match &self.source {
+            Source::Memtable(memtable) => memtable.rows.prefetch_content(row),
+            Source::Segment(segment) => segment.rows.prefetch_record(row),
         }
     }
 
@@ -225,10 +234,9 @@ impl Snapshot {
                 )
             }
             Source::Segment(segment) => {
-                let (record, encoded_text) = segment.rows.read_record(row)?;
-                let text = segment.rows.decode_text(&record, encoded_text)?;
-                let metadata = Cow::Owned(Metadata::from_stored_json(record.metadata.to_owned()));
-                (segment.rows.read_row_header(row)?.version, metadata, record.layout, text)
+                let record = segment.rows.read_record(row)?;
+                let (metadata, text) = (segment.rows.decode_metadata(&record)?, segment.rows.decode_text(&record)?);
+                (segment.rows.read_row_header(row)?.version, Cow::Owned(metadata), record.header.layout, text)
             }
         };
         let (version, metadata) =
@@ -237,13 +245,15 @@ impl Snapshot {
     }
 
     pub fn read_document(&self, row: u32, include_vector: bool) -> Result<Document, Corruption> {
+        self.prefetch_content(row);
+        let tenant = self.read_tenant(row)?;
         let stored = self.read_row(row)?;
         let content = Content {
             text: stored.layout.join_text(stored.text.into_owned()),
             vector: if include_vector { self.read_vector(row)?.map(<[f32]>::to_vec) } else { None },
             metadata: stored.metadata.into_owned(),
         };
-        Ok(Document { key: DocumentKey::new(self.read_tenant(row)?, stored.id), version: stored.version, content })
+        Ok(Document { key: DocumentKey::new(tenant, stored.id), version: stored.version, content })
     }
 
     /// Appends a row through the writer's snapshot of a memtable that is not full. Returns its length in tokens.

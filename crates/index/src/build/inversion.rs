@@ -1,22 +1,29 @@
-//! Sorts the tokens of memtable rows by term.
+//! Turns each memtable piece into posting lists in the format of a segment, so that one merge serves both.
 
 use std::ops::Range;
 
+use bytemuck::Zeroable;
 use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_blockfile::{SECTION_ALIGNMENT, Section, prefetch};
 
+use super::hash_sort::HashSorter;
 use super::order::RowOrder;
 use crate::hashing::{get_home_slot, hash_term};
+use crate::segment::dictionary::TermEntry;
+use crate::segment::format::Partition;
+use crate::segment::list::encode_inline_list;
+use crate::segment::list_encoder::ListEncoder;
 
-/// One occurrence of a term.
+/// One occurrence of a term in the current piece.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Token {
-    /// The index of the term in [`Inversion::terms`].
-    pub term: u32,
-    /// The row in the new segment.
-    pub row: u32,
-    pub position: u32,
-    /// The index of the row's piece.
-    piece: u32,
+struct Token {
+    hash: u64,
+    position: u32,
+    /// The offset of the term's length byte and bytes in the piece's text of terms.
+    term_offset: u32,
+    /// It counts from the piece's first row.
+    row: u16,
+    length_class: u8,
 }
 
 /// A distinct term.
@@ -25,115 +32,166 @@ pub(super) struct Term {
     bytes: Range<u32>,
 }
 
-/// The tokens of all memtable pieces of a build.
-#[derive(Default)]
+/// The posting lists of one memtable piece.
+#[derive(Clone)]
+pub(super) struct InvertedPiece {
+    /// Only the row count and the location of the lists are set.
+    pub partition: Partition,
+    /// The range of [`Inversion::entries`].
+    pub entries: Range<usize>,
+}
+
+/// The posting lists of all memtable pieces of a build.
 pub(super) struct Inversion {
-    pub terms: Vec<Term>,
-    term_bytes: Vec<u8>,
-    /// Sorted by piece, term hash, row and position.
-    pub tokens: Vec<Token>,
-    /// For each piece, the end of its tokens.
-    piece_ends: Vec<u32>,
+    pub vocabulary: TermTable,
+    pub lists: Section,
+    /// Sorted by piece and hash. An ordinal is an index of [`TermTable::terms`].
+    pub entries: Vec<TermEntry>,
+    /// By piece, `None` for that of a segment.
+    pub pieces: Vec<Option<InvertedPiece>>,
 }
 
 impl Inversion {
     pub fn new(order: &RowOrder<'_>, analyzer: Analyzer) -> Self {
-        let mut inversion = Self::default();
-        let mut table = TermTable::default();
-        let mut scratch = Scratch::default();
-        for (piece_index, piece) in (0..).zip(&order.pieces) {
-            let Some(memtable) = order.inputs[piece.input].as_memtable() else { continue };
-            for row in piece.rows.clone() {
-                let stored = memtable.get_row(order.get_origin(row).1);
-                stored.layout.clone().analyze(analyzer, &stored.text, &mut scratch, |term, position| {
-                    let term = table.find_or_insert(term, &mut inversion.terms, &mut inversion.term_bytes);
-                    inversion.tokens.push(Token { term, row, position, piece: piece_index });
-                });
-            }
+        let mut inverter = Inverter::default();
+        let mut pieces = Vec::with_capacity(order.pieces.len());
+        for piece in &order.pieces {
+            pieces.push(piece.partition.is_none().then(|| {
+                inverter.analyze_rows(order, piece.rows.clone(), analyzer);
+                inverter.encode_lists(piece.rows.len() as u32)
+            }));
         }
-        inversion.sort_tokens(order.pieces.len());
-        inversion
-    }
-
-    pub fn get_term_bytes(&self, term: &Term) -> &[u8] {
-        &self.term_bytes[term.bytes.start as usize..term.bytes.end as usize]
-    }
-
-    /// Returns the indexes of the tokens of the piece at `piece_index`.
-    pub fn get_piece_tokens(&self, piece_index: usize) -> Range<usize> {
-        piece_index.checked_sub(1).map_or(0, |index| self.piece_ends[index] as usize)
-            ..self.piece_ends[piece_index] as usize
-    }
-
-    /// Two stable counting sorts: by term hash, then by piece.
-    fn sort_tokens(&mut self, piece_count: usize) {
-        let mut terms_by_hash: Vec<(u64, u32)> = self.terms.iter().map(|term| term.hash).zip(0..).collect();
-        terms_by_hash.sort_unstable_by_key(|&(hash, _)| hash);
-        let mut sorted_by_term = vec![Token::default(); self.tokens.len()];
-        let term_order = terms_by_hash.iter().map(|&(_, term)| term as usize);
-        sort_by_counting(&self.tokens, &mut sorted_by_term, term_order, |token| token.term);
-        self.piece_ends = sort_by_counting(&sorted_by_term, &mut self.tokens, 0..piece_count, |token| token.piece);
+        // In a segment, a dictionary follows the last list, and readers rely on those bytes.
+        inverter.lists.extend([0; SECTION_ALIGNMENT]);
+        Self {
+            vocabulary: inverter.vocabulary,
+            lists: Section::from_bytes(inverter.lists),
+            entries: inverter.entries,
+            pieces,
+        }
     }
 }
 
-/// Sorts `input` into `output`, stably, with the keys in the order of `keys`. Returns the end of each key's tokens.
-fn sort_by_counting(
-    input: &[Token],
-    output: &mut [Token],
-    keys: impl ExactSizeIterator<Item = usize>,
-    get_key: impl Fn(&Token) -> u32,
-) -> Vec<u32> {
-    let mut offsets = vec![0; keys.len()];
-    input.iter().for_each(|token| offsets[get_key(token) as usize] += 1);
-    let mut total = 0;
-    for key in keys {
-        total += std::mem::replace(&mut offsets[key], total);
-    }
-    for token in input {
-        let offset = &mut offsets[get_key(token) as usize];
-        output[*offset as usize] = *token;
-        *offset += 1;
-    }
-    offsets
-}
-
-/// A linear-probing table from a term's hash to its index plus 1.
+/// Works on one piece at a time, whose tokens usually fit the cache.
 #[derive(Default)]
-struct TermTable {
-    slots: Vec<(u64, u32)>,
+struct Inverter {
+    vocabulary: TermTable,
+    lists: Vec<u8>,
+    entries: Vec<TermEntry>,
+    scratch: Scratch,
+    tokens: Vec<Token>,
+    term_text: Vec<u8>,
+    sorter: HashSorter<Token>,
+    encoder: ListEncoder,
+}
+
+impl Inverter {
+    fn analyze_rows(&mut self, order: &RowOrder<'_>, rows: Range<u32>, analyzer: Analyzer) {
+        self.tokens.clear();
+        self.term_text.clear();
+        for (row, new_row) in (0..).zip(rows) {
+            order.prefetch_row(new_row + 1);
+            let (snapshot, input_row) = order.get_origin(new_row);
+            let memtable = snapshot.as_memtable().expect("a piece without a partition is in a memtable");
+            let (stored, length_class) = (memtable.get_row(input_row), memtable.get_length_class(input_row) as u8);
+            stored.layout.clone().analyze(analyzer, &stored.text, &mut self.scratch, |term, position| {
+                let (hash, term_offset) = (hash_term(term), self.term_text.len() as u32);
+                self.vocabulary.prefetch_slot(hash);
+                self.tokens.push(Token { hash, position, term_offset, row, length_class });
+                self.term_text.push(term.len() as u8);
+                self.term_text.extend_from_slice(term.as_bytes());
+            });
+        }
+    }
+
+    fn encode_lists(&mut self, row_count: u32) -> InvertedPiece {
+        let (lists_start, first_entry) = (self.lists.len(), self.entries.len());
+        for tokens in self.sorter.sort(&self.tokens, |token| token.hash).chunk_by(|left, right| left.hash == right.hash)
+        {
+            let first = &tokens[0];
+            let ordinal = self.vocabulary.find_or_insert(first.hash, || {
+                let (length, bytes) = self.term_text[first.term_offset as usize..].split_at(1);
+                &bytes[..length[0].into()]
+            });
+            let inline_list = encode_inline_list(first.row.into(), first.length_class.into(), first.position);
+            let list = inline_list.filter(|_| tokens.len() == 1).or_else(|| {
+                for tokens in tokens.chunk_by(|left, right| left.row == right.row) {
+                    let positions = tokens.iter().map(|token| token.position);
+                    self.encoder.push_posting(tokens[0].row.into(), tokens[0].length_class.into(), positions);
+                }
+                self.encoder.finish_list(row_count, &mut self.lists, lists_start)
+            });
+            self.entries.extend(list.map(|list| TermEntry { ordinal, list }));
+        }
+        let partition = Partition {
+            row_count,
+            dictionary_offset: self.lists.len() as u64,
+            lists_length: (self.lists.len() - lists_start) as u32,
+            ..Partition::zeroed()
+        };
+        InvertedPiece { partition, entries: first_entry..self.entries.len() }
+    }
+}
+
+#[derive(Clone, Copy, Zeroable)]
+#[repr(C, packed(4))]
+struct TermSlot {
+    hash: u64,
+    /// The term's index plus 1, or 0 in an empty slot.
+    number: u32,
+}
+
+/// The distinct terms in order of insertion, and a linear-probing table of them.
+#[derive(Default)]
+pub(super) struct TermTable {
+    pub terms: Vec<Term>,
+    bytes: Vec<u8>,
+    slots: Vec<TermSlot>,
 }
 
 impl TermTable {
-    #[inline]
-    fn find_or_insert(&mut self, term: &str, terms: &mut Vec<Term>, term_bytes: &mut Vec<u8>) -> u32 {
-        if terms.len() * 2 >= self.slots.len() {
-            self.grow(terms);
-        }
-        let hash = hash_term(term);
-        let slot = self.find_slot(hash);
-        if slot.1 == 0 {
-            let start = term_bytes.len() as u32;
-            term_bytes.extend_from_slice(term.as_bytes());
-            terms.push(Term { hash, bytes: start..term_bytes.len() as u32 });
-            *slot = (hash, terms.len() as u32);
-        }
-        slot.1 - 1
+    pub fn get_bytes(&self, term: &Term) -> &[u8] {
+        &self.bytes[term.bytes.start as usize..term.bytes.end as usize]
     }
 
     #[inline]
-    fn find_slot(&mut self, hash: u64) -> &mut (u64, u32) {
-        let mut index = get_home_slot(hash, self.slots.len());
-        while self.slots[index].0 != hash && self.slots[index].1 != 0 {
-            index = (index + 1) & (self.slots.len() - 1);
-        }
-        &mut self.slots[index]
+    fn prefetch_slot(&self, hash: u64) {
+        prefetch(self.slots.as_ptr().wrapping_add(get_home_slot(hash, self.slots.len())));
     }
 
+    #[inline]
+    fn find_or_insert<'a>(&mut self, hash: u64, get_bytes: impl FnOnce() -> &'a [u8]) -> u32 {
+        if self.terms.len() * 2 >= self.slots.len() {
+            self.grow();
+        }
+        let index = find_slot(&self.slots, hash);
+        if self.slots[index].number == 0 {
+            let start = self.bytes.len() as u32;
+            self.bytes.extend_from_slice(get_bytes());
+            self.terms.push(Term { hash, bytes: start..self.bytes.len() as u32 });
+            self.slots[index] = TermSlot { hash, number: self.terms.len() as u32 };
+        }
+        self.slots[index].number - 1
+    }
+
+    /// Slots are almost sorted by hash, so the copy is sequential.
     #[cold]
-    fn grow(&mut self, terms: &[Term]) {
-        self.slots = vec![(0, 0); (self.slots.len() * 4).max(1 << 10)];
-        for (number, term) in (1..).zip(terms) {
-            *self.find_slot(term.hash) = (term.hash, number);
+    fn grow(&mut self) {
+        let mut slots = bytemuck::zeroed_vec((self.slots.len() * 4).max(1 << 10));
+        for &slot in self.slots.iter().filter(|slot| slot.number != 0) {
+            let index = find_slot(&slots, slot.hash);
+            slots[index] = slot;
         }
+        self.slots = slots;
     }
+}
+
+/// Returns the index of the slot of `hash`, or of the empty one for it. The slot count is a power of two.
+#[inline]
+fn find_slot(slots: &[TermSlot], hash: u64) -> usize {
+    let mut index = get_home_slot(hash, slots.len());
+    while ({ slots[index].hash } != hash) & (slots[index].number != 0) {
+        index = (index + 1) & (slots.len() - 1);
+    }
+    index
 }

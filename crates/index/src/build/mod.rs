@@ -3,6 +3,7 @@
 //! The output depends only on those rows and their order, never on the form in which an input holds them. Replicas
 //! therefore write the same bytes even if an earlier build has finished on only some of them.
 
+mod hash_sort;
 mod inversion;
 mod order;
 mod postings;
@@ -67,7 +68,7 @@ impl Builder {
             }
             rows.write_partition(*tenant, partition, &mut writer)?;
         }
-        let length_classes = rows.finish(&mut writer)?;
+        rows.finish(&mut writer)?;
 
         writer.begin_section(section::VECTORS)?;
         let mut vectors = SegmentVectorsWriter::new(self.space);
@@ -83,7 +84,7 @@ impl Builder {
         let terms = MergedTerms::new(&order, &inversion)?;
         write_vocabulary(&mut writer, &terms.terms)?;
         writer.begin_section(section::POSTINGS)?;
-        let mut postings = PostingsWriter::new(&order, &inversion, &terms, &length_classes);
+        let mut postings = PostingsWriter::new(&order, &inversion, &terms);
         for (_, partition) in &mut partitions {
             if is_cancelled() {
                 return Ok(None);

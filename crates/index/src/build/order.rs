@@ -103,6 +103,18 @@ impl<'a> RowOrder<'a> {
         (&self.inputs[input as usize], row)
     }
 
+    /// Starts loading the content of the new `row` and the header of a later one, if they are in memtables. Segments
+    /// are read sequentially.
+    #[inline]
+    pub fn prefetch_row(&self, row: u32) {
+        let get_memtable_row = |row: u32| {
+            let &(input, row) = self.origins.get(row as usize)?;
+            Some((self.inputs[input as usize].as_memtable()?, row))
+        };
+        get_memtable_row(row + 2).inspect(|(memtable, row)| memtable.prefetch_row(*row));
+        get_memtable_row(row).inspect(|(memtable, row)| memtable.prefetch_content(*row));
+    }
+
     /// Returns each tenant's partitions, with only their tenant hashes, rows and indexes set.
     pub fn split_partitions(&self) -> Vec<(HashedTenant<'a>, Partition)> {
         let mut partitions = Vec::with_capacity(self.tenants.len());

@@ -2,24 +2,44 @@
 
 use std::io::Write;
 
-use raftsearch_blockfile::{BlockFileWriter, Corruption, SECTION_ALIGNMENT};
+use raftsearch_blockfile::{BlockFileWriter, Corruption, SECTION_ALIGNMENT, Section};
 
+use super::hash_sort::HashSorter;
 use super::inversion::Inversion;
 use super::order::RowOrder;
-use super::terms::MergedTerms;
+use super::terms::{MappedTerm, MergedTerms};
 use crate::Result;
 use crate::segment::dictionary::{Bucket, KeyLayout, TermEntry, encode_dictionary};
 use crate::segment::format::Partition;
-use crate::segment::list::{ListEncoder, append_varint};
+use crate::segment::list::{PostingList, read_all_lists, replace_inline_row};
+use crate::segment::list_encoder::ListEncoder;
+
+/// The posting lists of one piece.
+struct PieceLists<'a> {
+    section: &'a Section,
+    partition: &'a Partition,
+    /// The new row of each of the partition's rows, unless the piece has no deleted row.
+    row_map: Option<&'a [u32]>,
+    /// The new row of the first row.
+    first_row: u32,
+}
+
+impl PieceLists<'_> {
+    /// Returns the row in `output` of the piece's `row`, unless it is deleted or belongs to another partition.
+    #[inline]
+    fn map_row(&self, row: u32, output: &Partition) -> Option<u32> {
+        let new_row = self.row_map.map_or(Some(self.first_row + row), |map| map.get(row as usize).copied())?;
+        Some(new_row.wrapping_sub(output.first_row)).filter(|&row| row < output.row_count)
+    }
+}
 
 /// One term of one piece.
+#[derive(Clone, Copy, Default)]
 struct InputList {
-    hash: u64,
-    /// The term's ordinal in the new segment.
-    ordinal: u32,
+    term: MappedTerm,
+    /// The index of the [`PieceLists`].
     piece: u32,
-    /// The list's reference in a segment, or the index of its first token in the inversion.
-    location: u32,
+    reference: u32,
 }
 
 /// Writes the postings section.
@@ -27,11 +47,12 @@ pub(super) struct PostingsWriter<'a> {
     order: &'a RowOrder<'a>,
     inversion: &'a Inversion,
     terms: &'a MergedTerms<'a>,
-    /// By new row.
-    length_classes: &'a [u8],
     /// The first piece that reaches into the next partition.
     first_piece: usize,
+    pieces: Vec<PieceLists<'a>>,
+    piece_entries: Vec<TermEntry>,
     input_lists: Vec<InputList>,
+    sorter: HashSorter<InputList>,
     encoder: ListEncoder,
     lists: Vec<u8>,
     entries: Vec<(u64, TermEntry)>,
@@ -39,19 +60,16 @@ pub(super) struct PostingsWriter<'a> {
 }
 
 impl<'a> PostingsWriter<'a> {
-    pub fn new(
-        order: &'a RowOrder<'a>,
-        inversion: &'a Inversion,
-        terms: &'a MergedTerms<'a>,
-        length_classes: &'a [u8],
-    ) -> Self {
+    pub fn new(order: &'a RowOrder<'a>, inversion: &'a Inversion, terms: &'a MergedTerms<'a>) -> Self {
         Self {
             order,
             inversion,
             terms,
-            length_classes,
             first_piece: 0,
+            pieces: Vec::new(),
+            piece_entries: Vec::new(),
             input_lists: Vec::new(),
+            sorter: HashSorter::default(),
             encoder: ListEncoder::default(),
             lists: Vec::new(),
             entries: Vec::new(),
@@ -61,100 +79,94 @@ impl<'a> PostingsWriter<'a> {
 
     /// Writes the lists and the dictionary of the next `partition`, and stores their location in it.
     pub fn write_partition(&mut self, partition: &mut Partition, writer: &mut BlockFileWriter) -> Result<()> {
-        let mut input_lists = std::mem::take(&mut self.input_lists);
-        self.collect_input_lists(partition, &mut input_lists)?;
-        self.lists.clear();
+        self.collect_input_lists(partition)?;
         self.entries.clear();
-        for term_lists in input_lists.chunk_by(|left, right| left.hash == right.hash) {
-            for input_list in term_lists {
-                self.append_postings(input_list, partition)?;
+        let lists_offset = writer.get_section_length();
+        match &self.pieces[..] {
+            // Merging would reproduce the piece's lists.
+            [piece @ PieceLists { row_map: None, .. }]
+                if (piece.first_row, piece.partition.row_count) == (partition.first_row, partition.row_count) =>
+            {
+                let to_entry =
+                    |list: &InputList| (list.term.hash, TermEntry { ordinal: list.term.ordinal, list: list.reference });
+                self.entries.extend(self.input_lists.iter().map(to_entry));
+                writer.write_all(read_all_lists(piece.section, piece.partition)?)?;
             }
-            if let Some(list) = self.encoder.finish_list(partition.row_count, &mut self.lists) {
-                // An input that has the term only in deleted rows has ordinal 0.
-                let ordinal = term_lists.iter().map(|list| list.ordinal).max().unwrap_or(0);
-                self.entries.push((term_lists[0].hash, TermEntry { ordinal, list }));
+            _ => {
+                self.merge_lists(partition)?;
+                writer.write_all(&self.lists)?;
             }
         }
-        self.input_lists = input_lists;
-
-        self.lists.resize(self.lists.len().next_multiple_of(SECTION_ALIGNMENT), 0);
-        writer.write_all(&self.lists)?;
-        partition.lists_length = self.lists.len() as u32;
+        writer.align(SECTION_ALIGNMENT)?;
         partition.dictionary_offset = writer.get_section_length();
+        partition.lists_length = (partition.dictionary_offset - lists_offset) as u32;
+        let layout = KeyLayout::new(self.terms.terms.len());
         partition.bucket_count =
-            encode_dictionary(&self.entries, KeyLayout::new(self.terms.terms.len()), &mut self.buckets);
+            encode_dictionary(&self.entries, layout, self.order.get_row_count(), &mut self.buckets);
         Ok(writer.write_slice(&self.buckets)?)
     }
 
-    /// Lists the terms of the pieces that overlap `partition`, sorted by hash and then by piece.
-    fn collect_input_lists(&mut self, partition: &Partition, lists: &mut Vec<InputList>) -> Result<(), Corruption> {
-        lists.clear();
-        let end_row = partition.first_row + partition.row_count;
-        let pieces = self.order.pieces.iter().enumerate().skip(self.first_piece);
-        for (piece_index, piece) in pieces.take_while(|(_, piece)| piece.rows.start < end_row) {
+    /// Lists the terms of the pieces that overlap `output`, sorted by piece and then by hash.
+    fn collect_input_lists(&mut self, output: &Partition) -> Result<(), Corruption> {
+        self.pieces.clear();
+        self.input_lists.clear();
+        let end_row = output.first_row + output.row_count;
+        let pieces = self.order.pieces.iter().zip(&self.inversion.pieces).skip(self.first_piece);
+        for (piece, inverted) in pieces.take_while(|(piece, _)| piece.rows.start < end_row) {
             self.first_piece += usize::from(piece.rows.end <= end_row);
-            if let Some((segment, input_partition)) = piece.partition {
-                let map = &self.terms.maps[piece.input];
-                for entry in segment.get_dictionary(input_partition).iterate_entries()? {
-                    let term = map.get(entry.ordinal as usize).ok_or_else(|| {
-                        Corruption::new(format!("{}: term {} does not exist", segment.file.get_name(), entry.ordinal))
-                    })?;
-                    lists.push(InputList {
-                        hash: term.hash,
-                        ordinal: term.ordinal,
-                        piece: piece_index as u32,
-                        location: entry.list,
-                    });
+            let (section, partition, entries, map) = match (piece.partition, inverted) {
+                (Some((segment, partition)), _) => {
+                    segment.get_dictionary(partition).read_entries(&mut self.piece_entries)?;
+                    (segment.get_postings_section(), partition, &self.piece_entries[..], piece.input)
                 }
-            } else {
-                let map = &self.terms.maps[self.order.inputs.len()];
-                let tokens = self.inversion.get_piece_tokens(piece_index);
-                let mut location = tokens.start as u32;
-                for term_tokens in self.inversion.tokens[tokens].chunk_by(|left, right| left.term == right.term) {
-                    let term = map[term_tokens[0].term as usize];
-                    lists.push(InputList {
-                        hash: term.hash,
-                        ordinal: term.ordinal,
-                        piece: piece_index as u32,
-                        location,
-                    });
-                    location += term_tokens.len() as u32;
+                (None, inverted) => {
+                    let inverted = inverted.as_ref().expect("every memtable piece is inverted");
+                    let entries = &self.inversion.entries[inverted.entries.clone()];
+                    (&self.inversion.lists, &inverted.partition, entries, self.order.inputs.len())
                 }
+            };
+            let (map, piece_index) = (&self.terms.maps[map], self.pieces.len() as u32);
+            if entries.iter().map(|entry| entry.ordinal as usize).max().is_some_and(|ordinal| ordinal >= map.len()) {
+                return Err(section.create_error(format_args!("partition {} has an unknown term", partition.index)));
             }
+            // The loop has no branch that depends on the data, so its cache misses overlap.
+            self.input_lists.extend(entries.iter().map(|entry| InputList {
+                term: map[entry.ordinal as usize],
+                piece: piece_index,
+                reference: entry.list,
+            }));
+            let has_deletions = piece.rows.len() < partition.row_count as usize;
+            let row_map = has_deletions.then(|| &self.order.row_maps[piece.input][partition.first_row as usize..]);
+            self.pieces.push(PieceLists { section, partition, row_map, first_row: piece.rows.start });
         }
-        lists.sort_by_key(|list| list.hash);
         Ok(())
     }
 
-    /// Passes the postings of `input_list` that belong to `partition` to the encoder.
-    #[inline]
-    fn append_postings(&mut self, input_list: &InputList, partition: &Partition) -> Result<(), Corruption> {
-        let piece = &self.order.pieces[input_list.piece as usize];
-        let encoder = &mut self.encoder;
-        let to_partition_row =
-            |row: u32| Some(row.wrapping_sub(partition.first_row)).filter(|&row| row < partition.row_count);
-        if let Some((segment, input_partition)) = piece.partition {
-            let row_map = &self.order.row_maps[piece.input][input_partition.first_row as usize..];
-            let list = segment.read_list(input_partition, TermEntry { ordinal: 0, list: input_list.location })?;
-            return list.visit_positions(|posting, frequency, positions| {
-                if let Some(row) = row_map.get(posting.get_row() as usize).copied().and_then(to_partition_row) {
-                    encoder.push_posting(row, frequency, posting.get_length_class());
-                    encoder.positions.extend_from_slice(positions.0);
+    fn merge_lists(&mut self, output: &Partition) -> Result<(), Corruption> {
+        self.lists.clear();
+        let input_lists = match self.pieces.len() {
+            1 => &self.input_lists,
+            _ => self.sorter.sort(&self.input_lists, |list| list.term.hash),
+        };
+        for term_lists in input_lists.chunk_by(|left, right| { left.term.hash } == { right.term.hash }) {
+            let InputList { term: MappedTerm { hash, mut ordinal }, piece, reference } = term_lists[0];
+            let list = match PostingList::decode_inline(reference) {
+                Some(list) if term_lists.len() == 1 => {
+                    let row = self.pieces[piece as usize].map_row(list.get_postings()[0].get_row(), output);
+                    row.map(|row| replace_inline_row(reference, row))
                 }
-            });
-        }
-        let end = self.inversion.get_piece_tokens(input_list.piece as usize).end;
-        let tokens = &self.inversion.tokens[input_list.location as usize..end];
-        let row_tokens = tokens.chunk_by(|left, right| (left.term, left.row) == (right.term, right.row));
-        for row_tokens in row_tokens.take_while(|row_tokens| row_tokens[0].term == tokens[0].term) {
-            let Some(row) = to_partition_row(row_tokens[0].row) else { continue };
-            let length_class = self.length_classes[row_tokens[0].row as usize];
-            encoder.push_posting(row, row_tokens.len() as u32, length_class.into());
-            let mut previous_position = 0;
-            for token in row_tokens {
-                append_varint(&mut encoder.positions, token.position - previous_position);
-                previous_position = token.position;
-            }
+                _ => {
+                    for input_list in term_lists {
+                        let piece = &self.pieces[input_list.piece as usize];
+                        let list = PostingList::read(piece.section, piece.partition, input_list.reference)?;
+                        self.encoder.push_list(&list, |row| piece.map_row(row, output))?;
+                        // An input that has the term only in deleted rows has ordinal 0.
+                        ordinal = ordinal.max(input_list.term.ordinal);
+                    }
+                    self.encoder.finish_list(output.row_count, &mut self.lists, 0)
+                }
+            };
+            self.entries.extend(list.map(|list| (hash, TermEntry { ordinal, list })));
         }
         Ok(())
     }

@@ -1,17 +1,18 @@
 //! Writes what a segment stores of each row, and its tables of keys and tenants.
 
+use std::borrow::Cow;
 use std::io::{self, Write};
 
 use bytemuck::Zeroable;
 use raftsearch_blockfile::BlockFileWriter;
 use raftsearch_columns::ColumnsWriter;
+use smallvec::SmallVec;
 
 use super::order::RowOrder;
 use crate::Result;
 use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
-use crate::posting::get_length_class;
 use crate::segment::RecordHeader;
-use crate::segment::compression::TextCompressor;
+use crate::segment::compression::PartCompressor;
 use crate::segment::format::{InlineString, Partition, RowHeader, section};
 
 const SAMPLE_ROW_COUNT: usize = 256;
@@ -20,27 +21,27 @@ const SAMPLE_BYTES_PER_ROW: usize = 1024;
 /// Writes the records, row headers, metadata columns and key table.
 pub(super) struct RowsWriter<'a> {
     order: &'a RowOrder<'a>,
-    compressor: Option<TextCompressor>,
+    /// For the metadata and the text.
+    compressors: Option<[PartCompressor; 2]>,
     headers: Vec<RowHeader>,
     key_slots: Vec<u32>,
     columns: ColumnsWriter,
-    record: Vec<u8>,
 }
 
 impl<'a> RowsWriter<'a> {
     /// Begins the section of records.
     pub fn new(order: &'a RowOrder<'a>, compresses_text: bool, writer: &mut BlockFileWriter) -> Result<Self> {
         let row_count = order.get_row_count() as usize;
-        let compressor = compresses_text.then(|| train_compressor(order)).transpose()?;
-        writer.write_section(section::SYMBOLS, compressor.as_ref().map(TextCompressor::get_symbol_table).as_slice())?;
+        let compressors = compresses_text.then(|| train_compressors(order)).transpose()?;
+        let symbol_tables: Vec<_> = compressors.iter().flatten().map(PartCompressor::get_symbol_table).collect();
+        writer.write_section(section::SYMBOLS, &symbol_tables)?;
         writer.begin_section(section::RECORDS)?;
         Ok(Self {
             order,
-            compressor,
+            compressors,
             headers: Vec::with_capacity(row_count + 1),
             key_slots: vec![0; row_count + row_count / 2 + 1],
             columns: ColumnsWriter::new(),
-            record: Vec::new(),
         })
     }
 
@@ -52,6 +53,7 @@ impl<'a> RowsWriter<'a> {
         writer: &mut BlockFileWriter,
     ) -> Result<()> {
         for row in partition.first_row..partition.first_row + partition.row_count {
+            self.order.prefetch_row(row + 2);
             let (snapshot, input_row) = self.order.get_origin(row);
             let stored = snapshot.read_row(input_row)?;
             let id = InlineString::new(stored.id);
@@ -65,14 +67,16 @@ impl<'a> RowsWriter<'a> {
             partition.total_length += u64::from(stored.length);
 
             let long_id = if id.get_inline().is_some() { "" } else { stored.id };
-            let header = RecordHeader { long_id, metadata: stored.metadata.as_json(), layout: stored.layout };
-            self.record.clear();
-            self.record = postcard::to_extend(&header, std::mem::take(&mut self.record)).map_err(io::Error::other)?;
-            writer.write_all(&self.record)?;
-            match &self.compressor {
-                Some(compressor) => writer.write_all(&compressor.compress(stored.text.as_bytes()))?,
-                None => writer.write_all(stored.text.as_bytes())?,
-            }
+            let parts = [stored.metadata.as_json().as_bytes(), stored.text.as_bytes()];
+            let [metadata, text] = [0, 1].map(|part| match &self.compressors {
+                Some(compressors) => Cow::Owned(compressors[part].compress(parts[part])),
+                None => Cow::Borrowed(parts[part]),
+            });
+            let header = RecordHeader { long_id, layout: stored.layout, metadata_length: metadata.len() as u32 };
+            let header: SmallVec<[u8; 64]> = postcard::to_extend(&header, SmallVec::new()).map_err(io::Error::other)?;
+            writer.write_all(&header)?;
+            writer.write_all(&metadata)?;
+            writer.write_all(&text)?;
 
             match snapshot.get_parsed_metadata(input_row) {
                 Some(parsed) => self.columns.push_parsed_row(parsed),
@@ -84,15 +88,13 @@ impl<'a> RowsWriter<'a> {
         Ok(())
     }
 
-    /// Writes the remaining sections. Returns the length class of each row.
-    pub fn finish(mut self, writer: &mut BlockFileWriter) -> io::Result<Vec<u8>> {
-        let length_classes = self.headers.iter().map(|header| get_length_class(header.length) as u8).collect();
+    /// Writes the remaining sections.
+    pub fn finish(mut self, writer: &mut BlockFileWriter) -> io::Result<()> {
         self.headers.push(RowHeader::new(0, writer.get_section_length(), 0, 0, InlineString::new("")));
         writer.write_section(section::ROWS, &self.headers)?;
         writer.write_section(section::KEYS, &self.key_slots)?;
         writer.begin_section(section::COLUMNS)?;
-        self.columns.finish(writer)?;
-        Ok(length_classes)
+        self.columns.finish(writer)
     }
 }
 
@@ -126,12 +128,15 @@ fn insert_slot<T>(slots: &mut [T], hash: u64, value: T, is_empty: impl Fn(&T) ->
     slots[index.expect("the table has more slots than entries")] = value;
 }
 
-fn train_compressor(order: &RowOrder<'_>) -> Result<TextCompressor> {
+fn train_compressors(order: &RowOrder<'_>) -> Result<[PartCompressor; 2]> {
     let row_count = order.get_row_count();
-    let mut samples = Vec::new();
+    let mut samples = [Vec::new(), Vec::new()];
     for row in (0..row_count).step_by((row_count as usize).div_ceil(SAMPLE_ROW_COUNT).max(1)) {
         let (snapshot, input_row) = order.get_origin(row);
-        samples.push(snapshot.read_row(input_row)?.text.bytes().take(SAMPLE_BYTES_PER_ROW).collect());
+        let stored = snapshot.read_row(input_row)?;
+        for (samples, part) in samples.iter_mut().zip([stored.metadata.as_json(), &stored.text]) {
+            samples.push(part.bytes().take(SAMPLE_BYTES_PER_ROW).collect());
+        }
     }
-    Ok(TextCompressor::train(&samples))
+    Ok(samples.map(|samples| PartCompressor::train(&samples)))
 }

@@ -1,5 +1,7 @@
 //! Merges the vocabularies of a build's inputs. A term that occurs only in deleted rows is dropped.
 
+use std::cmp::Ordering;
+
 use raftsearch_blockfile::Corruption;
 
 use super::inversion::Inversion;
@@ -7,6 +9,7 @@ use super::order::{NO_ROW, Piece, RowOrder};
 
 /// An input's term in the new segment.
 #[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
 pub(super) struct MappedTerm {
     pub hash: u64,
     /// It is 0 if the input has the term only in deleted rows.
@@ -34,6 +37,14 @@ impl<'a> InputTerm<'a> {
         let prefix = (0..8).zip(bytes).fold(0, |prefix, (index, &byte)| prefix | u64::from(byte) << (56 - 8 * index));
         Self { prefix, bytes, map: map as u32, ordinal: ordinal as u32 }
     }
+
+    #[inline]
+    fn compare(&self, other: &Self) -> Ordering {
+        self.prefix.cmp(&other.prefix).then_with(|| match self.bytes.len().min(other.bytes.len()) {
+            0..=8 => self.bytes.len().cmp(&other.bytes.len()),
+            _ => self.bytes.cmp(other.bytes),
+        })
+    }
 }
 
 impl<'a> MergedTerms<'a> {
@@ -60,18 +71,18 @@ impl<'a> MergedTerms<'a> {
             }
             maps.push(segment.vocabulary.read_hashes()?.iter().copied().map(to_unmapped).collect());
         }
-        let inverted_terms = inversion.terms.iter().enumerate();
+        let inverted_terms = inversion.vocabulary.terms.iter().enumerate();
         input_terms.extend(
-            inverted_terms.map(|(index, term)| InputTerm::new(inversion.get_term_bytes(term), maps.len(), index)),
+            inverted_terms.map(|(index, term)| InputTerm::new(inversion.vocabulary.get_bytes(term), maps.len(), index)),
         );
-        maps.push(inversion.terms.iter().map(|term| to_unmapped(term.hash)).collect());
+        maps.push(inversion.vocabulary.terms.iter().map(|term| to_unmapped(term.hash)).collect());
 
         // The stable sort merges the sorted runs of the segments.
-        input_terms.sort_by(|left, right| left.prefix.cmp(&right.prefix).then_with(|| left.bytes.cmp(right.bytes)));
+        input_terms.sort_by(|left, right| left.compare(right));
         let mut terms: Vec<(&[u8], u64)> = Vec::new();
         for term in input_terms {
             let mapped = &mut maps[term.map as usize][term.ordinal as usize];
-            if terms.last().is_none_or(|&(_, hash)| hash != mapped.hash) {
+            if terms.last().is_none_or(|&(_, hash)| hash != { mapped.hash }) {
                 terms.push((term.bytes, mapped.hash));
             }
             mapped.ordinal = terms.len() as u32 - 1;

@@ -211,7 +211,18 @@ impl Memtable {
 
     #[inline]
     pub fn prefetch_row(&self, row: u32) {
-        prefetch(self.rows.get(row));
+        let row = self.rows.get(row);
+        (0..size_of_val(row))
+            .step_by(64)
+            .for_each(|offset| prefetch(std::ptr::from_ref(row).wrapping_byte_add(offset)));
+    }
+
+    /// Starts loading the first cache lines of the text and the metadata of `row`.
+    #[inline]
+    pub fn prefetch_content(&self, row: u32) {
+        let row = self.get_row(row);
+        row.text.as_bytes().iter().step_by(64).take(16).for_each(|byte| prefetch(byte));
+        prefetch(row.metadata.as_json());
     }
 
     #[inline]

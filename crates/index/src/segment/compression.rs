@@ -1,9 +1,16 @@
-//! Text compression with one FSST symbol table per segment, so that each record is decoded alone.
+//! Compression with FSST symbol tables that are trained per segment, so that each record is decoded alone.
 
 use bytemuck::{Pod, Zeroable};
 use fsst::{Compressor, ESCAPE_CODE};
 
 const MAX_SYMBOL_BYTES: usize = 8;
+
+/// The parts of a record, which have separate symbol tables.
+#[derive(Clone, Copy)]
+pub(crate) enum RecordPart {
+    Metadata = 0,
+    Text = 1,
+}
 
 /// The bytes that each code stands for.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -31,10 +38,10 @@ impl SymbolTable {
     }
 }
 
-/// Compresses the text of one segment.
-pub(crate) struct TextCompressor(Compressor);
+/// Compresses one part of a segment's records.
+pub(crate) struct PartCompressor(Compressor);
 
-impl TextCompressor {
+impl PartCompressor {
     /// Learns a symbol table that depends only on `samples`.
     pub fn train(samples: &[Vec<u8>]) -> Self {
         Self(Compressor::train(&samples.iter().map(Vec::as_slice).collect()))

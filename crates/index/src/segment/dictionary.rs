@@ -11,8 +11,9 @@ use crate::bitmap::iterate_word;
 use crate::hashing::get_home_slot;
 
 const BUCKET_ENTRIES: usize = 8;
-/// The mean number of entries in four buckets.
-const ENTRIES_PER_FOUR_BUCKETS: usize = 26;
+/// From this many rows on, a segment's dictionaries are 91% full instead of 75%. They then take 6% less of the file,
+/// and a lookup reads the following bucket more often.
+const MIN_DENSE_SEGMENT_ROWS: u32 = 1 << 18;
 /// In a bucket's last key: a later bucket has an entry whose home is this bucket or an earlier one.
 const OVERFLOW_FLAG: u32 = 1 << 31;
 
@@ -56,11 +57,17 @@ impl KeyLayout {
 }
 
 /// Writes the dictionary of `entries`, which are sorted by their hashes, to `buckets`. Returns the home bucket count.
-pub(crate) fn encode_dictionary(entries: &[(u64, TermEntry)], layout: KeyLayout, buckets: &mut Vec<Bucket>) -> u32 {
-    let bucket_count = (entries.len() * 4).div_ceil(ENTRIES_PER_FOUR_BUCKETS);
+pub(crate) fn encode_dictionary(
+    entries: &[(u64, TermEntry)],
+    layout: KeyLayout,
+    segment_row_count: u32,
+    buckets: &mut Vec<Bucket>,
+) -> u32 {
+    let entries_per_four_buckets = if segment_row_count >= MIN_DENSE_SEGMENT_ROWS { 29 } else { 24 };
+    let bucket_count = (entries.len() * 4).div_ceil(entries_per_four_buckets);
     buckets.clear();
     buckets.resize(bucket_count, Bucket::zeroed());
-    let (mut slot, mut flagged_bucket_count) = (0, 0);
+    let mut slot = 0;
     for &(hash, entry) in entries {
         let home = get_home_slot(hash, bucket_count);
         slot = slot.max(home * BUCKET_ENTRIES);
@@ -68,10 +75,8 @@ pub(crate) fn encode_dictionary(entries: &[(u64, TermEntry)], layout: KeyLayout,
         if index == buckets.len() {
             buckets.push(Bucket::zeroed());
         }
-        for bucket in &mut buckets[home.max(flagged_bucket_count)..index] {
-            bucket.keys[BUCKET_ENTRIES - 1] |= OVERFLOW_FLAG;
-        }
-        flagged_bucket_count = index;
+        // Buckets before the previous one were flagged when the previous one received its first entry.
+        buckets[index.saturating_sub(1)].keys[BUCKET_ENTRIES - 1] |= OVERFLOW_FLAG * u32::from(home < index);
         buckets[index].keys[slot % BUCKET_ENTRIES] = hash as u32 & layout.get_fingerprint_mask() | entry.ordinal;
         buckets[index].values[slot % BUCKET_ENTRIES] = entry.list;
         slot += 1;
@@ -138,14 +143,28 @@ impl<'a> Dictionary<'a> {
 
     /// Returns all entries in the order of their hashes.
     pub fn iterate_entries(self) -> Result<impl Iterator<Item = TermEntry> + use<'a>, Corruption> {
+        Ok(self.read_buckets()?.iter().flat_map(move |bucket| {
+            (0..BUCKET_ENTRIES).map(move |slot| self.get_entry(bucket, slot)).take_while(|entry| entry.list != 0)
+        }))
+    }
+
+    /// Replaces `entries` by those of [`Dictionary::iterate_entries`], without a branch for each.
+    pub fn read_entries(self, entries: &mut Vec<TermEntry>) -> Result<(), Corruption> {
+        entries.clear();
+        for bucket in self.read_buckets()? {
+            let length = entries.len() + bucket.values.iter().filter(|&&list| list != 0).count();
+            entries.extend(std::array::from_fn::<_, BUCKET_ENTRIES, _>(|slot| self.get_entry(bucket, slot)));
+            entries.truncate(length);
+        }
+        Ok(())
+    }
+
+    fn read_buckets(&self) -> Result<&'a [Bucket], Corruption> {
         let mut count = self.bucket_count;
         while count > 0 && self.read_bucket(count - 1)?.has_overflow() {
             count += 1;
         }
-        let buckets = self.section.read_slice::<Bucket>(self.offset, count)?;
-        Ok(buckets.iter().flat_map(move |bucket| {
-            (0..BUCKET_ENTRIES).map(move |slot| self.get_entry(bucket, slot)).take_while(|entry| entry.list != 0)
-        }))
+        self.section.read_slice(self.offset, count)
     }
 
     #[inline]

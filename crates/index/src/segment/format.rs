@@ -23,7 +23,7 @@ pub(crate) mod section {
     pub const ROWS: &str = "rows";
     /// Each row's metadata and text.
     pub const RECORDS: &str = "records";
-    /// The symbol table that the text of records is compressed with.
+    /// The symbol tables of metadata and of text, or nothing if records are not compressed.
     pub const SYMBOLS: &str = "symbols";
     /// A linear-probing table of tagged rows, by key.
     pub const KEYS: &str = "keys";

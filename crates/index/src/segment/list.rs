@@ -3,7 +3,7 @@
 //! A term that occurs once in its partition is stored in its dictionary entry. Any other list is:
 //!
 //! ```text
-//! u16 posting count
+//! varint posting count
 //! u8 maximum frequency, u8 minimum length / frequency      if the list is long
 //! postings
 //! bitmap of the rows                                       if the list is dense
@@ -16,19 +16,19 @@ use bytemuck::{Pod, Zeroable};
 use raftsearch_blockfile::{Corruption, Section, prefetch};
 
 use super::format::Partition;
-use crate::posting::{LENGTH_CLASS_MINIMA, MAX_PARTITION_ROWS, Posting, SATURATED_FREQUENCY};
+use super::varint::{MAX_VARINT_BYTES, skip_varints, take_varint};
+use crate::posting::{MAX_PARTITION_ROWS, Posting, SATURATED_FREQUENCY};
 
 /// In a list reference: the other bits are, from the low ones, a length class (5), a row (14) and a position (12).
 const INLINE_FLAG: u32 = 1 << 31;
 const INLINE_POSITION_SHIFT: u32 = 19;
 const INLINE_POSITION_LIMIT: u32 = 1 << 12;
 /// A list of this many postings has a score bound.
-const LONG_LIST_POSTINGS: usize = 16;
-const MAX_VARINT_BYTES: usize = 5;
+pub(super) const LONG_LIST_POSTINGS: usize = 16;
 
 /// Returns the 64-bit words of the bitmap of a list: 0 unless the bitmap is much faster to intersect and probe.
 #[inline]
-fn get_bitmap_word_count(posting_count: usize, row_count: u32) -> usize {
+pub(super) fn get_bitmap_word_count(posting_count: usize, row_count: u32) -> usize {
     let is_dense = posting_count >= 32 && posting_count * 32 >= row_count as usize;
     if is_dense { row_count.div_ceil(64) as usize } else { 0 }
 }
@@ -39,39 +39,15 @@ fn get_bitmap_word_count(posting_count: usize, row_count: u32) -> usize {
 pub(crate) struct ImpactBound {
     /// The largest [`Posting::get_frequency`].
     pub max_frequency: u8,
-    /// At most the smallest document length divided by the term frequency.
+    /// At most the smallest document length divided by [`Posting::get_frequency`].
     pub min_length_per_occurrence: u8,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-struct ExactFrequency {
-    row: u16,
-    frequency: u32,
-}
-
-/// Appends `value` with 7 bits in each byte, the low ones first.
-#[inline]
-pub(crate) fn append_varint(output: &mut Vec<u8>, mut value: u32) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
-}
-
-/// Removes a varint from the start of `bytes`.
-#[inline]
-fn take_varint(bytes: &mut &[u8]) -> Option<u32> {
-    let mut value = 0;
-    for index in 0..MAX_VARINT_BYTES {
-        let byte = *bytes.split_off_first()?;
-        value |= u32::from(byte & 0x7f) << (7 * index);
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
+pub(super) struct ExactFrequency {
+    pub row: u16,
+    pub frequency: u32,
 }
 
 /// The positions of one posting.
@@ -90,87 +66,17 @@ impl Positions<'_> {
     }
 }
 
-/// Collects the postings of one term in ascending row order.
-#[derive(Default)]
-pub(crate) struct ListEncoder {
-    postings: Vec<Posting>,
-    exact_frequencies: Vec<ExactFrequency>,
-    /// The caller appends each posting's position differences as varints.
-    pub positions: Vec<u8>,
-}
-
-impl ListEncoder {
-    #[inline]
-    pub fn push_posting(&mut self, row: u32, frequency: u32, length_class: u32) {
-        self.postings.push(Posting::new(row, frequency, length_class));
-        if frequency >= SATURATED_FREQUENCY {
-            self.exact_frequencies.push(ExactFrequency { row: row as u16, frequency });
-        }
-    }
-
-    /// Appends the list to the partition's `lists` and resets the encoder. Returns the list's reference, or `None` if
-    /// it has no posting.
-    #[inline]
-    pub fn finish_list(&mut self, row_count: u32, lists: &mut Vec<u8>) -> Option<u32> {
-        let reference = match self.postings[..] {
-            [] => return None,
-            [posting] if posting.get_frequency() == 1 => {
-                let position =
-                    take_varint(&mut &self.positions[..]).filter(|&position| position < INLINE_POSITION_LIMIT);
-                position.map(|position| encode_inline_list(posting.get_row(), posting.get_length_class(), position))
-            }
-            _ => None,
-        };
-        let reference = reference.unwrap_or_else(|| self.append_list(row_count, lists));
-        self.postings.clear();
-        self.exact_frequencies.clear();
-        self.positions.clear();
-        Some(reference)
-    }
-
-    fn append_list(&self, row_count: u32, lists: &mut Vec<u8>) -> u32 {
-        let reference = lists.len() as u32 + 1;
-        lists.extend_from_slice(&(self.postings.len() as u16).to_le_bytes());
-        if self.postings.len() >= LONG_LIST_POSTINGS {
-            lists.extend_from_slice(bytemuck::bytes_of(&self.compute_bound()));
-        }
-        lists.extend_from_slice(bytemuck::cast_slice(&self.postings));
-        let word_count = get_bitmap_word_count(self.postings.len(), row_count);
-        if word_count > 0 {
-            let start = lists.len();
-            lists.resize(start + word_count * 8, 0);
-            for row in self.postings.iter().map(Posting::get_row) {
-                lists[start + row as usize / 8] |= 1 << (row % 8);
-            }
-        }
-        append_varint(lists, self.positions.len() as u32 * 2 + u32::from(!self.exact_frequencies.is_empty()));
-        if !self.exact_frequencies.is_empty() {
-            append_varint(lists, self.exact_frequencies.len() as u32);
-            lists.extend_from_slice(bytemuck::cast_slice(&self.exact_frequencies));
-        }
-        lists.extend_from_slice(&self.positions);
-        reference
-    }
-
-    fn compute_bound(&self) -> ImpactBound {
-        // Indexed by frequency. Bit `i` is set if a posting has length class `i`.
-        let mut classes = [0u32; SATURATED_FREQUENCY as usize + 1];
-        for posting in &self.postings {
-            classes[posting.get_frequency() as usize] |= 1 << posting.get_length_class();
-        }
-        let (mut max_frequency, mut min_ratio) = (0, u32::from(u8::MAX));
-        for (frequency, classes) in (0..).zip(classes).skip(1).filter(|&(_, classes)| classes != 0) {
-            let length = LENGTH_CLASS_MINIMA[classes.trailing_zeros() as usize];
-            max_frequency = frequency;
-            min_ratio = min_ratio.min(if frequency == SATURATED_FREQUENCY { 0 } else { length / frequency });
-        }
-        ImpactBound { max_frequency: max_frequency as u8, min_length_per_occurrence: min_ratio as u8 }
-    }
-}
-
+/// Returns the reference of a list of one occurrence, unless `position` is too large for it.
 #[inline]
-fn encode_inline_list(row: u32, length_class: u32, position: u32) -> u32 {
-    INLINE_FLAG | position << INLINE_POSITION_SHIFT | row << 5 | length_class
+pub(crate) fn encode_inline_list(row: u32, length_class: u32, position: u32) -> Option<u32> {
+    (position < INLINE_POSITION_LIMIT)
+        .then_some(INLINE_FLAG | position << INLINE_POSITION_SHIFT | row << 5 | length_class)
+}
+
+/// Returns the inline `reference` with another `row`.
+#[inline]
+pub(crate) fn replace_inline_row(reference: u32, row: u32) -> u32 {
+    reference & !((MAX_PARTITION_ROWS - 1) << 5) | row << 5
 }
 
 /// The postings of one term in one partition, including those of deleted rows.
@@ -185,7 +91,7 @@ pub(crate) enum PostingList<'a> {
 /// See [`PostingList::Stored`].
 #[derive(Clone, Copy)]
 pub(crate) struct StoredList<'a> {
-    postings: &'a [Posting],
+    pub(super) postings: &'a [Posting],
     bitmap: &'a [[u8; 8]],
     bound: Option<ImpactBound>,
     section: &'a Section,
@@ -193,34 +99,57 @@ pub(crate) struct StoredList<'a> {
     tail_offset: usize,
 }
 
-/// Returns the offset of the list at `reference` in the postings section, unless the list is inline.
+/// Returns the offset of the list at `reference` in the postings section. It is meaningless for an inline list.
 #[inline]
-pub(super) fn get_list_offset(partition: &Partition, reference: u32) -> Option<usize> {
+fn get_list_offset(partition: &Partition, reference: u32) -> usize {
     let lists_offset = partition.dictionary_offset.wrapping_sub(partition.lists_length.into());
-    (reference & INLINE_FLAG == 0).then(|| lists_offset.wrapping_add(reference.into()).wrapping_sub(1) as usize)
+    lists_offset.wrapping_add(reference.into()).wrapping_sub(1) as usize
+}
+
+/// Returns the bytes of all lists of `partition`.
+pub(crate) fn read_all_lists<'a>(section: &'a Section, partition: &Partition) -> Result<&'a [u8], Corruption> {
+    section.read(get_list_offset(partition, 1), partition.lists_length as usize)
+}
+
+/// Starts loading the list at `reference`.
+#[inline]
+pub(super) fn prefetch_list(section: &Section, partition: &Partition, reference: u32) {
+    if reference & INLINE_FLAG == 0 {
+        section.prefetch(get_list_offset(partition, reference));
+    }
 }
 
 impl<'a> PostingList<'a> {
+    /// Returns the list at `reference` if it is inline.
     #[inline]
-    pub(super) fn read(section: &'a Section, partition: &Partition, reference: u32) -> Result<Self, Corruption> {
-        let Some(offset) = get_list_offset(partition, reference) else {
-            let posting = Posting::new((reference >> 5) % MAX_PARTITION_ROWS, 1, reference % 32);
-            return Ok(Self::Inline {
-                posting,
-                position: (reference >> INLINE_POSITION_SHIFT) % INLINE_POSITION_LIMIT,
-            });
-        };
-        let count = usize::from(section.read_value::<u16>(offset)?);
+    pub fn decode_inline(reference: u32) -> Option<Self> {
+        let posting = Posting::new((reference >> 5) % MAX_PARTITION_ROWS, 1, reference % 32);
+        let position = (reference >> INLINE_POSITION_SHIFT) % INLINE_POSITION_LIMIT;
+        (reference & INLINE_FLAG != 0).then_some(Self::Inline { posting, position })
+    }
+
+    /// Returns the list at `reference` among those of `partition` in the postings `section`.
+    #[inline(always)]
+    pub fn read(section: &'a Section, partition: &Partition, reference: u32) -> Result<Self, Corruption> {
+        if let Some(list) = Self::decode_inline(reference) {
+            return Ok(list);
+        }
+        // A list has more than three bytes, and its count at most three.
+        let offset = get_list_offset(partition, reference);
+        let mut rest = section.read(offset, 3)?;
+        let count =
+            take_varint(&mut rest).ok_or_else(|| section.create_error("a posting count is malformed"))? as usize;
+        let offset = offset + 3 - rest.len();
         let bound_length = if count >= LONG_LIST_POSTINGS { size_of::<ImpactBound>() } else { 0 };
         let bitmap_start = bound_length + count * size_of::<Posting>();
         let length = bitmap_start + get_bitmap_word_count(count, partition.row_count) * 8;
-        let bytes = section.read(offset + size_of::<u16>(), length)?;
+        let bytes = section.read(offset, length)?;
         Ok(Self::Stored(StoredList {
             postings: bytemuck::cast_slice(&bytes[bound_length..bitmap_start]),
             bitmap: bytes[bitmap_start..].as_chunks().0,
             bound: bytemuck::try_pod_read_unaligned(&bytes[..bound_length]).ok(),
             section,
-            tail_offset: offset + size_of::<u16>() + length,
+            tail_offset: offset + length,
         }))
     }
 
@@ -259,7 +188,7 @@ impl<'a> PostingList<'a> {
     pub fn read_frequency(&self, posting: &Posting) -> Result<u32, Corruption> {
         match self {
             Self::Stored(list) if posting.get_frequency() == SATURATED_FREQUENCY => {
-                list.find_exact_frequency(list.read_tail()?.0, posting)
+                list.get_frequency(list.read_tail()?.0, posting)
             }
             _ => Ok(posting.get_frequency()),
         }
@@ -278,17 +207,9 @@ impl<'a> PostingList<'a> {
         };
         let (exact_frequencies, mut positions) = list.read_tail()?;
         for posting in list.postings {
-            let frequency = match posting.get_frequency() {
-                SATURATED_FREQUENCY => list.find_exact_frequency(exact_frequencies, posting)?,
-                frequency => frequency,
-            };
-            let (mut length, mut remaining) = (0, frequency);
-            while remaining > 0 {
-                remaining -= u32::from(*positions.get(length).ok_or_else(|| list.create_error())? < 0x80);
-                length += 1;
-            }
-            visit(posting, frequency, Positions(&positions[..length]));
-            positions = &positions[length..];
+            let frequency = list.get_frequency(exact_frequencies, posting)?;
+            let bytes = skip_varints(&mut positions, frequency).ok_or_else(|| list.create_error())?;
+            visit(posting, frequency, Positions(bytes));
         }
         Ok(())
     }
@@ -297,7 +218,7 @@ impl<'a> PostingList<'a> {
 impl<'a> StoredList<'a> {
     /// Returns the exact frequencies and the position bytes.
     #[inline]
-    fn read_tail(&self) -> Result<(&'a [ExactFrequency], &'a [u8]), Corruption> {
+    pub(super) fn read_tail(&self) -> Result<(&'a [ExactFrequency], &'a [u8]), Corruption> {
         // A dictionary follows the last list, so the read stays inside the section.
         let header = self.section.read(self.tail_offset, 2 * MAX_VARINT_BYTES)?;
         let mut rest = header;
@@ -309,12 +230,18 @@ impl<'a> StoredList<'a> {
         Ok((bytemuck::cast_slice(&bytes[..frequencies_length]), &bytes[frequencies_length..]))
     }
 
-    fn find_exact_frequency(&self, frequencies: &[ExactFrequency], posting: &Posting) -> Result<u32, Corruption> {
+    /// Returns the exact term frequency of `posting`, given the list's exact `frequencies`.
+    #[inline]
+    pub(super) fn get_frequency(&self, frequencies: &[ExactFrequency], posting: &Posting) -> Result<u32, Corruption> {
+        if posting.get_frequency() < SATURATED_FREQUENCY {
+            return Ok(posting.get_frequency());
+        }
         let index = frequencies.binary_search_by_key(&posting.get_row(), |exact| exact.row.into());
         index.map(|index| frequencies[index].frequency).map_err(|_| self.create_error())
     }
 
-    fn create_error(&self) -> Corruption {
+    #[cold]
+    pub(super) fn create_error(&self) -> Corruption {
         self.section.create_error(format_args!("the positions at offset {} are malformed", self.tail_offset))
     }
 }

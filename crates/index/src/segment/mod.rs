@@ -7,6 +7,8 @@ pub(crate) mod compression;
 pub(crate) mod dictionary;
 pub(crate) mod format;
 pub(crate) mod list;
+pub(crate) mod list_encoder;
+mod varint;
 pub(crate) mod vocabulary;
 
 use std::borrow::Cow;
@@ -14,6 +16,7 @@ use std::ops::Range;
 
 use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch};
 use raftsearch_columns::ColumnsReader;
+use raftsearch_model::Metadata;
 use raftsearch_vector::{SegmentVectors, VectorSpace};
 use serde::{Deserialize, Serialize};
 
@@ -21,19 +24,27 @@ use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use crate::posting::MAX_PARTITION_ROWS;
 use crate::text::TextLayout;
-use compression::SymbolTable;
+use compression::{RecordPart, SymbolTable};
 use dictionary::{Dictionary, KeyLayout, TermEntry};
 use format::{FORMAT_VERSION, Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
-use list::{PostingList, get_list_offset};
+use list::PostingList;
 use vocabulary::Vocabulary;
 
-/// The start of a row's record. The rest is the text, compressed if the segment has a symbol table.
+/// The start of a row's record. The metadata and the text follow, compressed if the segment has symbol tables.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecordHeader<'a> {
     /// The id if it is not inline in the row's header.
     pub long_id: &'a str,
-    pub metadata: &'a str,
     pub layout: Cow<'a, TextLayout>,
+    /// The encoded bytes of the metadata.
+    pub metadata_length: u32,
+}
+
+/// What a segment stores of a row besides its header and its vector.
+pub(crate) struct Record<'a> {
+    pub header: RecordHeader<'a>,
+    /// Indexed by [`RecordPart`].
+    encoded_parts: [&'a [u8]; 2],
 }
 
 /// The fields that every search reads come first.
@@ -184,9 +195,11 @@ impl Segment {
 
     #[inline]
     pub fn prefetch_list(&self, partition: &Partition, entry: TermEntry) {
-        if let Some(offset) = get_list_offset(partition, entry.list) {
-            self.postings.prefetch(offset);
-        }
+        list::prefetch_list(&self.postings, partition, entry.list);
+    }
+
+    pub fn get_postings_section(&self) -> &Section {
+        &self.postings
     }
 
     #[inline]
@@ -236,30 +249,59 @@ impl Segment {
     pub fn read_id<'a>(&'a self, row: u32, header: &'a RowHeader) -> Result<&'a str, Corruption> {
         match header.id.get_inline() {
             Some(id) => decode_string(id, &self.rows),
-            None => Ok(self.read_record(row)?.0.long_id),
+            None => Ok(self.read_record(row)?.header.long_id),
         }
     }
 
-    /// Returns the record of `row`: its header and its encoded text.
-    pub fn read_record(&self, row: u32) -> Result<(RecordHeader<'_>, &[u8]), Corruption> {
+    /// Returns the location of the record of `row`.
+    #[inline]
+    fn read_record_range(&self, row: u32) -> Result<(usize, usize), Corruption> {
         let headers = self.rows.read_slice::<RowHeader>(row as usize * size_of::<RowHeader>(), 2)?;
         let (start, end) = (headers[0].get_record_offset(), headers[1].get_record_offset());
-        postcard::take_from_bytes(self.records.read(start, end.wrapping_sub(start))?)
-            .map_err(|error| self.records.create_error(format_args!("the record of row {row} is malformed: {error}")))
+        Ok((start, end.wrapping_sub(start)))
     }
 
-    /// Returns the text of a record.
-    pub fn decode_text<'a>(&self, header: &RecordHeader<'_>, encoded: &'a [u8]) -> Result<Cow<'a, str>, Corruption> {
-        let text = if self.symbols.is_empty() {
-            Cow::Borrowed(decode_string(encoded, &self.records)?)
-        } else {
-            let bytes = self.symbols.read_slice::<SymbolTable>(0, 1)?[0].decompress(encoded);
-            Cow::Owned(String::from_utf8(bytes).map_err(|error| self.records.create_error(error))?)
-        };
-        if !header.layout.fits_text(&text) {
+    /// Starts loading the first cache lines of the record of `row`.
+    #[inline]
+    pub fn prefetch_record(&self, row: u32) {
+        const MAX_PREFETCHED_BYTES: usize = 1024;
+        if let Ok((offset, length)) = self.read_record_range(row) {
+            let lines = (0..length.min(MAX_PREFETCHED_BYTES) + offset % 64).step_by(64);
+            lines.for_each(|line| self.records.prefetch(offset + line));
+        }
+    }
+
+    #[inline]
+    pub fn read_record(&self, row: u32) -> Result<Record<'_>, Corruption> {
+        let (offset, length) = self.read_record_range(row)?;
+        let parts = postcard::take_from_bytes::<RecordHeader<'_>>(self.records.read(offset, length)?).ok();
+        let record = parts.and_then(|(header, rest)| {
+            Some(Record { encoded_parts: rest.split_at_checked(header.metadata_length as usize)?.into(), header })
+        });
+        record.ok_or_else(|| self.records.create_error(format_args!("the record of row {row} is malformed")))
+    }
+
+    pub fn decode_metadata(&self, record: &Record<'_>) -> Result<Metadata, Corruption> {
+        Ok(Metadata::from_stored_json(self.decode_part(record, RecordPart::Metadata)?.into_owned()))
+    }
+
+    /// Returns the concatenated text of `record`, which fits its layout.
+    pub fn decode_text<'a>(&self, record: &Record<'a>) -> Result<Cow<'a, str>, Corruption> {
+        let text = self.decode_part(record, RecordPart::Text)?;
+        if !record.header.layout.fits_text(&text) {
             return Err(self.records.create_error("the fields of a record do not match its text"));
         }
         Ok(text)
+    }
+
+    #[inline]
+    fn decode_part<'a>(&self, record: &Record<'a>, part: RecordPart) -> Result<Cow<'a, str>, Corruption> {
+        let encoded = record.encoded_parts[part as usize];
+        if self.symbols.is_empty() {
+            return decode_string(encoded, &self.records).map(Cow::Borrowed);
+        }
+        let bytes = self.symbols.read_slice::<SymbolTable>(0, 2)?[part as usize].decompress(encoded);
+        String::from_utf8(bytes).map(Cow::Owned).map_err(|error| self.records.create_error(error))
     }
 
     #[inline]

@@ -99,7 +99,7 @@ impl MemtableUsage {
 /// How much larger than all newer segments together a segment may be and still be merged with them.
 #[derive(Clone, Copy)]
 pub(crate) enum MergeMode {
-    /// A third, which merges four equal segments.
+    /// An eleventh, which merges twelve equal segments.
     Bulk,
     /// A factor that grows with the shard count.
     Incremental,
@@ -163,7 +163,7 @@ impl Policy {
     /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.
     pub fn select_merge(&self, sizes: &[Size], mode: MergeMode) -> Range<usize> {
         let (numerator, denominator) = match mode {
-            MergeMode::Bulk => (1, 3),
+            MergeMode::Bulk => (1, 11),
             MergeMode::Incremental => (self.incremental_ratio, 1),
             MergeMode::Compaction => (32, 1),
         };
