@@ -7,6 +7,7 @@ mod import;
 mod local_cluster;
 mod node;
 mod output;
+mod recover;
 mod search;
 mod signals;
 mod status;
@@ -40,6 +41,8 @@ enum Command {
     CreateCredentials(credentials::Arguments),
     /// Show the nodes and collections of a cluster.
     Status(status::Arguments),
+    /// Recover the shards that have lost a majority of their replicas for good. It may lose acknowledged writes.
+    Recover(recover::Arguments),
     /// Search a collection.
     Search(search::Arguments),
     /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
@@ -67,6 +70,7 @@ fn run_command() -> Result<()> {
         Command::Demo => run_async(demo::run()),
         Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::Status(arguments) => run_async(status::run(arguments)),
+        Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),
         Command::Import(arguments) => run_async(import::run(arguments)),
     }

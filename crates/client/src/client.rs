@@ -7,7 +7,10 @@ use std::time::Duration;
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use raftsearch_model::json::{self, ClusterJson, CollectionJson, CollectionListJson, ShardListJson, SuccessJson};
-use raftsearch_model::{CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, ShardStatus};
+use raftsearch_model::{
+    CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
+    ShardStatus,
+};
 use serde::de::DeserializeOwned;
 
 use crate::retry::send_idempotent;
@@ -100,6 +103,11 @@ impl Client {
     /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it holds none.
     pub async fn drain_node(&self, id: NodeId) -> Result<()> {
         self.delete(format!("/v1/cluster/nodes/{id}")).await
+    }
+
+    /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.
+    pub async fn force_recovery(&self, request: &RecoveryRequest) -> Result<RecoveryReport> {
+        self.call(Method::POST, "/v1/cluster/recovery".to_owned(), json::encode(request)).await
     }
 
     async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T> {

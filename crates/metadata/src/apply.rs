@@ -32,6 +32,7 @@ impl ClusterState {
             Command::RevokeKey(id) => self.revoke_key(&id, index),
             Command::ReportConfigurations(reports) => reports.into_iter().for_each(|report| self.record_report(report)),
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
+            Command::RenewTargets => self.renew_targets(get_epoch(index) << EPOCH_SHIFT),
             Command::SetMetadataVoters { base_version, voters } => {
                 if base_version == self.metadata_target.version && self.are_members(&voters) {
                     self.set_metadata_voters(voters);
@@ -109,6 +110,12 @@ impl ClusterState {
         self.next_group = collection.first_group + collection.shards.len() as u64;
         self.collections.insert(collection.name.clone(), Arc::new(collection));
         Outcome::Done
+    }
+
+    fn renew_targets(&mut self, min_version: u64) {
+        for placement in self.collections.values_mut().flat_map(|collection| &mut Arc::make_mut(collection).shards) {
+            placement.target.version = min_version.max(placement.target.version + 1);
+        }
     }
 
     fn record_report(&mut self, report: ConfigurationReport) {

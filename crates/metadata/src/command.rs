@@ -86,6 +86,8 @@ pub enum Command {
         /// The new voters.
         voters: Vec<NodeId>,
     },
+    /// Raises every shard's target version above any that a forced recovery of this group may have lost.
+    RenewTargets,
 }
 
 /// The output of a command that was not an error.

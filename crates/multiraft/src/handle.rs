@@ -179,6 +179,12 @@ impl ReplicaHandle {
         self.configuration.load_full()
     }
 
+    /// Returns the term and the index of the last entry of the local log, which need not be committed.
+    pub fn get_last_term_and_index(&self) -> (u64, LogIndex) {
+        let last = self.tail.lock().get_last_position();
+        (last.term, last.index)
+    }
+
     /// Waits until the state machine has published `index`.
     pub async fn wait_until_applied(&self, index: LogIndex) -> Result<(), ClosedError> {
         self.wait_until_barrier(u64::MAX, index).await

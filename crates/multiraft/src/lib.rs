@@ -18,6 +18,8 @@
 
 mod applier;
 mod configuration;
+#[cfg(test)]
+mod decoding_tests;
 mod driver;
 mod error;
 mod group;

@@ -57,12 +57,18 @@ pub(crate) fn plan_next_configuration(
         return Some(next);
     }
 
-    let mut voters = target.voters.iter().map(|&node| find_replica(node).copied()).collect::<Option<Vec<_>>>()?;
+    let is_eligible = |member: &Member| current.voters.contains(member) || cluster.is_caught_up(member);
+    let mut voters: Vec<Member> =
+        target.voters.iter().filter_map(|&node| find_replica(node).copied()).filter(is_eligible).collect();
+    // While a replica of the target is missing, voters may be added but none is removed.
+    if voters.len() < target.voters.len() && !current.voters.iter().all(|voter| voters.contains(voter)) {
+        return None;
+    }
     voters.sort_unstable_by_key(|voter| voter.replica);
     voters.dedup();
     let is_unchanged =
         voters.len() == current.voters.len() && voters.iter().all(|voter| current.voters.contains(voter));
-    if is_unchanged || voters.iter().any(|voter| current.learners.contains(voter) && !cluster.is_caught_up(voter)) {
+    if is_unchanged {
         return None;
     }
     let mut next = create_next();

@@ -235,6 +235,20 @@ impl MultiRaft {
         wait_until(&|| !self.registry.replicas.load().values().any(|replica| replica.is_cleanup_pending())).await
     }
 
+    /// Creates an empty replica as the only voter of `group`, at the first index of `epoch`, after the loss of all
+    /// replicas. The conditions of [`Self::force_recovery`] apply. Returns 0, because no entry is kept.
+    pub async fn recreate_group(
+        &self,
+        group: GroupId,
+        epoch: u64,
+        descriptor: Bytes,
+        target: Target,
+    ) -> Result<LogIndex, ForcedRecoveryError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::RecreateGroup { group, epoch, descriptor, target: Box::new(target), sender });
+        receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
+    }
+
     /// Returns the groups with a local replica, in ascending order.
     pub fn list_groups(&self) -> Vec<GroupId> {
         let mut groups: Vec<GroupId> = self.registry.replicas.load().keys().copied().collect();

@@ -15,6 +15,7 @@ mod factory;
 mod member;
 mod metadata_client;
 mod peers;
+mod recovery;
 mod service;
 
 use std::sync::Arc;

@@ -51,6 +51,7 @@ impl Member {
             initial_state: Arc::new(initial_state),
         });
         peers::register_services(&member);
+        crate::recovery::register_service(&member);
         member
     }
 }

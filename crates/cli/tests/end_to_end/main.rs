@@ -14,6 +14,7 @@ mod import;
 mod membership;
 mod operation;
 mod ranking;
+mod recovery;
 mod relevance;
 mod search;
 mod system;

@@ -54,6 +54,13 @@ pub(crate) enum Command {
         epoch: u64,
         sender: ForcedRecoverySender,
     },
+    RecreateGroup {
+        group: GroupId,
+        epoch: u64,
+        descriptor: Bytes,
+        target: Box<Target>,
+        sender: ForcedRecoverySender,
+    },
     /// `None` if the checkpoint failed.
     FinishCheckpoint(Arc<ReplicaHandle>, Option<Arc<StoredCheckpoint>>),
     FinishWalRead(WalRead),

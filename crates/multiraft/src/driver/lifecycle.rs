@@ -11,7 +11,6 @@ use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_wal::{RecordLocation, Sequence};
 use tokio::sync::oneshot;
 
-use super::command::ForcedRecoverySender;
 use super::{Driver, queue_group};
 use crate::applier::run_applier;
 use crate::group::Group;
@@ -21,7 +20,7 @@ use crate::record::{HardState, ReplicaRecord, StoredCheckpoint, WalRecord};
 use crate::replay::RestoredNode;
 use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY};
 use crate::snapshot::Snapshot;
-use crate::{Configuration, ForcedRecoveryError, GroupId, ReplicaId};
+use crate::{Configuration, GroupId, ReplicaId};
 
 /// The tombstone of a group that no longer exists anywhere.
 const ALL_REPLICAS: ReplicaId = ReplicaId::MAX;
@@ -111,7 +110,12 @@ impl Driver {
         }
     }
 
-    fn start_new_replica(&mut self, group: GroupId, replica: ReplicaId, Snapshot { descriptor, checkpoint }: Snapshot) {
+    pub(super) fn start_new_replica(
+        &mut self,
+        group: GroupId,
+        replica: ReplicaId,
+        Snapshot { descriptor, checkpoint }: Snapshot,
+    ) {
         let log = ReplicaLog::new(checkpoint.index, checkpoint.term);
         let hard_state = HardState { term: checkpoint.term, vote: raft::INVALID_ID, commit_index: checkpoint.index };
         let record =
@@ -144,40 +148,6 @@ impl Driver {
             _ => return false,
         }
         true
-    }
-
-    pub(super) fn begin_forced_recovery(&mut self, id: GroupId, epoch: u64, sender: ForcedRecoverySender) {
-        let Some(group) = self.groups.get_mut(&id) else { return };
-        match group.begin_forced_recovery(&mut self.context, epoch) {
-            Ok(()) => drop(self.forced_recoveries.insert(id, (epoch, sender))),
-            Err(error) => drop(sender.send(Err(error))),
-        }
-        queue_group(&mut self.queued_groups, group);
-    }
-
-    pub(super) fn continue_forced_recoveries(&mut self) {
-        for (id, (epoch, sender)) in std::mem::take(&mut self.forced_recoveries) {
-            let Some(group) = self.groups.get(&id).filter(|group| group.handle.is_halted()) else { continue };
-            if group.handle.is_damaged() {
-                let _ = sender.send(Err(ForcedRecoveryError::Damaged));
-            } else if let Some(record) = group.prepare_next_epoch(&self.context, epoch) {
-                let last_index = group.get_checkpoint().index;
-                tracing::warn!(group = %id, epoch, last_index, "a forced recovery made this replica the only voter");
-                let log = ReplicaLog::new(record.checkpoint.index, record.checkpoint.term);
-                self.start_replica(record, log);
-                // The new state machine opens only after the record is durable.
-                let handle = self.groups.get(&id).map(|group| group.handle.clone());
-                self.context.shared.runtime.spawn(async move {
-                    if let Some(handle) = handle
-                        && handle.wait_until_applied(0).await.is_ok()
-                    {
-                        let _ = sender.send(Ok(last_index));
-                    }
-                });
-            } else {
-                self.forced_recoveries.insert(id, (epoch, sender));
-            }
-        }
     }
 
     /// Deletes a replica that is no longer a member of its group.

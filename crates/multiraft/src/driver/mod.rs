@@ -2,6 +2,7 @@
 
 mod command;
 mod fetches;
+mod forced_recovery;
 mod lifecycle;
 mod maintenance;
 
@@ -193,6 +194,9 @@ impl Driver {
             Command::DestroyGroup(id) => self.destroy_group(id),
             Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
             Command::ForceRecovery { group, epoch, sender } => self.begin_forced_recovery(group, epoch, sender),
+            Command::RecreateGroup { group, epoch, descriptor, target, sender } => {
+                self.recreate_group(group, epoch, descriptor, *target, sender);
+            }
             Command::FinishCheckpoint(handle, checkpoint) => {
                 if let Some(group) = self.groups.get_mut(&handle.get_group()).filter(|_| !handle.is_closed()) {
                     group.finish_checkpoint(&mut self.context, checkpoint);
@@ -252,6 +256,9 @@ impl Driver {
         match (self.groups.get_mut(&envelope.group), &envelope.body) {
             (Some(group), Body::RemovalInquiry) => {
                 group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);
+            }
+            (Some(group), _) if group.is_superseded_replica(sender.replica) => {
+                group.announce_removal(&mut self.context, sender.node, sender.replica);
             }
             (Some(group), _) if group.get_replica_id() == envelope.to => {
                 self.update_group(envelope.group, |group, context| group.receive(context, sender, envelope));

@@ -7,8 +7,9 @@ use raftsearch_model::{EPOCH_SHIFT, LogIndex, get_epoch};
 use super::{Action, Context, Group};
 use crate::log::ReplicaLog;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
+use crate::shared::Shared;
 use crate::wire::SnapshotAdvice;
-use crate::{Configuration, ForcedRecoveryError, Member};
+use crate::{Checkpoint, Configuration, ForcedRecoveryError, Member, ReplicaId, Target};
 
 /// The replica ids of an epoch start at `epoch << REPLICA_EPOCH_SHIFT`, above any id that a lost leader has allocated.
 const REPLICA_EPOCH_SHIFT: u32 = 24;
@@ -66,10 +67,7 @@ impl Group {
 
     /// Halts the group, and applies and checkpoints its whole local log: any entry in it may have been acknowledged.
     pub fn begin_forced_recovery(&mut self, context: &mut Context, epoch: u64) -> Result<(), ForcedRecoveryError> {
-        let current_epoch = get_epoch(self.raft.raft_log.last_index());
-        if epoch <= current_epoch || epoch >= MAX_EPOCH {
-            return Err(ForcedRecoveryError::InvalidEpoch { epoch, current_epoch });
-        }
+        check_next_epoch(self.raft.raft_log.last_index(), epoch)?;
         if self.handle.is_damaged() {
             return Err(ForcedRecoveryError::Damaged);
         }
@@ -81,26 +79,35 @@ impl Group {
         Ok(())
     }
 
-    /// Once the checkpoint is complete, returns the record of a new replica that is the only voter of `epoch`.
-    pub fn prepare_next_epoch(&self, context: &Context, epoch: u64) -> Option<ReplicaRecord> {
-        let previous = self.get_checkpoint();
-        if previous.index < self.raft.raft_log.last_index() {
-            return None;
-        }
-        let (index, term, replica) = (epoch << EPOCH_SHIFT, self.raft.term + 1, epoch << REPLICA_EPOCH_SHIFT);
-        let configuration = Arc::new(Configuration {
-            index,
-            voters: vec![Member { replica, node: context.shared.node, disk: context.shared.disk }],
-            target: self.get_target().clone(),
-            next_replica: replica + 1,
-            ..Configuration::default()
-        });
-        Some(ReplicaRecord {
-            replica,
-            hard_state: HardState { term, vote: raft::INVALID_ID, commit_index: index },
-            checkpoint: Arc::new(StoredCheckpoint { index, term, configuration, state: previous.state.clone() }),
-            is_halted: false,
-            ..self.create_replica_record(true)
-        })
+    /// Returns whether the checkpoint of a forced recovery covers the whole log.
+    pub fn is_fully_checkpointed(&self) -> bool {
+        self.get_checkpoint().index == self.raft.raft_log.last_index()
     }
+
+    /// Returns whether `replica` belongs to an epoch before this replica's. It may be a leader that has returned with
+    /// a majority of the old epoch, so it would never ask about its removal.
+    pub fn is_superseded_replica(&self, replica: ReplicaId) -> bool {
+        replica >> REPLICA_EPOCH_SHIFT < self.raft.id >> REPLICA_EPOCH_SHIFT && self.raft.leader_id != raft::INVALID_ID
+    }
+}
+
+/// Fails unless `epoch` may follow the one of `last_index`.
+pub(crate) fn check_next_epoch(last_index: LogIndex, epoch: u64) -> Result<(), ForcedRecoveryError> {
+    let current_epoch = get_epoch(last_index);
+    let is_valid = (current_epoch + 1..MAX_EPOCH).contains(&epoch);
+    is_valid.then_some(()).ok_or(ForcedRecoveryError::InvalidEpoch { epoch, current_epoch })
+}
+
+/// Returns the checkpoint that starts `epoch` with `state`. Its only voter is a new replica on this disk.
+pub(crate) fn create_epoch_checkpoint(
+    shared: &Shared,
+    epoch: u64,
+    state: Option<Checkpoint>,
+    target: Target,
+) -> StoredCheckpoint {
+    let (index, replica) = (epoch << EPOCH_SHIFT, epoch << REPLICA_EPOCH_SHIFT);
+    let voters = vec![Member { replica, node: shared.node, disk: shared.disk }];
+    let configuration = Configuration { index, voters, target, next_replica: replica + 1, ..Configuration::default() };
+    // Like the index, the term starts above any that the old epoch can have reached.
+    StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state }
 }

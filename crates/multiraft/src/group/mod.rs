@@ -25,6 +25,7 @@ use raftsearch_runtime::Instant;
 use self::compaction::Checkpoints;
 pub(crate) use self::compaction::Horizons;
 use self::election::Election;
+pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
 use self::messages::HeldMessage;
 use self::persistence::Durability;

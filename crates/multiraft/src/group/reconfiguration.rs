@@ -95,7 +95,7 @@ impl Group {
     }
 
     /// Returns the newer of the local target and the one in the log.
-    pub(super) fn get_target(&self) -> &Target {
+    pub fn get_target(&self) -> &Target {
         let logged = &self.configuration.target;
         self.local_target.as_ref().filter(|local| local.version >= logged.version).unwrap_or(logged)
     }
@@ -178,7 +178,12 @@ impl Group {
                 .is_none_or(|follower| follower.commit_index >= self.configuration.index)
         };
         if self.configuration.is_removed(replica) && self.configuration.has_quorum(knows_configuration) {
-            context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, Body::Removed));
+            self.announce_removal(context, node, replica);
         }
+    }
+
+    /// Makes `replica` on `node` delete itself.
+    pub fn announce_removal(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
+        context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, Body::Removed));
     }
 }

@@ -14,7 +14,7 @@ use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY, Shared};
 pub(super) const PARTIAL_SUFFIX: &str = ".partial";
 
 /// Returns whether `name` can only name a file directly inside a directory.
-pub(super) fn is_plain_file_name(name: &str) -> bool {
+pub(crate) fn is_plain_file_name(name: &str) -> bool {
     Path::new(name).file_name().is_some_and(|file_name| file_name == name) && !name.ends_with(PARTIAL_SUFFIX)
 }
 

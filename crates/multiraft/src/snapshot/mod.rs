@@ -20,6 +20,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fetcher::{Fetch, Fetcher, LocalFiles};
+#[cfg(test)]
+pub(crate) use self::files::is_plain_file_name;
 pub(crate) use self::files::move_received_files;
 pub(crate) use self::server::register_snapshot_service;
 use crate::record::{StoredCheckpoint, encode_value};
@@ -34,7 +36,7 @@ pub(crate) struct Snapshot {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SnapshotCall {
+pub(crate) struct SnapshotCall {
     group: GroupId,
     /// The recipient of the snapshot.
     replica: ReplicaId,
@@ -53,7 +55,7 @@ enum Operation {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Chunk {
+pub(crate) struct Chunk {
     file_length: u64,
     data: Bytes,
 }
@@ -62,7 +64,7 @@ fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
     encode_value(&(WIRE_VERSION, value))
 }
 
-fn decode_versioned<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
+pub(crate) fn decode_versioned<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
     let (&version, body) = payload.split_first().context("the payload is empty")?;
     ensure!(version == WIRE_VERSION, "the payload has version {version}, expected {WIRE_VERSION}");
     Ok(postcard::from_bytes(body)?)

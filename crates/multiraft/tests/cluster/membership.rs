@@ -151,3 +151,34 @@ fn a_forced_recovery_keeps_the_log_of_the_survivor_and_starts_an_epoch() {
         cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
     });
 }
+
+#[test]
+fn a_majority_that_returns_after_a_forced_recovery_is_replaced() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.write_many(GROUP, 10).await;
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        cluster.isolate(3);
+        cluster.get_host(3).reset_connections();
+        force_recovery(cluster, 3, 1).await.unwrap();
+        cluster.write_through(&[3], GROUP, 8).await;
+        // The halt messages must not reach the old majority.
+        cluster.get_host(3).reset_connections();
+        cluster.heal();
+        cluster
+            .wait_until("the old leader is replaced", || {
+                cluster.find_replica(1, GROUP).is_some_and(|replica| replica.get_replica_id() != 1)
+            })
+            .await;
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+    });
+}
+
+#[test]
+fn a_group_below_its_target_gains_the_voters_that_are_available() {
+    run_cluster(1, 3, Tuning::default(), async |cluster| {
+        cluster.create_group(GROUP, &[1], 1);
+        cluster.get_host(3).kill();
+        cluster.set_target(GROUP, &[1, 2, 3], &[]);
+        cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
+    });
+}

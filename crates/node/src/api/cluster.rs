@@ -1,7 +1,7 @@
 //! Lists and drains nodes.
 
 use raftsearch_metadata::Command;
-use raftsearch_model::{NodeId, NodeState, NodeStatus, Result};
+use raftsearch_model::{NodeId, NodeState, NodeStatus, RecoveryReport, RecoveryRequest, Result};
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
@@ -21,6 +21,12 @@ impl Node {
             NodeStatus { id, zone: record.zone.clone(), state }
         });
         Ok(nodes.collect())
+    }
+
+    /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.
+    pub async fn force_recovery(&self, request: &RecoveryRequest) -> Result<RecoveryReport> {
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        crate::recovery::recover_groups(context.member, request, context.deadline).await
     }
 
     /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it has none.

@@ -1,10 +1,12 @@
 //! Routes of the cluster's membership.
 
 use axum::extract::State;
-use raftsearch_model::Action;
-use raftsearch_model::json::{ClusterJson, SuccessJson};
+
+use raftsearch_model::json::{self, ClusterJson, SuccessJson};
+use raftsearch_model::{Action, RecoveryReport, RecoveryRequest};
 
 use crate::authorization::{Caller, INSPECTION};
+use crate::body::RequestBody;
 use crate::extract::PathParameters;
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
@@ -29,4 +31,13 @@ pub(super) async fn drain_node(
     caller.authorize_cluster(&[Action::Admin])?;
     state.node.drain_node(id).await?;
     Ok(JsonBody::encode_success())
+}
+
+/// Recovers the shards and the metadata group that have lost their majority for good, or whose replicas have diverged.
+#[utoipa::path(post, path = "/v1/cluster/recovery", tag = "cluster", request_body = RecoveryRequest,
+    responses((status = 200, description = "The affected groups, and what each may lose.", body = RecoveryReport)))]
+pub(super) async fn force_recovery(State(state): SharedState, caller: Caller, mut body: RequestBody) -> ApiResult {
+    caller.authorize_cluster(&[Action::Admin])?;
+    let request: RecoveryRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
+    Ok(JsonBody::encode(&state.node.force_recovery(&request).await?))
 }

@@ -44,6 +44,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(cluster::drain_node))
         .routes(routes!(keys::create_key, keys::list_keys))
         .routes(routes!(keys::revoke_key))
+        .routes(routes!(cluster::force_recovery))
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))
         .routes(routes!(collections::get_shards))

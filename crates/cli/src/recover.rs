@@ -1,0 +1,56 @@
+//! `raftsearch recover`.
+
+use anyhow::Result;
+use raftsearch_model::{GroupRecovery, NodeId, RecoveryCause, RecoveryRequest};
+
+use crate::connection::{ConnectionArguments, INTERACTIVE_RETRY_TIMEOUT};
+use crate::output::{format_table, print_line};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The nodes whose disks never return, separated by commas. Every other node must be running.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    lost_nodes: Vec<NodeId>,
+    /// Keep this node's replicas where it has one, instead of the replicas with the newest logs.
+    #[arg(long, value_name = "ID")]
+    source_node: Option<NodeId>,
+    /// Carry out the recovery. Without this, only show what would be done and what may be lost.
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { lost_nodes, source_node, accept_data_loss, connection } = arguments;
+    let client = connection.create_client(INTERACTIVE_RETRY_TIMEOUT)?;
+    let report = client.force_recovery(&RecoveryRequest { lost_nodes, accept_data_loss, source_node }).await?;
+    if report.groups.is_empty() {
+        return Ok(print_line("No group needs a forced recovery.")?);
+    }
+    let header = ["COLLECTION", "SHARD", "CAUSE", "KEPT ON NODE", "MAY BE LOST", "NEW EPOCH"];
+    print_line(format_table(header, report.groups.iter().map(format_row)))?;
+    let conclusion = if report.executed {
+        "These groups are recovered, and their earlier tokens are invalid. Each has one replica until it is copied again."
+    } else {
+        "Nothing was changed. To recover these groups, repeat the command with --accept-data-loss."
+    };
+    Ok(print_line(format_args!("\n{conclusion}"))?)
+}
+
+fn format_row(group: &GroupRecovery) -> [String; 6] {
+    let later_writes = format!("versions above {}", group.last_kept_index);
+    let (cause, loss) = match group.cause {
+        RecoveryCause::MajorityLost => ("majority lost", later_writes),
+        RecoveryCause::Diverged => ("diverged", "writes of the other replicas' branch".to_owned()),
+        RecoveryCause::AllReplicasLost => ("all replicas lost", "all documents".to_owned()),
+    };
+    [
+        group.collection.clone().unwrap_or_else(|| "(metadata)".to_owned()),
+        group.shard.map_or_else(|| "-".to_owned(), |shard| shard.to_string()),
+        cause.to_owned(),
+        group.node.to_string(),
+        loss,
+        group.epoch.to_string(),
+    ]
+}

@@ -1,0 +1,61 @@
+//! Forced recovery after the permanent loss of a majority. These types serialize to the JSON of the public interface.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{LogIndex, NodeId, ShardId};
+
+/// An operator's request to recover every Raft group that cannot recover by itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecoveryRequest {
+    /// The nodes whose disks never return. Every other node must be running.
+    #[schema(value_type = Vec<u64>)]
+    pub lost_nodes: Vec<NodeId>,
+    /// Whether to carry out the recovery. Without it, the response only describes what would be done.
+    pub accept_data_loss: bool,
+    /// Keeps this node's replicas where it has one, instead of the replicas with the newest logs.
+    #[schema(value_type = Option<u64>)]
+    pub source_node: Option<NodeId>,
+}
+
+/// Why a group cannot recover by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryCause {
+    /// The remaining replicas are no majority.
+    MajorityLost,
+    /// The replicas have diverged and are halted.
+    Diverged,
+    /// No usable replica remains, so the shard starts empty.
+    AllReplicasLost,
+}
+
+/// The forced recovery of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupRecovery {
+    /// The shard's collection; null for the metadata group.
+    pub collection: Option<String>,
+    /// The shard; null for the metadata group.
+    #[schema(value_type = Option<u32>)]
+    pub shard: Option<ShardId>,
+    /// Why the group needs it.
+    pub cause: RecoveryCause,
+    /// The node whose replica is kept.
+    #[schema(value_type = u64)]
+    pub node: NodeId,
+    /// The end of that replica's log. Any write with a higher version is lost.
+    #[schema(value_type = u64)]
+    pub last_kept_index: LogIndex,
+    /// The new recovery epoch. Tokens of earlier epochs become invalid.
+    pub epoch: u64,
+}
+
+/// The groups that were recovered, or would be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryReport {
+    /// False if the request did not accept data loss.
+    pub executed: bool,
+    /// The metadata group first, if it is affected.
+    pub groups: Vec<GroupRecovery>,
+}

@@ -1,0 +1,81 @@
+//! Starts a new epoch of a group, with this node as its only voter.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_model::LogIndex;
+
+use super::Driver;
+use super::command::ForcedRecoverySender;
+use crate::group::{check_next_epoch, create_epoch_checkpoint};
+use crate::record::StoredCheckpoint;
+use crate::snapshot::Snapshot;
+use crate::{ForcedRecoveryError, GroupId, Target};
+
+impl Driver {
+    pub(super) fn begin_forced_recovery(&mut self, id: GroupId, epoch: u64, sender: ForcedRecoverySender) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        match group.begin_forced_recovery(&mut self.context, epoch) {
+            Ok(()) => _ = self.forced_recoveries.insert(id, (epoch, sender)),
+            Err(error) => _ = sender.send(Err(error)),
+        }
+        self.update_group(id, |_, _| true);
+        self.maintenance.is_requested = true;
+    }
+
+    /// Finishes the recoveries whose checkpoint is complete.
+    pub(super) fn continue_forced_recoveries(&mut self) {
+        for (id, (epoch, sender)) in std::mem::take(&mut self.forced_recoveries) {
+            let Some(group) = self.groups.get(&id).filter(|group| group.handle.is_halted()) else { continue };
+            if group.handle.is_damaged() {
+                let _ = sender.send(Err(ForcedRecoveryError::Damaged));
+            } else if group.is_fully_checkpointed() {
+                let (previous, target) = (group.get_checkpoint(), group.get_target().clone());
+                let checkpoint = create_epoch_checkpoint(&self.context.shared, epoch, previous.state.clone(), target);
+                self.start_epoch(id, group.handle.get_descriptor().clone(), checkpoint, previous.index, sender);
+            } else {
+                self.forced_recoveries.insert(id, (epoch, sender));
+            }
+        }
+    }
+
+    pub(super) fn recreate_group(
+        &mut self,
+        id: GroupId,
+        epoch: u64,
+        descriptor: Bytes,
+        target: Target,
+        sender: ForcedRecoverySender,
+    ) {
+        let is_vacant = if self.groups.contains_key(&id) { Err(ForcedRecoveryError::ReplicaExists) } else { Ok(()) };
+        if let Err(error) = is_vacant.and(check_next_epoch(0, epoch)) {
+            let _ = sender.send(Err(error));
+            return;
+        }
+        let checkpoint = create_epoch_checkpoint(&self.context.shared, epoch, None, target);
+        self.start_epoch(id, descriptor, checkpoint, 0, sender);
+    }
+
+    fn start_epoch(
+        &mut self,
+        id: GroupId,
+        descriptor: Bytes,
+        checkpoint: StoredCheckpoint,
+        last_kept_index: LogIndex,
+        sender: ForcedRecoverySender,
+    ) {
+        let replica = checkpoint.configuration.voters[0].replica;
+        if self.tombstones.contains(id, replica) {
+            return;
+        }
+        tracing::warn!(group = %id, last_kept_index, "a forced recovery makes this replica the only voter");
+        self.start_new_replica(id, replica, Snapshot { descriptor, checkpoint: Arc::new(checkpoint) });
+        let Some(handle) = self.groups.get(&id).map(|group| group.handle.clone()) else { return };
+        self.context.shared.runtime.spawn(async move {
+            // The new state machine opens only after the replica's record is durable.
+            if handle.wait_until_applied(0).await.is_ok() {
+                let _ = sender.send(Ok(last_kept_index));
+            }
+        });
+    }
+}
