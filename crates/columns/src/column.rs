@@ -25,6 +25,37 @@ pub(crate) struct Entries<'a> {
     pub(crate) ordinals: Ordinals<'a>,
 }
 
+impl Entries<'_> {
+    /// Calls `visit` with each ordinal of each row `first_row + i` for which bit `i` of `mask` is set.
+    pub(crate) fn visit_selected(&self, first_row: u32, mask: &[u64], mut visit: impl FnMut(u32)) {
+        let visit_entry = |index: usize| {
+            let ordinal = match self.ordinals {
+                Ordinals::U8(ordinals) => ordinals[index].into(),
+                Ordinals::U16(ordinals) => ordinals[index].into(),
+                Ordinals::U32(ordinals) => ordinals[index],
+            };
+            if ordinal != 0 {
+                visit(ordinal);
+            }
+        };
+        match self.rows {
+            None => iterate_set_bits(mask).for_each(visit_entry),
+            Some(rows) => {
+                let is_selected = |bit: u32| mask[bit as usize / 64] >> (bit % 64) & 1 != 0;
+                (0..rows.len()).filter(|&index| is_selected(rows[index] - first_row)).for_each(visit_entry);
+            }
+        }
+    }
+}
+
+/// Returns the indexes of the set bits of `mask`, in ascending order.
+pub fn iterate_set_bits(mask: &[u64]) -> impl Iterator<Item = usize> {
+    mask.iter().enumerate().flat_map(|(word_index, &word)| {
+        let remainders = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+        remainders.take_while(|&word| word != 0).map(move |word| word_index * 64 + word.trailing_zeros() as usize)
+    })
+}
+
 pub(crate) struct Column<'a> {
     section: &'a Section,
     descriptor: ColumnDescriptor,
@@ -38,6 +69,10 @@ impl<'a> Column<'a> {
             return Err(section.create_error(format_args!("column {descriptor:?} does not fit")));
         }
         Ok(Self { section, descriptor, layout })
+    }
+
+    pub(crate) fn get_value_count(&self) -> u32 {
+        self.descriptor.value_count
     }
 
     /// Returns the encoded value of `ordinal`, which is not 0.

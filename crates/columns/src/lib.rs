@@ -1,4 +1,4 @@
-//! Metadata columns and the evaluation of filters.
+//! Metadata columns, and filters, facets and sort keys on them.
 //!
 //! A document's metadata is flattened into `(column, value)` pairs. A column is a dotted path; a list contributes each
 //! of its elements. Values are encoded so that bytewise order is their order, and a [`CompiledFilter`] is therefore a
@@ -12,16 +12,21 @@
 //! - No section, however damaged, causes a panic.
 
 mod column;
+mod facet;
 mod filter;
 mod flatten;
 mod format;
 mod reader;
 mod row;
 mod scan;
+mod sort;
 mod value;
 mod writer;
 
+pub use column::iterate_set_bits;
+pub use facet::{FacetCounts, FacetKey};
 pub use filter::CompiledFilter;
 pub use reader::ColumnsReader;
 pub use row::ParsedRow;
+pub use sort::SortOrder;
 pub use writer::ColumnsWriter;

@@ -1,5 +1,6 @@
 //! Column keys, and an encoding of values whose bytewise order is the order of the values.
 
+use raftsearch_model::Scalar;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -81,4 +82,24 @@ pub(crate) fn encode_instant(instant: OffsetDateTime, output: &mut Vec<u8>) {
 /// Returns the instant that `text` names if it is an RFC 3339 timestamp.
 pub(crate) fn parse_timestamp(text: &str) -> Option<OffsetDateTime> {
     matches!(text.as_bytes().get(10), Some(b'T' | b't' | b' ')).then(|| OffsetDateTime::parse(text, &Rfc3339).ok())?
+}
+
+/// Returns the scalar that `value` encodes. A whole number that fits 64 bits is an integer.
+pub(crate) fn decode_scalar(value: &[u8]) -> Option<Scalar> {
+    let (&tag, payload) = value.split_first()?;
+    if tag == Tag::Number as u8 {
+        let mut bytes = [0; 16];
+        bytes.get_mut(..payload.len())?.copy_from_slice(payload);
+        let payload = u128::from_be_bytes(bytes);
+        let (ordered_bits, remainder) = ((payload >> 64) as u64, (payload >> 48) as u16);
+        let floor = f64::from_bits(if ordered_bits >> 63 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 63 });
+        let is_integer = floor.fract() == 0.0 && (i64::MIN as f64..u64::MAX as f64).contains(&floor);
+        Some(if is_integer { Scalar::Integer(floor as i128 + i128::from(remainder)) } else { Scalar::Float(floor) })
+    } else if tag == Tag::String as u8 || tag == Tag::TimestampText as u8 {
+        Some(Scalar::String(String::from_utf8_lossy(payload).into_owned()))
+    } else if tag == Tag::Boolean as u8 {
+        Some(Scalar::Boolean(payload == [1]))
+    } else {
+        (tag == Tag::Null as u8).then_some(Scalar::Null)
+    }
 }

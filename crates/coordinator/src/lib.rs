@@ -9,9 +9,11 @@
 
 mod attempts;
 mod cover;
+mod deletion;
 mod health;
 mod leader;
 pub mod protocol;
+mod purge;
 mod read;
 mod routes;
 mod search;

@@ -31,6 +31,15 @@ pub enum Request {
         /// Whether each replica computes its digest.
         with_digest: bool,
     },
+    /// Discards the files and the log that precede a collection's purge entries.
+    Purge {
+        /// The collection's first group.
+        collection: u64,
+        /// The log index of each shard's purge entry.
+        indexes: Vec<LogIndex>,
+        /// If false, the node only waits for its rewrites.
+        is_final: bool,
+    },
 }
 
 /// A node's response. Its variant matches the request's, or is one of the last two.
@@ -44,6 +53,8 @@ pub enum Response {
     Leader(Result<LeaderReply, Refusal>),
     /// The response to [`Request::Describe`].
     Describe(Vec<ReplicaReport>),
+    /// The response to [`Request::Purge`], with the cause of a failure.
+    Purge(Result<(), String>),
     /// The collection was dropped. The request had no effect.
     Dropped,
     /// The node has no capacity for the request. The request had no effect.

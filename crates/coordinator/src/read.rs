@@ -29,6 +29,26 @@ impl Coordinator {
         }
     }
 
+    /// Returns the current version of each document that exists.
+    pub async fn get_documents(
+        &self,
+        routes: &CollectionRoutes,
+        keys: &[DocumentKey],
+        deadline: Instant,
+    ) -> Result<Vec<Option<Document>>> {
+        const MAX_CONCURRENT_READS: usize = 256;
+        let mut documents = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(MAX_CONCURRENT_READS) {
+            for result in join_all(keys.iter().map(|key| self.get_document(routes, key, deadline))).await {
+                documents.push(match result {
+                    Err(error) if error.code == ErrorCode::NotFound => None,
+                    result => Some(result?),
+                });
+            }
+        }
+        Ok(documents)
+    }
+
     /// Returns, for each of `shards`, a log index that covers every write acknowledged before this call, or `None` if
     /// the shard has no leader with a majority.
     pub(crate) async fn get_read_indexes(

@@ -35,7 +35,8 @@ mod writer;
 pub use error::{IndexError, Result};
 pub use files::verify_file;
 pub use search::{
-    Bm25, Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, SearchPlan, Statistics, VectorQuery,
+    Bm25, Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, SearchPlan, SortQuery,
+    Statistics, Summary, TenantQuery, VectorQuery,
 };
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
 pub use writer::{Backlog, Checkpoint, CheckpointJob, Index, IndexOptions};

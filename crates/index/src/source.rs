@@ -203,6 +203,22 @@ impl Snapshot {
         }
     }
 
+    /// Returns the length of `row` in tokens.
+    #[inline]
+    pub fn read_length(&self, row: u32) -> Result<u32, Corruption> {
+        match &self.source {
+            Source::Memtable(memtable) => Ok(memtable.rows.get_length(row)),
+            Source::Segment(segment) => Ok(segment.rows.read_row_header(row)?.length),
+        }
+    }
+
+    pub fn read_layout(&self, row: u32) -> Result<Cow<'_, TextLayout>, Corruption> {
+        match &self.source {
+            Source::Memtable(memtable) => Ok(Cow::Borrowed(&memtable.rows.get_row(row).layout)),
+            Source::Segment(segment) => Ok(segment.rows.read_record(row)?.header.layout),
+        }
+    }
+
     pub fn read_tenant(&self, row: u32) -> Result<&str, Corruption> {
         match &self.source {
             Source::Memtable(memtable) => Ok(memtable.rows.get_tenant_name(memtable.rows.get_row(row).tenant)),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{Document, DocumentKey, LogIndex};
 use raftsearch_vector::VectorSpace;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ pub struct View {
     pub(crate) snapshots: SmallVec<[Snapshot; 4]>,
     pub(crate) needs_compaction: bool,
     pub(crate) space: VectorSpace,
+    pub(crate) analyzer: Analyzer,
+    pub(crate) has_pending_builds: bool,
 }
 
 impl View {
@@ -44,6 +47,11 @@ impl View {
     /// Returns whether bulk writes have left a layout that [`crate::Index::compact`] would make faster to search.
     pub fn needs_compaction(&self) -> bool {
         self.needs_compaction
+    }
+
+    /// Returns whether a background build that the log called for has not finished, so that its inputs are still stored.
+    pub fn has_pending_builds(&self) -> bool {
+        self.has_pending_builds
     }
 
     /// Returns the version of the document with `key`.
@@ -108,8 +116,15 @@ pub struct IndexReader {
 
 impl IndexReader {
     /// Creates a reader of an empty view.
-    pub(crate) fn new(space: VectorSpace) -> Self {
-        let view = View { log_index: 0, snapshots: SmallVec::new(), needs_compaction: false, space };
+    pub(crate) fn new(space: VectorSpace, analyzer: Analyzer) -> Self {
+        let view = View {
+            log_index: 0,
+            snapshots: SmallVec::new(),
+            needs_compaction: false,
+            space,
+            analyzer,
+            has_pending_builds: false,
+        };
         Self { view: Arc::new(ArcSwap::from_pointee(view)) }
     }
 

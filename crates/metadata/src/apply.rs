@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_model::{EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, get_epoch};
+use raftsearch_model::{CollectionId, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, get_epoch};
 use raftsearch_multiraft::DiskId;
 
 use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
@@ -21,6 +21,7 @@ impl ClusterState {
             }
             Command::BeginDrop(id) => {
                 if let Some(collection) = self.collections.values_mut().find(|collection| collection.id == id) {
+                    self.aliases.retain(|_, target| *target != collection.name);
                     Arc::make_mut(collection).is_dropping = true;
                 }
             }
@@ -31,6 +32,9 @@ impl ClusterState {
             Command::CreateKey { key, base_index } => return self.create_key(*key, base_index),
             Command::RevokeKey(id) => self.revoke_key(&id, index),
             Command::ReportConfigurations(reports) => reports.into_iter().for_each(|report| self.record_report(report)),
+            Command::SetAlias { alias, collection, base_index } => {
+                return Ok(self.set_alias(alias, collection, base_index, index));
+            }
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
             Command::RenewTargets => self.renew_targets(get_epoch(index) << EPOCH_SHIFT),
             Command::SetMetadataVoters { base_version, voters } => {
@@ -101,6 +105,7 @@ impl ClusterState {
     fn create_collection(&mut self, mut collection: Collection, base_index: LogIndex, index: LogIndex) -> Outcome {
         if base_index < self.last_drop_index
             || self.collections.contains_key(&collection.name)
+            || self.aliases.contains_key(&collection.name)
             || !collection.shards.iter().all(|placement| self.are_members(&placement.target.voters))
         {
             return Outcome::Outdated;
@@ -116,6 +121,22 @@ impl ClusterState {
         for placement in self.collections.values_mut().flat_map(|collection| &mut Arc::make_mut(collection).shards) {
             placement.target.version = min_version.max(placement.target.version + 1);
         }
+    }
+
+    fn set_alias(&mut self, alias: String, id: Option<CollectionId>, base_index: LogIndex, index: LogIndex) -> Outcome {
+        let target = self.collections.values().find(|collection| Some(collection.id) == id && !collection.is_dropping);
+        if base_index < self.last_alias_index
+            || self.collections.contains_key(&alias)
+            || target.is_some() != id.is_some()
+        {
+            return Outcome::Outdated;
+        }
+        match target {
+            Some(collection) => self.aliases.insert(alias, collection.name.clone()),
+            None => self.aliases.remove(&alias),
+        };
+        self.last_alias_index = index;
+        Outcome::Done
     }
 
     fn record_report(&mut self, report: ConfigurationReport) {

@@ -88,6 +88,15 @@ pub enum Command {
     },
     /// Raises every shard's target version above any that a forced recovery of this group may have lost.
     RenewTargets,
+    /// Creates, moves or removes an alias.
+    SetAlias {
+        /// The alias.
+        alias: String,
+        /// Its new collection, or `None` to remove it.
+        collection: Option<CollectionId>,
+        /// The index of the state that was planned on. A late duplicate must not undo a later change.
+        base_index: LogIndex,
+    },
 }
 
 /// The output of a command that was not an error.

@@ -19,7 +19,10 @@ pub fn plan_collection(
     analyzer_version: u32,
     is_alive: impl Fn(NodeId) -> bool,
 ) -> Result<Collection> {
-    let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer } = request;
+    let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights } = request;
+    if state.aliases.contains_key(name) {
+        return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{name}\" is the name of an alias")));
+    }
     let node_count = state.count_active_nodes();
     let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
     let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
@@ -27,8 +30,16 @@ pub fn plan_collection(
         let message = format!("`replicas` is {replicas}, but the cluster's node count is {node_count}");
         return Err(Error::invalid_request(message));
     }
-    let settings =
-        CollectionSettings { dimensions, metric, shards, replicas, multi_tenant, analyzer, analyzer_version };
+    let settings = CollectionSettings {
+        dimensions,
+        metric,
+        shards,
+        replicas,
+        multi_tenant,
+        analyzer,
+        analyzer_version,
+        field_weights,
+    };
     let shards = place_shards(state, &settings, is_alive);
     Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, is_dropping: false, shards })
 }
@@ -44,6 +55,7 @@ pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) 
         ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),
         ("multi_tenant", describe(&settings.multi_tenant), describe(&request.multi_tenant)),
         ("analyzer", describe(&settings.analyzer), describe(&request.analyzer)),
+        ("field_weights", format!("{:?}", settings.field_weights), format!("{:?}", request.field_weights)),
     ];
     match fields.into_iter().find(|(_, actual, requested)| actual != requested) {
         None => Ok(()),

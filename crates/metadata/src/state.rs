@@ -98,6 +98,10 @@ pub struct ClusterState {
     pub removed_nodes: BTreeMap<NodeId, DiskId>,
     /// The collections, by name.
     pub collections: BTreeMap<String, Arc<Collection>>,
+    /// The name of each alias's collection, which exists and is not dropping. No alias has the name of a collection.
+    pub aliases: BTreeMap<String, String>,
+    /// The log index at which an alias was last set.
+    pub last_alias_index: LogIndex,
     /// The id of the next group to be created.
     pub next_group: u64,
     /// The log index at which a collection was last dropped.
@@ -120,6 +124,11 @@ impl ClusterState {
         let voters = crate::plan_metadata_voters(&state, &crate::Liveness::default());
         state.set_metadata_voters(voters);
         state
+    }
+
+    /// Returns the collection called `name`, unless it is being dropped.
+    pub fn find_live_collection(&self, name: &str) -> Option<&Collection> {
+        self.collections.get(name).map(Arc::as_ref).filter(|collection| !collection.is_dropping)
     }
 
     /// Returns the placement of the shard whose group is `group`.

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::FieldWeights;
+
 /// How vectors are compared. A higher score is always better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -35,6 +37,10 @@ pub struct CollectionRequest {
     /// The analyzer's name; by default `standard`.
     #[serde(default = "get_default_analyzer")]
     pub analyzer: String,
+    /// Weights of named text fields, for searches that give none.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, f64>)]
+    pub field_weights: FieldWeights,
 }
 
 impl CollectionRequest {
@@ -47,6 +53,7 @@ impl CollectionRequest {
             replicas: None,
             multi_tenant: false,
             analyzer: get_default_analyzer(),
+            field_weights: FieldWeights::new(),
         }
     }
 }
@@ -72,6 +79,10 @@ pub struct CollectionSettings {
     pub analyzer: String,
     /// The analyzer's version when the collection was created.
     pub analyzer_version: u32,
+    /// Weights of named text fields, for searches that give none.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, f64>)]
+    pub field_weights: FieldWeights,
 }
 
 /// A collection's settings and size.

@@ -41,6 +41,16 @@ pub enum Text {
     Fields(Vec<(String, String)>),
 }
 
+impl Text {
+    /// Returns the length in bytes, summed over the fields.
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Plain(text) => text.len(),
+            Self::Fields(fields) => fields.iter().map(|(_, text)| text.len()).sum(),
+        }
+    }
+}
+
 /// A document's metadata: a JSON object, kept as compact JSON text with sorted keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata(String);

@@ -13,8 +13,10 @@ pub mod json;
 pub mod limits;
 mod recovery;
 mod search;
+mod search_options;
 mod token;
 mod validation;
+mod validation_options;
 mod write;
 
 pub use access::*;
@@ -25,6 +27,7 @@ pub use error::*;
 pub use filter::*;
 pub use recovery::*;
 pub use search::*;
+pub use search_options::*;
 pub use token::*;
 pub use validation::check_collection_name;
 pub use write::*;

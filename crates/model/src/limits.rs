@@ -44,6 +44,22 @@ pub const MAX_TOKENS: usize = MAX_SHARDS;
 pub const MAX_QUERY_TERMS: usize = 4096;
 /// A search's `offset + limit`, and its `rank_window`.
 pub const MAX_RESULT_WINDOW: usize = 10_000;
+/// The words of a search's text that are matched by prefix or with typing errors.
+pub const MAX_EXPANDED_WORDS: usize = 32;
+/// The weight of a text field.
+pub const MAX_FIELD_WEIGHT: f64 = 1000.0;
+/// The weight of a ranking in a fusion.
+pub const MAX_FUSION_WEIGHT: f64 = 1e6;
+/// The fields of a sort order.
+pub const MAX_SORT_FIELDS: usize = 8;
+/// The facets of a search.
+pub const MAX_FACETS: usize = 32;
+/// The distinct values of a facet's key among the counted documents.
+pub const MAX_FACET_VALUES: usize = 100_000;
+/// The size of a highlight tag.
+pub const MAX_HIGHLIGHT_TAG_BYTES: usize = 128;
+/// The entries of a search's `include_fields`.
+pub const MAX_INCLUDED_FIELDS: usize = 1024;
 /// A request's `timeout_ms`.
 pub const MAX_TIMEOUT_MS: usize = 3_600_000;
 

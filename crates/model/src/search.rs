@@ -5,7 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Document, Filter, LogIndex, ShardId, Token};
+use crate::{
+    Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HighlightOptions, Highlights, LogIndex, ShardId,
+    SortField, TextOptions, Token,
+};
 
 /// What a search guarantees beyond its tokens and a prefix of each shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -28,6 +31,8 @@ pub enum Fusion {
         /// The constant that is added to each rank.
         k: f64,
     },
+    /// The sum of the scores, after scaling each ranking's window to the range from 0 to 1.
+    NormalizedScore,
 }
 
 /// A search.
@@ -63,6 +68,26 @@ pub struct SearchRequest {
     pub include_vector: bool,
     /// Whether the response carries the log index of each shard.
     pub include_positions: bool,
+    /// How `text` is matched.
+    pub text_options: TextOptions,
+    /// The id of a document whose vector stands for `vector`. That document is no hit.
+    pub similar_to: Option<String>,
+    /// The lowest score in the vector ranking.
+    pub min_vector_score: Option<f64>,
+    /// The weights of the rankings in a hybrid search.
+    pub fusion_weights: FusionWeights,
+    /// Orders the hits by metadata and then by id, instead of by score.
+    pub sort: Option<Vec<SortField>>,
+    /// The position in the sort order that the hits follow.
+    pub search_after: Option<Cursor>,
+    /// Whether the response counts the matching documents.
+    pub track_total_hits: bool,
+    /// The metadata keys whose values are counted over the matching documents.
+    pub facets: Vec<FacetRequest>,
+    /// Whether and how hits show their matches.
+    pub highlight: Option<HighlightOptions>,
+    /// The only parts of the text and the metadata that hits carry.
+    pub include_fields: Option<Vec<String>>,
 }
 
 impl Default for SearchRequest {
@@ -83,6 +108,16 @@ impl Default for SearchRequest {
             consistency: Consistency::default(),
             include_vector: false,
             include_positions: false,
+            text_options: TextOptions::default(),
+            similar_to: None,
+            min_vector_score: None,
+            fusion_weights: FusionWeights::default(),
+            sort: None,
+            search_after: None,
+            track_total_hits: false,
+            facets: Vec::new(),
+            highlight: None,
+            include_fields: None,
         }
     }
 }
@@ -90,7 +125,22 @@ impl Default for SearchRequest {
 impl SearchRequest {
     /// Returns whether the search fuses a keyword ranking and a vector ranking.
     pub fn is_hybrid(&self) -> bool {
-        self.text.is_some() && self.vector.is_some()
+        self.text.is_some() && self.has_vector_ranking()
+    }
+
+    /// Returns whether the search has `vector` or `similar_to`.
+    pub fn has_vector_ranking(&self) -> bool {
+        self.vector.is_some() || self.similar_to.is_some()
+    }
+
+    /// Returns whether the hits are in a sort order: that of `sort`, or that of ids if the search has no ranking.
+    pub fn is_sorted(&self) -> bool {
+        self.sort.is_some() || (self.text.is_none() && !self.has_vector_ranking())
+    }
+
+    /// Returns whether the response describes documents beyond its hits, which validation does not cover.
+    pub fn has_aggregations(&self) -> bool {
+        self.track_total_hits || !self.facets.is_empty()
     }
 }
 
@@ -105,10 +155,21 @@ pub struct Hit {
     pub keyword_score: Option<f64>,
     /// The exact similarity, if the hit is inside the vector ranking's window.
     pub vector_score: Option<f64>,
+    /// The hit's position, if the search is sorted.
+    pub cursor: Option<Cursor>,
+    /// The matches in the text, if the search asked for them.
+    pub highlights: Option<Highlights>,
+}
+
+impl Hit {
+    /// Creates a hit without a cursor or highlights.
+    pub fn new(document: Document, score: f64, keyword_score: Option<f64>, vector_score: Option<f64>) -> Self {
+        Self { document, score, keyword_score, vector_score, cursor: None, highlights: None }
+    }
 }
 
 /// The answer to a search.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct SearchResponse {
     /// The hits, best first.
     pub hits: Vec<Hit>,
@@ -118,4 +179,8 @@ pub struct SearchResponse {
     pub unreachable_shards: Vec<ShardId>,
     /// On request, the log index whose prefix the search saw for each covered shard, in ascending shard order.
     pub positions: Option<Vec<(ShardId, LogIndex)>>,
+    /// On request, the number of matching documents.
+    pub total_hits: Option<u64>,
+    /// The requested facets.
+    pub facets: Vec<Facet>,
 }

@@ -1,6 +1,7 @@
 //! Checks that a request fits the limits and its collection. A request that fails them never reaches a log.
 
 use crate::limits::*;
+use crate::validation_options::{check_field_weights, check_search_options};
 use crate::{
     Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
     SearchRequest, Text,
@@ -26,6 +27,7 @@ impl CollectionRequest {
         if let Some((field, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
             return Err(Error::invalid_request(format!("`{field}` is 0, but it must be at least 1")));
         }
+        check_field_weights(&self.field_weights)?;
         check_limit("`dimensions`", self.dimensions as usize, MAX_DIMENSIONS)?;
         check_limit("`shards`", self.shards.unwrap_or(1) as usize, MAX_SHARDS)
     }
@@ -64,8 +66,9 @@ impl CollectionSettings {
     /// Checks `request`, except for its term count and for whether its tokens belong to the collection.
     pub fn check_search(&self, request: &SearchRequest) -> Result<()> {
         self.check_tenant(&request.tenant)?;
-        if request.text.is_none() && request.vector.is_none() {
-            return Err(Error::invalid_request("`text` and `vector` are both missing, but a search needs one of them"));
+        check_search_options(request)?;
+        if let Some(id) = &request.similar_to {
+            check_limit("the byte length of `similar_to`", id.len(), MAX_ID_BYTES)?;
         }
         if let Some(text) = &request.text {
             check_limit("the byte length of `text`", text.len(), MAX_TEXT_BYTES)?;
@@ -110,24 +113,21 @@ impl CollectionSettings {
 }
 
 fn check_text(text: &Text) -> Result<()> {
-    let byte_count = match text {
-        Text::Plain(text) => text.len(),
-        Text::Fields(fields) => {
-            check_limit("the field count of `text`", fields.len(), MAX_TEXT_FIELDS)?;
-            for (name, _) in fields {
-                if name.is_empty() {
-                    return Err(Error::invalid_request("`text` has a field named \"\", but a name must not be empty"));
-                }
-                check_limit("the byte length of a field name of `text`", name.len(), MAX_FIELD_NAME_BYTES)?;
+    if let Text::Fields(fields) = text {
+        check_limit("the field count of `text`", fields.len(), MAX_TEXT_FIELDS)?;
+        for (name, _) in fields {
+            if name.is_empty() {
+                return Err(Error::invalid_request("`text` has a field named \"\", but a name must not be empty"));
             }
-            fields.iter().map(|(_, text)| text.len()).sum()
+            check_limit("the byte length of a field name of `text`", name.len(), MAX_FIELD_NAME_BYTES)?;
         }
-    };
-    check_limit("the byte length of `text`", byte_count, MAX_TEXT_BYTES)
+    }
+    check_limit("the byte length of `text`", text.get_byte_count(), MAX_TEXT_BYTES)
 }
 
 fn check_fusion(fusion: Fusion) -> Result<()> {
     match fusion {
+        Fusion::NormalizedScore => Ok(()),
         Fusion::ReciprocalRank { k } if k.is_finite() && k >= 0.0 => Ok(()),
         Fusion::ReciprocalRank { k } => {
             Err(Error::invalid_request(format!("`fusion.k` is {k}, but it must be finite and at least 0")))
@@ -143,7 +143,7 @@ fn check_page(request: &SearchRequest) -> Result<()> {
         return Err(Error::invalid_request("`rank_window` is 0, but it must be at least 1"));
     }
     let page_end = offset.saturating_add(limit);
-    if request.is_hybrid() && page_end > rank_window {
+    if request.is_hybrid() && !request.is_sorted() && page_end > rank_window {
         return Err(Error::invalid_request(format!(
             "`offset` {offset} and `limit` {limit} end past `rank_window` {rank_window}; use one larger `rank_window` \
              for all pages of a hybrid search"

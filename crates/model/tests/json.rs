@@ -60,12 +60,37 @@ fn searches_round_trip() {
         consistency: Consistency::Local,
         include_vector: true,
         include_positions: true,
+        text_options: TextOptions {
+            syntax: Syntax::Simple,
+            operator: Operator::And,
+            prefix: true,
+            fuzziness: Fuzziness::Auto,
+            field_weights: Some([("subject".into(), 2.5)].into()),
+        },
+        similar_to: Some("7".into()),
+        min_vector_score: Some(0.5),
+        fusion_weights: FusionWeights { keyword: 2.0, vector: 0.5 },
+        sort: Some(vec![SortField { key: "a.b".into(), direction: Direction::Descending }]),
+        search_after: Some(Cursor { sort_key: vec![0, 255], id: "é".into() }),
+        track_total_hits: true,
+        facets: vec![FacetRequest { key: "tags".into(), limit: 3 }],
+        highlight: Some(HighlightOptions::default()),
+        include_fields: Some(vec!["text".into()]),
     };
     assert_eq!(decode_search_request(&encode_search_request(&request)).unwrap(), request);
 
     let document = Document { key: DocumentKey::new("acme", "1"), version: 9, content: create_content() };
     let response = SearchResponse {
-        hits: vec![Hit { document, score: 1.0 / 61.0, keyword_score: None, vector_score: Some(-0.5) }],
+        hits: vec![Hit {
+            document,
+            score: 1.0 / 61.0,
+            keyword_score: None,
+            vector_score: Some(-0.5),
+            cursor: request.search_after,
+            highlights: Some([("text".into(), vec!["<em>a</em>".into()])].into()),
+        }],
+        total_hits: Some(7),
+        facets: vec![Facet { key: "tags".into(), counts: vec![(Scalar::Integer(1), 7)] }],
         total_shards: 12,
         unreachable_shards: vec![3],
         positions: Some(vec![(2, 5), (10, 6)]),
@@ -187,5 +212,15 @@ fn each_escape_is_found_at_each_offset() {
         let text = format!("{}{character}{}", "a".repeat(offset), "é".repeat(40));
         let content = Content { text: Some(Text::Plain(text.clone())), ..Content::default() };
         assert_eq!(decode::<Value>(&encode_content(&content)).unwrap()["text"], text);
+    }
+}
+
+#[test]
+fn totals_and_facets_are_linearizable_by_default() {
+    for body in [r#"{"track_total_hits": true}"#, r#"{"facets": ["a"]}"#] {
+        let request = decode_search_request(body.as_bytes()).unwrap();
+        assert_eq!(request.consistency, Consistency::Linearizable);
+        let validated = SearchRequest { consistency: Consistency::Validated, ..request };
+        assert_eq!(decode_search_request(&encode_search_request(&validated)).unwrap(), validated);
     }
 }

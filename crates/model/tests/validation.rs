@@ -7,7 +7,16 @@ use serde_json::{Value, json};
 
 fn create_settings(metric: Metric, multi_tenant: bool) -> CollectionSettings {
     let analyzer = "standard".to_owned();
-    CollectionSettings { dimensions: 2, metric, shards: 1, replicas: 1, multi_tenant, analyzer, analyzer_version: 1 }
+    CollectionSettings {
+        dimensions: 2,
+        metric,
+        shards: 1,
+        replicas: 1,
+        multi_tenant,
+        analyzer,
+        analyzer_version: 1,
+        field_weights: Default::default(),
+    }
 }
 
 fn get_code(result: Result<()>) -> Option<ErrorCode> {

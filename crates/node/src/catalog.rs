@@ -63,6 +63,12 @@ pub(crate) struct Snapshot {
     pub entries: BTreeMap<u64, Arc<CollectionEntry>>,
 }
 
+impl Snapshot {
+    fn find_entry(&self, name: &str) -> Option<Arc<CollectionEntry>> {
+        self.entries.get(&self.state.find_live_collection(name)?.first_group).cloned()
+    }
+}
+
 /// The latest [`Snapshot`]. Only the reconciler replaces it.
 #[derive(Default)]
 pub(crate) struct Catalog {
@@ -77,9 +83,13 @@ impl Catalog {
 
     /// Returns the collection called `name`, unless it is being dropped.
     pub fn find_by_name(&self, name: &str) -> Option<Arc<CollectionEntry>> {
+        self.snapshot.load().find_entry(name)
+    }
+
+    /// Like [`Catalog::find_by_name`], but `name` may be an alias.
+    pub fn find_by_name_or_alias(&self, name: &str) -> Option<Arc<CollectionEntry>> {
         let snapshot = self.snapshot.load();
-        let collection = snapshot.state.collections.get(name).filter(|collection| !collection.is_dropping)?;
-        snapshot.entries.get(&collection.first_group).cloned()
+        snapshot.find_entry(snapshot.state.aliases.get(name).map_or(name, String::as_str))
     }
 
     pub async fn wait_until_applied(&self, index: LogIndex) {

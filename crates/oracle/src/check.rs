@@ -96,7 +96,9 @@ impl<'a> Evaluation<'a> {
 
     /// Returns what `rank` adds to a fused score.
     fn compute_contribution(&self, rank: usize) -> f64 {
-        let Fusion::ReciprocalRank { k } = self.case.request.fusion;
+        let Fusion::ReciprocalRank { k } = self.case.request.fusion else {
+            panic!("the oracle checks only reciprocal rank fusion")
+        };
         if rank <= self.case.request.rank_window { 1.0 / (k + rank as f64) } else { 0.0 }
     }
 
@@ -186,7 +188,7 @@ impl<'a> Evaluation<'a> {
     }
 
     fn check_fused_score(&self, hit: &Hit) -> Result<(), Mismatch> {
-        let Hit { document, score, keyword_score, vector_score } = hit;
+        let Hit { document, score, keyword_score, vector_score, .. } = hit;
         let keyword_ranks = self.keyword.get_possible_ranks(&document.key.id);
         let vector_ranks = self.get_vector_ranks(&document.key.id);
         let keyword_parts = self.list_contributions(&keyword_ranks, *keyword_score, false);

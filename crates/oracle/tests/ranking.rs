@@ -15,6 +15,7 @@ fn create_oracle() -> Oracle {
         multi_tenant: true,
         analyzer,
         analyzer_version: 1,
+        field_weights: Default::default(),
     };
     Oracle::new(&settings).unwrap()
 }
@@ -48,7 +49,14 @@ fn compute_hits(request: &SearchRequest, documents: &[Document]) -> Vec<Hit> {
     hits.map(|hit| {
         let mut document = documents.iter().find(|document| document.key.id == hit.id).unwrap().clone();
         document.content.vector = None;
-        Hit { document, score: hit.score, keyword_score: hit.keyword_score, vector_score: hit.vector_score }
+        Hit {
+            cursor: None,
+            highlights: None,
+            document,
+            score: hit.score,
+            keyword_score: hit.keyword_score,
+            vector_score: hit.vector_score,
+        }
     })
     .collect()
 }

@@ -82,6 +82,8 @@ impl Caller {
             format_args!("`include_positions`"),
         )?;
         if let Some(filter) = self.get_filter() {
+            // The scores would describe a document that the filter may hide.
+            check_permission(request.similar_to.is_none(), format_args!("`similar_to`, because it has a filter"))?;
             request.filter = Some(Filter::And([filter.clone()].into_iter().chain(request.filter).collect()));
         }
         Ok(request)

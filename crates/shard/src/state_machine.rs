@@ -157,10 +157,12 @@ impl ShardStateMachine {
         let chunk_files = self.idempotency.get_full_chunks().iter().map(|chunk| chunk.get_file_name().to_owned());
         let mut retained_files: Vec<_> = chunk_files.chain(retained_files.iter().cloned()).collect();
         retained_files.sort_unstable();
-        for name in self.runtime.disk.list_directory(&self.directory)? {
-            if name.starts_with(FILE_PREFIX) && retained_files.binary_search(&name).is_err() {
-                self.runtime.disk.remove_file(&self.directory.join(name))?;
-            }
+        let disk = &self.runtime.disk;
+        let mut unused_files = disk.list_directory(&self.directory)?;
+        unused_files.retain(|name| name.starts_with(FILE_PREFIX) && retained_files.binary_search(name).is_err());
+        if !unused_files.is_empty() {
+            unused_files.iter().try_for_each(|name| disk.remove_file(&self.directory.join(name)))?;
+            disk.sync_directory(&self.directory)?;
         }
         Ok(self.index.remove_unused_files(&retained_files)?)
     }

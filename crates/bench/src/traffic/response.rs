@@ -43,7 +43,9 @@ impl<'a> Response<'a> {
 
     /// Returns whether the first document of the vector ranking would be on this page of a default hybrid search.
     pub fn has_room_for_nearest_neighbor(&self) -> bool {
-        let SearchRequest { limit, fusion: Fusion::ReciprocalRank { k }, .. } = SearchRequest::default();
+        let SearchRequest { limit, fusion: Fusion::ReciprocalRank { k }, .. } = SearchRequest::default() else {
+            unreachable!("the default fusion is by rank")
+        };
         self.hits.get(limit - 1).is_none_or(|last| last.score < 1.0 / (k + 1.0))
     }
 

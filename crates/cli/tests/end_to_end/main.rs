@@ -9,6 +9,7 @@ mod commands;
 mod disks;
 mod documents;
 mod faults;
+mod features;
 mod harness;
 mod import;
 mod membership;

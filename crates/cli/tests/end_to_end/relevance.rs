@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::TestCluster;
 
-/// Names a directory that holds `scifact/{documents.jsonl,queries.jsonl,qrels.tsv}`.
+/// Names a directory that holds `{scifact,xquad}/{documents.jsonl,queries.jsonl,qrels.tsv}`.
 const DATA_VARIABLE: &str = "RAFTSEARCH_TEST_DATA";
 
 fn compute_ndcg(ids: &[String], relevant_ids: &HashSet<&str>) -> f64 {
@@ -16,16 +16,18 @@ fn compute_ndcg(ids: &[String], relevant_ids: &HashSet<&str>) -> f64 {
     gain / (0..relevant_ids.len().min(10)).map(compute_gain).sum::<f64>()
 }
 
-#[test]
-fn keyword_ndcg_on_scifact_matches_reference_bm25() {
-    let directory = std::env::var_os(DATA_VARIABLE).map(|directory| PathBuf::from(directory).join("scifact"));
+/// Returns the mean nDCG@10 of the queries of `data_set` in `language`, or `None` if the data set is absent.
+fn measure_ndcg(data_set: &str, language: Option<&str>, analyzer: &str, shard_count: u32) -> Option<f64> {
+    let directory = std::env::var_os(DATA_VARIABLE).map(|directory| PathBuf::from(directory).join(data_set));
     let Some(directory) = directory.filter(|directory| directory.is_dir()) else {
-        eprintln!("skipped: {DATA_VARIABLE} does not name a directory that holds `scifact`");
-        return;
+        eprintln!("skipped: {DATA_VARIABLE} does not name a directory that holds `{data_set}`");
+        return None;
     };
     let read_file = |name| std::fs::read_to_string(directory.join(name)).unwrap();
-    let read_lines =
-        |name| read_file(name).lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Value>>();
+    let read_lines = |name| {
+        let is_selected = |line: &Value| language.is_none_or(|language| line["metadata"]["language"] == language);
+        read_file(name).lines().map(|line| serde_json::from_str(line).unwrap()).filter(is_selected).collect::<Vec<_>>()
+    };
     let judgments = read_file("qrels.tsv");
     let mut relevant_ids = HashMap::<&str, HashSet<&str>>::new();
     for line in judgments.lines().skip(1) {
@@ -36,7 +38,7 @@ fn keyword_ndcg_on_scifact_matches_reference_bm25() {
     }
 
     let cluster = TestCluster::get_shared();
-    let nodes = cluster.create_collection(json!({"dimensions": 1, "shards": 12}));
+    let nodes = cluster.create_collection(json!({"dimensions": 1, "shards": shard_count, "analyzer": analyzer}));
     let documents = read_lines("documents.jsonl").into_iter();
     let tokens = nodes[0].load(documents.map(|document| json!({"id": document["id"], "text": document["text"]})));
     let queries = read_lines("queries.jsonl");
@@ -45,6 +47,22 @@ fn keyword_ndcg_on_scifact_matches_reference_bm25() {
         compute_ndcg(&ids, &relevant_ids[query["id"].as_str().unwrap()])
     });
     let ndcg = scores.sum::<f64>() / queries.len() as f64;
-    println!("nDCG@10 on scifact: {ndcg:.4}");
-    assert!(ndcg >= 0.655, "nDCG@10 is {ndcg}");
+    nodes[0].delete("").expect_success();
+    println!("nDCG@10 on {data_set} {}, `{analyzer}`, {shard_count} shards: {ndcg:.4}", language.unwrap_or(""));
+    Some(ndcg)
+}
+
+#[test]
+fn keyword_ndcg_reaches_the_reference_figures_with_any_shard_count() {
+    for (data_set, language, analyzer, minimum) in [
+        ("scifact", None, "standard", 0.655),
+        ("scifact", None, "english", 0.68),
+        ("xquad", Some("en"), "standard", 0.95),
+        ("xquad", Some("zh"), "standard", 0.95),
+        ("xquad", Some("th"), "standard", 0.93),
+    ] {
+        let Some(ndcg) = measure_ndcg(data_set, language, analyzer, 1) else { continue };
+        assert!(ndcg >= minimum, "nDCG@10 on {data_set} {language:?} is {ndcg}");
+        assert_eq!(measure_ndcg(data_set, language, analyzer, 512), Some(ndcg));
+    }
 }

@@ -66,7 +66,7 @@ impl Search<'_> {
         }
         let hits = page.iter().zip(documents).map(|(entry, document)| {
             let PageEntry { score, keyword_score, vector_score, .. } = *entry;
-            Some(Hit { document: document?, score, keyword_score, vector_score })
+            Some(Hit { cursor: entry.cursor.clone(), ..Hit::new(document?, score, keyword_score, vector_score) })
         });
         Ok(hits.collect())
     }

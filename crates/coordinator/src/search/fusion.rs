@@ -1,7 +1,7 @@
 //! Combines the rankings into the requested page.
 
 use raftsearch_index::RowAddress;
-use raftsearch_model::{DocumentKey, Fusion, LogIndex, SearchRequest, ShardId};
+use raftsearch_model::{Cursor, DocumentKey, Fusion, LogIndex, SearchRequest, ShardId};
 use raftsearch_runtime::HashMap;
 
 use super::Part;
@@ -19,6 +19,26 @@ pub(super) struct PageEntry {
     pub score: f64,
     pub keyword_score: Option<f64>,
     pub vector_score: Option<f64>,
+    pub cursor: Option<Cursor>,
+}
+
+impl PageEntry {
+    /// Returns the entry of `hit`, without the scores of the rankings and without a cursor.
+    pub fn new(parts: &[Part], hit: Ranked, request: &SearchRequest) -> Self {
+        let Ranked { part_index, candidate, score } = hit;
+        Self {
+            part_index,
+            view_index: candidate.view,
+            row: candidate.row,
+            shard: parts[part_index].shards[candidate.view as usize],
+            position: parts[part_index].positions[candidate.view as usize],
+            key: DocumentKey::new(request.tenant.as_str(), candidate.id.as_str()),
+            score,
+            keyword_score: None,
+            vector_score: None,
+            cursor: None,
+        }
+    }
 }
 
 struct Fused<'a> {
@@ -28,20 +48,17 @@ struct Fused<'a> {
 }
 
 pub(super) fn select_page(parts: &[Part], rankings: &Rankings, request: &SearchRequest) -> Vec<PageEntry> {
-    let is_hybrid = request.is_hybrid();
-    let Fusion::ReciprocalRank { k } = request.fusion;
-    let get_contribution =
-        |index: usize, ranked: &Ranked| if is_hybrid { 1.0 / (k + (index + 1) as f64) } else { ranked.score };
-
     let mut fused = Vec::with_capacity(rankings.keyword.len() + rankings.vector.len());
     let mut indexes_by_id = HashMap::with_capacity_and_hasher(rankings.keyword.len(), Default::default());
     for (index, hit) in rankings.keyword.iter().enumerate() {
         indexes_by_id.insert(hit.candidate.id.as_str(), index);
-        let ranked = Ranked { score: get_contribution(index, hit), ..*hit };
+        let score = compute_contribution(&rankings.keyword, index, request.fusion_weights.keyword, request);
+        let ranked = Ranked { score, ..*hit };
         fused.push(Fused { ranked, keyword_score: Some(hit.score), vector_score: None });
     }
     for (index, hit) in rankings.vector.iter().enumerate() {
-        let ranked = Ranked { score: get_contribution(index, hit), ..*hit };
+        let score = compute_contribution(&rankings.vector, index, request.fusion_weights.vector, request);
+        let ranked = Ranked { score, ..*hit };
         match indexes_by_id.get(hit.candidate.id.as_str()) {
             Some(&fused_index) => {
                 fused[fused_index].ranked.score += ranked.score;
@@ -53,16 +70,22 @@ pub(super) fn select_page(parts: &[Part], rankings: &Rankings, request: &SearchR
     fused.sort_by(|left, right| left.ranked.compare(&right.ranked));
 
     let page = fused.into_iter().skip(request.offset).take(request.limit);
-    page.map(|Fused { ranked: Ranked { part_index, candidate, score }, keyword_score, vector_score }| PageEntry {
-        part_index,
-        view_index: candidate.view,
-        row: candidate.row,
-        shard: parts[part_index].shards[candidate.view as usize],
-        position: parts[part_index].positions[candidate.view as usize],
-        key: DocumentKey::new(request.tenant.as_str(), candidate.id.as_str()),
-        score,
+    page.map(|Fused { ranked, keyword_score, vector_score }| PageEntry {
         keyword_score,
         vector_score,
+        ..PageEntry::new(parts, ranked, request)
     })
     .collect()
+}
+
+/// Returns what the hit at `index` of `ranking` adds to its document's score.
+fn compute_contribution(ranking: &[Ranked], index: usize, weight: f64, request: &SearchRequest) -> f64 {
+    match request.fusion {
+        _ if !request.is_hybrid() => ranking[index].score,
+        Fusion::ReciprocalRank { k } => weight / (k + (index + 1) as f64),
+        Fusion::NormalizedScore => {
+            let (highest, lowest) = (ranking[0].score, ranking[ranking.len() - 1].score);
+            if highest == lowest { weight } else { weight * ((ranking[index].score - lowest) / (highest - lowest)) }
+        }
+    }
 }

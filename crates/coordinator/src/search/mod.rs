@@ -6,9 +6,12 @@
 mod confirm;
 mod fusion;
 mod gather;
+mod presentation;
 mod query;
 mod ranking;
+mod summary;
 mod tally;
+mod tenants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,8 +19,8 @@ use std::sync::Arc;
 use metrics::{Counter, counter};
 use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{
-    Consistency, EPOCH_SHIFT, Error, ErrorCode, Hit, LogIndex, NodeId, Result, SearchRequest, SearchResponse, ShardId,
-    get_epoch,
+    Consistency, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, SearchRequest, SearchResponse,
+    ShardId, get_epoch,
 };
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
@@ -94,21 +97,41 @@ impl Coordinator {
         request: &SearchRequest,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        let mut search = Search {
+        let vector = match &request.similar_to {
+            Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
+            None => request.vector.clone(),
+        };
+        let mut search = self.begin_search(routes, request, QueryBuilder::new(routes, request, vector)?, deadline)?;
+        let mut response = search.find_hits().await?;
+        response.hits = search.present_hits(response.hits).await;
+        Ok(search.describe_coverage(response))
+    }
+
+    async fn get_vector(&self, routes: &CollectionRoutes, key: &DocumentKey, deadline: Instant) -> Result<Vec<f32>> {
+        let vector = self.get_document(routes, key, deadline).await?.content.vector;
+        vector.ok_or_else(|| Error::invalid_request(format!("`similar_to` is \"{}\", which has no vector", key.id)))
+    }
+
+    fn begin_search<'a>(
+        &'a self,
+        routes: &'a CollectionRoutes,
+        request: &'a SearchRequest,
+        queries: QueryBuilder,
+        deadline: Instant,
+    ) -> Result<Search<'a>> {
+        Ok(Search {
             coordinator: self,
             routes,
             request,
             deadline,
-            queries: QueryBuilder::new(routes, request)?,
+            queries,
             parts: Vec::new(),
             minimum_indexes: collect_minimum_indexes(routes, request, self.runtime.now())?,
             current_shards: BTreeSet::new(),
             abandoned_shards: BTreeSet::new(),
             failures: BTreeMap::new(),
             repeat_count: 0,
-        };
-        let hits = search.find_hits().await?;
-        Ok(search.into_response(hits))
+        })
     }
 }
 
@@ -132,7 +155,8 @@ fn collect_minimum_indexes(
 }
 
 impl Search<'_> {
-    async fn find_hits(&mut self) -> Result<Vec<Hit>> {
+    /// Returns the hits, the total and the facets, which all come from the final parts.
+    async fn find_hits(&mut self) -> Result<SearchResponse> {
         if self.request.consistency == Consistency::Linearizable {
             let shards: Vec<_> = (0..self.routes.settings.shards).collect();
             let leaderless_shards = self.require_read_indexes(&shards).await?;
@@ -151,10 +175,18 @@ impl Search<'_> {
                         inexact_parts.push(Part { query: query.clone(), ..self.parts.swap_remove(index) });
                     }
                 }
-                Merge::Exact(rankings) => {
-                    let page = fusion::select_page(&self.parts, &rankings, self.request);
+                Merge::Exact(mut rankings) => {
+                    let (parts, request) = (&self.parts, self.request);
+                    if let Some(minimum) = request.min_vector_score {
+                        rankings.vector.retain(|hit| hit.score >= minimum);
+                    }
+                    let select_page =
+                        if request.is_sorted() { summary::select_sorted_page } else { fusion::select_page };
+                    let page = select_page(parts, &rankings, request);
+                    let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
+                    let facets = summary::count_facets(parts, &rankings, request)?;
                     if let Some(hits) = self.confirm_page(&page).await? {
-                        return Ok(hits);
+                        return Ok(SearchResponse { hits, total_hits, facets, ..SearchResponse::default() });
                     }
                     self.repeat_count += 1;
                 }
@@ -259,7 +291,7 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn into_response(self, hits: Vec<Hit>) -> SearchResponse {
+    fn describe_coverage(self, response: SearchResponse) -> SearchResponse {
         let positions = self.request.include_positions.then(|| {
             let parts = self.parts.iter();
             let mut positions: Vec<_> =
@@ -268,10 +300,10 @@ impl Search<'_> {
             positions
         });
         SearchResponse {
-            hits,
             total_shards: self.routes.settings.shards,
             unreachable_shards: self.abandoned_shards.into_iter().collect(),
             positions,
+            ..response
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use raftsearch_index::{KeywordQuery, Query, Statistics, VectorQuery};
+use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, VectorQuery};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{Result, SearchRequest};
+use raftsearch_model::{Result, SearchRequest, TextOptions};
+use raftsearch_textquery::TextQuery;
 
 use crate::CollectionRoutes;
 
@@ -18,6 +19,8 @@ const KEYWORD_LIMIT_FACTOR: usize = 3;
 pub(super) struct QueryBuilder {
     /// How many hits each ranking must get exactly right.
     pub window: usize,
+    /// The parsed text, unless the search is a plain one.
+    pub text: Option<TextQuery>,
     shard_count: usize,
     /// The query that asks for the whole window.
     full_query: Arc<Query>,
@@ -26,14 +29,52 @@ pub(super) struct QueryBuilder {
 }
 
 impl QueryBuilder {
-    pub fn new(routes: &CollectionRoutes, request: &SearchRequest) -> Result<Self> {
-        let window = if request.is_hybrid() { request.rank_window } else { request.offset + request.limit };
-        let terms = request.text.as_deref().map(|text| routes.analyzer.analyze_query(text));
+    /// `vector` is that of `request`, or that of the document that it names in `similar_to`.
+    pub fn new(routes: &CollectionRoutes, request: &SearchRequest, vector: Option<Vec<f32>>) -> Result<Self> {
+        let page_end = request.offset + request.limit;
+        let is_sorted = request.is_sorted();
+        let window = match (request.has_vector_ranking(), request.has_aggregations()) {
+            (true, _) if request.is_hybrid() || is_sorted => request.rank_window,
+            (true, true) => request.rank_window.max(page_end),
+            _ => page_end,
+        };
+        let default_weights = &routes.settings.field_weights;
+        let needs_summary = is_sorted || request.has_aggregations() || request.similar_to.is_some();
+        let needs_parsing = needs_summary
+            || request.highlight.is_some()
+            || request.text_options != TextOptions::default()
+            || !default_weights.is_empty();
+        let parse_text = |text| TextQuery::parse(routes.analyzer, text, &request.text_options, default_weights);
+        let text = request.text.as_deref().filter(|_| needs_parsing).map(parse_text).transpose()?;
+        let terms = match &text {
+            Some(text) => Some(text.patterns.iter().map(|pattern| pattern.term.clone()).collect()),
+            None => request.text.as_deref().map(|text| routes.analyzer.analyze_query(text)),
+        };
         check_limit("the count of distinct terms in `text`", terms.as_ref().map_or(0, Vec::len), MAX_QUERY_TERMS)?;
-        let keyword = terms.map(|terms| KeywordQuery { terms, limit: window, statistics: None });
-        let vector = request.vector.clone().map(|vector| VectorQuery { vector, limit: window, exact: request.exact });
-        let query = Query { tenant: request.tenant.clone(), keyword, vector, filter: request.filter.clone() };
-        Ok(Self { window, shard_count: routes.shards.len(), full_query: Arc::new(query), short_query: None })
+
+        let extension = (needs_summary || text.as_ref().is_some_and(|text| !text.is_plain())).then(|| Extension {
+            text: text.clone(),
+            excluded_id: request.similar_to.clone(),
+            sort: is_sorted.then(|| SortQuery {
+                fields: request.sort.clone().unwrap_or_default(),
+                after: request.search_after.clone(),
+                limit: page_end,
+            }),
+            facet_keys: request.facets.iter().map(|facet| facet.key.clone()).collect(),
+            tenants: None,
+        });
+        let query = Query {
+            tenant: request.tenant.clone(),
+            keyword: terms.filter(|_| !is_sorted).map(|terms| KeywordQuery { terms, limit: window, statistics: None }),
+            vector: vector.map(|vector| VectorQuery { vector, limit: window, exact: request.exact }),
+            filter: request.filter.clone(),
+            extension: extension.map(Box::new),
+        };
+        Ok(Self { text, ..Self::from_query(routes, query, window) })
+    }
+
+    pub fn from_query(routes: &CollectionRoutes, query: Query, window: usize) -> Self {
+        Self { window, text: None, shard_count: routes.shards.len(), full_query: Arc::new(query), short_query: None }
     }
 
     /// Returns the query for a node that searches `shard_count` shards. Documents are hashed over the shards, so the

@@ -43,7 +43,8 @@ pub(super) enum Merge<'a> {
 pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
     let mut statistics = Statistics::default();
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
-    let bm25 = Bm25::new(&statistics);
+    let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
+    let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit);
     let mut rankings = Rankings { keyword: Vec::new(), vector: Vec::new() };
     for (part_index, part) in parts.iter().enumerate() {
         let is_scored_globally = *get_provisional_statistics(part) == statistics;

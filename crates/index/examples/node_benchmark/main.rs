@@ -117,6 +117,7 @@ impl Benchmark {
     /// Returns whether the shards were loaded earlier.
     fn open_shards(&mut self, runtime: &Runtime) -> anyhow::Result<bool> {
         let settings = CollectionSettings {
+            field_weights: Default::default(),
             dimensions: self.arguments.dimensions as u32,
             metric: Metric::Cosine,
             shards: self.arguments.collection_shards.unwrap_or(self.arguments.shards),

@@ -52,6 +52,7 @@ impl Workload {
         let texts: Vec<_> = (index * search_count..(index + 1) * search_count).filter_map(generate_text).collect();
         let request = self.corpus.generate_search(index * search_count).request;
         Query {
+            extension: None,
             tenant: request.tenant,
             keyword: Some(KeywordQuery {
                 terms: self.analyzer.analyze_query(&texts.join(" ")),

@@ -4,6 +4,7 @@
 //! ignores the rows from its view's row count on.
 
 mod postings;
+mod vocabulary;
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -23,6 +24,7 @@ use crate::chunked_array::ChunkedArray;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, hash_term, probe_slots, tagged_slot};
 use crate::posting::get_length_class;
 use crate::text::TextLayout;
+use vocabulary::LazyVocabulary;
 
 /// A row as it was inserted.
 pub(crate) struct MemtableRow {
@@ -68,6 +70,7 @@ pub(crate) struct Memtable {
     /// Tagged slots of each key's latest row.
     key_slots: Box<[AtomicU32]>,
     rows: ChunkedArray<OnceLock<MemtableRow>, 5>,
+    pub vocabulary: LazyVocabulary,
 }
 
 impl Memtable {
@@ -84,6 +87,7 @@ impl Memtable {
             tenant_count: AtomicU32::new(0),
             key_slots: zeroed_slice_box(row_capacity * 2),
             rows: ChunkedArray::default(),
+            vocabulary: LazyVocabulary::default(),
         }
     }
 

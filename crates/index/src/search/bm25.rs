@@ -12,6 +12,8 @@ const B: f64 = 0.75;
 pub struct Bm25 {
     idfs: SmallVec<[f64; 8]>,
     average_length: f64,
+    /// `K1` in the unit of the term frequencies.
+    saturation: f64,
 }
 
 impl Bm25 {
@@ -26,7 +28,13 @@ impl Bm25 {
         Self {
             idfs: statistics.document_frequencies.iter().map(compute_idf).collect(),
             average_length: if has_tokens { statistics.total_length as f64 / document_count } else { 1.0 },
+            saturation: K1,
         }
+    }
+
+    /// Makes a term frequency of `unit` stand for one occurrence, so that weighted frequencies stay integers.
+    pub fn with_frequency_unit(self, unit: u32) -> Self {
+        Self { saturation: K1 * f64::from(unit), ..self }
     }
 
     /// Returns the score of a document of `length` tokens. Terms are summed in query order.
@@ -34,12 +42,18 @@ impl Bm25 {
     pub fn score(&self, term_frequencies: &[u32], length: u32) -> f64 {
         let norm = self.compute_norm(f64::from(length));
         let mut score = 0.0;
-        for (idf, &frequency) in self.idfs.iter().zip(term_frequencies) {
+        for (term_index, &frequency) in (0..self.idfs.len()).zip(term_frequencies) {
             if frequency > 0 {
-                score += idf * f64::from(frequency) / (f64::from(frequency) + norm);
+                score += self.score_term(term_index, frequency, norm);
             }
         }
         score
+    }
+
+    /// Returns what the term at `term_index` adds to the score of a document whose [`Bm25::compute_norm`] is `norm`.
+    #[inline]
+    pub(crate) fn score_term(&self, term_index: usize, frequency: u32, norm: f64) -> f64 {
+        self.idfs[term_index] * f64::from(frequency) / (f64::from(frequency) + norm)
     }
 
     /// Returns the inverse document frequency of the term at `term_index`, which is positive.
@@ -55,6 +69,6 @@ impl Bm25 {
     /// Returns what is added to a term frequency in the denominator, for a document of `length` tokens.
     #[inline]
     pub fn compute_norm(&self, length: f64) -> f64 {
-        K1 * (1.0 - B + B * length / self.average_length)
+        self.saturation * (1.0 - B + B * length / self.average_length)
     }
 }

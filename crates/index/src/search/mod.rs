@@ -2,6 +2,7 @@
 
 mod bm25;
 mod bounds;
+mod extended;
 mod keyword;
 mod lists;
 mod nearest;
@@ -13,6 +14,7 @@ use raftsearch_vector::VectorSpace;
 use smallvec::SmallVec;
 
 pub use bm25::Bm25;
+pub use extended::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
 pub use query::{Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, Statistics, VectorQuery};
 
 use crate::hashing::hash_term;
@@ -26,6 +28,8 @@ pub struct SearchPlan<'a> {
     query: &'a Query,
     /// `None` if there is no view.
     space: Option<VectorSpace>,
+    /// The views, if the query has an extension.
+    extended_views: Vec<&'a View>,
     scopes: Scopes<'a>,
 }
 
@@ -44,7 +48,8 @@ impl<'a> SearchPlan<'a> {
             let message = format!("`statistics` has {frequency_count} document frequencies for {term_count} terms");
             return Err(IndexError::InvalidArgument(message));
         }
-        Ok(Self { query, space, scopes })
+        let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
+        Ok(Self { query, space, extended_views, scopes })
     }
 
     /// Returns about how many rows the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
@@ -54,10 +59,13 @@ impl<'a> SearchPlan<'a> {
 
     /// Computes the requested rankings.
     pub fn execute(self) -> Result<Candidates> {
-        let Self { query, space, mut scopes } = self;
+        let Self { query, space, extended_views, mut scopes } = self;
         scopes.compute_live_masks()?;
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             scopes.apply_filter(CompiledFilter::new(filter))?;
+        }
+        if let Some(extension) = &query.extension {
+            return extended::execute_query(&extended_views, scopes, query, extension);
         }
         let mut candidates = Candidates::default();
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {

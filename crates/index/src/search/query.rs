@@ -4,10 +4,11 @@ use std::cmp::Ordering;
 
 use compact_str::CompactString;
 use raftsearch_model::Filter;
+use raftsearch_textquery::TextQuery;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::RowAddress;
+use crate::{Extension, RowAddress, Summary};
 
 /// A search of one tenant in some views.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,15 @@ pub struct Query {
     pub vector: Option<VectorQuery>,
     /// Restricts both rankings, but not the statistics.
     pub filter: Option<Filter>,
+    /// Everything else that a search can ask for.
+    pub extension: Option<Box<Extension>>,
+}
+
+impl Query {
+    /// Returns the term frequency that stands for one occurrence. See [`crate::Bm25::with_frequency_unit`].
+    pub fn get_frequency_unit(&self) -> u32 {
+        self.extension.as_ref().and_then(|extension| extension.text.as_ref()).map_or(1, TextQuery::get_frequency_unit)
+    }
 }
 
 /// A request for the documents with the highest BM25 scores.
@@ -108,4 +118,6 @@ pub struct Candidates {
     pub keyword: Vec<KeywordCandidate>,
     /// The best documents by vector score.
     pub vector: Vec<Candidate>,
+    /// The answer to the query's extension.
+    pub summary: Option<Box<Summary>>,
 }

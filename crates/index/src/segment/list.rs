@@ -56,7 +56,6 @@ pub(crate) struct Positions<'a>(pub &'a [u8]);
 
 impl Positions<'_> {
     /// Returns the positions in ascending order.
-    #[expect(dead_code)]
     pub fn decode(mut self) -> impl Iterator<Item = u32> {
         let mut position = 0u32;
         std::iter::from_fn(move || {

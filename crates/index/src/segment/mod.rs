@@ -140,7 +140,6 @@ impl Segment {
     }
 
     /// Returns the first partition of each tenant, sorted by name.
-    #[expect(dead_code)]
     pub fn iterate_tenants(&self) -> impl Iterator<Item = Result<&Partition, Corruption>> {
         let mut index = 0;
         std::iter::from_fn(move || {

@@ -63,6 +63,28 @@ impl Vocabulary {
         self.hashes.read_slice(0, self.get_term_count())
     }
 
+    /// Calls `visit` in ascending order for each term that starts with `prefix`.
+    pub fn visit_prefix(&self, prefix: &str, mut visit: impl FnMut(&str)) -> Result<(), Corruption> {
+        let prefix = prefix.as_bytes();
+        let mut blocks = 0..self.get_term_count().div_ceil(TERMS_PER_OFFSET);
+        while blocks.len() > 1 {
+            let middle = blocks.start.midpoint(blocks.end);
+            let first_term = self.iterate_terms((middle * TERMS_PER_OFFSET) as u32).next().transpose()?;
+            blocks =
+                if first_term.is_some_and(|term| term <= prefix) { middle..blocks.end } else { blocks.start..middle };
+        }
+        for term in self.iterate_terms((blocks.start * TERMS_PER_OFFSET) as u32) {
+            match term? {
+                term if term.starts_with(prefix) => {
+                    visit(str::from_utf8(term).map_err(|error| self.terms.create_error(error))?)
+                }
+                term if term > prefix => break,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the terms from `first_ordinal` on, in ascending order.
     pub fn iterate_terms(&self, first_ordinal: u32) -> impl Iterator<Item = Result<&[u8], Corruption>> {
         let first_ordinal = first_ordinal as usize;

@@ -157,7 +157,14 @@ impl State {
         let needs_compaction = previous_memtable.is_some_and(|usage| usage.is_bulk())
             || memtable.is_some_and(|usage| self.policy.needs_compaction(&usage));
         let snapshots = self.snapshots.iter().cloned().collect();
-        let view = View { log_index: self.log_index, snapshots, needs_compaction, space: self.builder.space };
+        let view = View {
+            log_index: self.log_index,
+            snapshots,
+            needs_compaction,
+            space: self.builder.space,
+            analyzer: self.builder.analyzer,
+            has_pending_builds: self.has_pending_builds(),
+        };
         self.reader.view.store(Arc::new(view));
         self.has_unpublished_changes = false;
     }

@@ -79,6 +79,7 @@ impl Generator {
             _ => None,
         };
         Query {
+            extension: None,
             tenant: self.draw_tenant().into(),
             keyword: Some(KeywordQuery { terms, limit, statistics }),
             vector: Some(VectorQuery { vector: self.draw_vector(), limit, exact: true }),

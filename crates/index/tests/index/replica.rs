@@ -23,6 +23,7 @@ pub fn create_settings() -> CollectionSettings {
         multi_tenant: true,
         analyzer: "standard".into(),
         analyzer_version: 1,
+        field_weights: Default::default(),
     }
 }
 

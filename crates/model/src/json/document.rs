@@ -69,6 +69,14 @@ pub struct DocumentJson<'a> {
     metadata: Option<&'a RawValue>,
 }
 
+impl<'a> DocumentJson<'a> {
+    pub(super) fn new(document: &'a Document) -> Self {
+        let ContentJson { text, vector, metadata } = ContentJson::new(&document.content);
+        let (id, tenant) = (document.key.id.as_str().into(), format_tenant(&document.key.tenant));
+        Self { id, tenant, version: document.version, text, vector, metadata }
+    }
+}
+
 /// Decodes and normalizes the value of a `metadata` field.
 pub fn decode_metadata(json: &str) -> Result<Metadata> {
     Ok(Metadata::from_object(&decode_bounded_object("metadata", json, MAX_METADATA_BYTES)?))
@@ -86,9 +94,7 @@ pub fn decode_content(body: &[u8]) -> Result<Content> {
 
 /// Encodes the response to a get.
 pub fn encode_document(document: &Document) -> Vec<u8> {
-    let ContentJson { text, vector, metadata } = ContentJson::new(&document.content);
-    let (id, tenant) = (document.key.id.as_str().into(), format_tenant(&document.key.tenant));
-    encode(&DocumentJson { id, tenant, version: document.version, text, vector, metadata })
+    encode(&DocumentJson::new(document))
 }
 
 /// Decodes the response to a get.

@@ -39,7 +39,7 @@ fn format_predicate(predicate: &Predicate) -> Value {
     }
 }
 
-fn format_scalar(scalar: &Scalar) -> Value {
+pub(super) fn format_scalar(scalar: &Scalar) -> Value {
     match scalar {
         Scalar::Null => Value::Null,
         Scalar::Boolean(value) => (*value).into(),
@@ -128,7 +128,7 @@ impl FilterParser {
 }
 
 /// Converts `value`, or gives it back if it is an array or an object.
-fn parse_scalar(value: Value) -> Result<Scalar, Value> {
+pub(super) fn parse_scalar(value: Value) -> Result<Scalar, Value> {
     match value {
         Value::Null => Ok(Scalar::Null),
         Value::Bool(value) => Ok(Scalar::Boolean(value)),

@@ -6,11 +6,14 @@
 
 mod access;
 mod cluster;
+mod data;
 mod document;
 mod error;
 mod filter;
 mod parse;
 mod search;
+mod search_options;
+mod search_response;
 mod text;
 mod value;
 mod vector;
@@ -18,10 +21,12 @@ mod write;
 
 pub use access::*;
 pub use cluster::*;
+pub use data::*;
 pub use document::*;
 pub use error::*;
 pub use filter::*;
 pub use parse::*;
 pub use search::*;
+pub use search_response::*;
 pub use text::TextSchema;
 pub use write::*;

@@ -1,26 +1,22 @@
-//! The JSON forms of a search and of its response.
+//! The JSON form of a search.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
 
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use super::document::ContentJson;
 use super::filter::{decode_filter, format_filter};
-use super::parse::{append, decode, encode, format_tenant, parse_tenant, parse_timeout};
-use super::text::{TextJson, TextSchema};
+use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
+use super::search_options::{
+    FacetRequestJson, FusionJson, HighlightJson, SortFieldJson, format_cursor, format_fuzziness, parse_cursor,
+    parse_fuzziness,
+};
 use super::vector::VectorJson;
 use crate::limits::{MAX_TOKENS, check_limit};
-use crate::{Consistency, Document, DocumentKey, Fusion, Hit, Result, SearchRequest, SearchResponse};
-
-const DEFAULT_RANK_CONSTANT: f64 = 60.0;
-/// The buffer space that is reserved for each hit of a response.
-const TYPICAL_HIT_BYTES: usize = 1024;
+use crate::{Consistency, FieldWeights, HighlightOptions, Operator, Result, SearchRequest, Syntax, TextOptions};
 
 /// A keyword, vector or hybrid search.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -73,6 +69,43 @@ pub struct SearchRequestJson<'a> {
     /// Whether the response carries `positions`; by default false.
     #[serde(skip_serializing_if = "Option::is_none")]
     include_positions: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    syntax: Option<Syntax>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operator: Option<Operator>,
+    /// Whether the last word of `text` also matches the terms that start with it; by default false.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prefix: Option<bool>,
+    /// The typing errors that a word may have: 0 (the default), 1, 2 or `"auto"`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fuzziness: Option<serde_json::Value>,
+    /// Weights of named text fields, which replace those of the collection.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, f64>>)]
+    field_weights: Option<FieldWeights>,
+    /// The id of a document whose vector stands for `vector`. That document is no hit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    similar_to: Option<String>,
+    /// The lowest score in the vector ranking.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_vector_score: Option<f64>,
+    /// Orders the hits by metadata and then by id, instead of by score.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sort: Option<Vec<SortFieldJson>>,
+    /// The `cursor` that the hits follow, from a search with the same `sort`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    search_after: Option<String>,
+    /// Whether the response carries `total_hits`; by default false. It makes `linearizable` the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    track_total_hits: Option<bool>,
+    /// The metadata keys whose values are counted. They make `linearizable` the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    facets: Option<Vec<FacetRequestJson>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    highlight: Option<HighlightJson>,
+    /// The only parts that hits carry: `text`, `text.NAME`, `metadata` and `metadata.KEY`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    include_fields: Option<Vec<String>>,
 }
 
 /// A query string in which an unpaired surrogate escape, as left by cutting UTF-16 text, becomes U+FFFD.
@@ -99,112 +132,6 @@ impl Visitor<'_> for QueryTextVisitor {
     }
 }
 
-/// How a hybrid search combines its two rankings.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-#[schema(as = Fusion)]
-struct FusionJson {
-    /// By default `rrf`.
-    method: Option<FusionMethod>,
-    /// The constant that `rrf` adds to each rank; by default 60.
-    k: Option<f64>,
-}
-
-/// A fusion method. `rrf` is reciprocal rank fusion: the sum of `1 / (k + rank)`, with ranks from 1.
-#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum FusionMethod {
-    #[default]
-    Rrf,
-}
-
-impl From<Fusion> for FusionJson {
-    fn from(fusion: Fusion) -> Self {
-        match fusion {
-            Fusion::ReciprocalRank { k } => Self { method: Some(FusionMethod::Rrf), k: Some(k) },
-        }
-    }
-}
-
-impl From<FusionJson> for Fusion {
-    fn from(json: FusionJson) -> Self {
-        match json.method.unwrap_or_default() {
-            FusionMethod::Rrf => Self::ReciprocalRank { k: json.k.unwrap_or(DEFAULT_RANK_CONSTANT) },
-        }
-    }
-}
-
-/// A document that a search found.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[schema(as = Hit)]
-struct HitJson<'a> {
-    id: Cow<'a, str>,
-    /// Present exactly in a multi-tenant collection.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    tenant: Option<Cow<'a, str>>,
-    /// The log index of the document's last write.
-    version: u64,
-    /// The fused score, or the score of the only ranking.
-    score: f64,
-    /// The BM25 score, or null if the hit is outside the keyword ranking's window.
-    keyword_score: Option<f64>,
-    /// The exact similarity, or null if the hit is outside the vector ranking's window.
-    vector_score: Option<f64>,
-    #[schema(value_type = Option<TextSchema>)]
-    text: Option<TextJson<'a>>,
-    /// The embedding, if the search has `include_vector`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<f32>>)]
-    vector: Option<VectorJson<'a>>,
-    #[serde(borrow)]
-    #[schema(value_type = Object)]
-    metadata: Option<&'a RawValue>,
-}
-
-impl<'a> HitJson<'a> {
-    fn new(hit: &'a Hit) -> Self {
-        let Hit { document: Document { key, version, content }, score, keyword_score, vector_score } = hit;
-        let ContentJson { text, vector, metadata } = ContentJson::new(content);
-        Self {
-            id: key.id.as_str().into(),
-            tenant: format_tenant(&key.tenant),
-            version: *version,
-            score: *score,
-            keyword_score: *keyword_score,
-            vector_score: *vector_score,
-            text,
-            vector,
-            metadata,
-        }
-    }
-
-    fn into_hit(self) -> Result<Hit> {
-        let Self { id, tenant, version, score, keyword_score, vector_score, text, vector, metadata } = self;
-        let content = ContentJson { text, vector, metadata }.into_content()?;
-        let document = Document { key: DocumentKey::new(tenant.unwrap_or_default(), id), version, content };
-        Ok(Hit { document, score, keyword_score, vector_score })
-    }
-}
-
-/// The answer to a search.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[schema(as = SearchResponse)]
-pub struct SearchResponseJson<'a> {
-    /// The hits, best first. Ties go to the smaller `id`.
-    #[serde(borrow)]
-    hits: Vec<HitJson<'a>>,
-    /// The collection's shard count.
-    total_shards: u32,
-    /// The shards that the search does not cover. It is empty unless the search has `allow_partial`.
-    unreachable_shards: Vec<u32>,
-    /// The time that the node spent on the search.
-    took_ms: f64,
-    /// If the search has `include_positions`: for each covered shard, the log index whose prefix the search saw.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<BTreeMap<String, u64>>)]
-    positions: Option<BTreeMap<u32, u64>>,
-}
-
 /// Encodes a search. Fields with default values are omitted.
 pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
     fn omit_default<T: PartialEq>(value: T, default: T) -> Option<T> {
@@ -221,64 +148,89 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         offset: omit_default(request.offset, defaults.offset),
         // The default window grows with `limit`, so a request that changes only `limit` stays valid.
         rank_window: omit_default(request.rank_window, defaults.rank_window),
-        fusion: omit_default(request.fusion, defaults.fusion).map(Into::into),
+        fusion: omit_default(
+            FusionJson::new(request.fusion, request.fusion_weights),
+            FusionJson::new(defaults.fusion, defaults.fusion_weights),
+        ),
         exact: omit_default(request.exact, defaults.exact),
         tokens: omit_default(request.tokens.iter().map(ToString::to_string).collect(), Vec::new()),
         timeout_ms: omit_default(request.timeout, defaults.timeout).map(|timeout| timeout.as_millis() as u64),
         allow_partial: omit_default(request.allow_partial, defaults.allow_partial),
-        consistency: omit_default(request.consistency, defaults.consistency),
+        consistency: omit_default(request.consistency, choose_default_consistency(request, defaults.consistency)),
         include_vector: omit_default(request.include_vector, defaults.include_vector),
         include_positions: omit_default(request.include_positions, defaults.include_positions),
+        syntax: omit_default(request.text_options.syntax, Syntax::default()),
+        operator: omit_default(request.text_options.operator, Operator::default()),
+        prefix: omit_default(request.text_options.prefix, false),
+        fuzziness: omit_default(request.text_options.fuzziness, defaults.text_options.fuzziness).map(format_fuzziness),
+        field_weights: request.text_options.field_weights.clone(),
+        similar_to: request.similar_to.clone(),
+        min_vector_score: request.min_vector_score,
+        sort: request.sort.as_ref().map(|fields| fields.iter().map(SortFieldJson::new).collect()),
+        search_after: request.search_after.as_ref().map(format_cursor),
+        track_total_hits: omit_default(request.track_total_hits, false),
+        facets: (!request.facets.is_empty()).then(|| {
+            let facets = request.facets.iter();
+            facets.map(|facet| FacetRequestJson::Limited { key: facet.key.clone(), limit: Some(facet.limit) }).collect()
+        }),
+        highlight: request.highlight.clone().map(HighlightJson::Options),
+        include_fields: request.include_fields.clone(),
     })
+}
+
+/// Only hits can be validated, so a search that counts other documents is linearizable by default.
+fn choose_default_consistency(request: &SearchRequest, usual_default: Consistency) -> Consistency {
+    if request.has_aggregations() { Consistency::Linearizable } else { usual_default }
 }
 
 /// Decodes a search and fills in the defaults.
 pub fn decode_search_request(body: &[u8]) -> Result<SearchRequest> {
-    let json: SearchRequestJson = decode(body)?;
-    let defaults = SearchRequest::default();
-    let limit = json.limit.unwrap_or(defaults.limit);
-    let tokens = json.tokens.unwrap_or_default();
-    check_limit("the length of `tokens`", tokens.len(), MAX_TOKENS)?;
-    Ok(SearchRequest {
-        tenant: parse_tenant(json.tenant)?,
-        text: json.text.map(|text| text.0.into_owned()),
-        vector: json.vector.map(|vector| vector.0.into_owned()),
-        filter: json.filter.map(|filter| decode_filter(filter.get())).transpose()?,
-        limit,
-        offset: json.offset.unwrap_or(defaults.offset),
-        rank_window: json.rank_window.unwrap_or(defaults.rank_window.max(limit)),
-        fusion: json.fusion.map_or(defaults.fusion, Into::into),
-        exact: json.exact.unwrap_or(defaults.exact),
-        tokens: tokens.iter().map(|token| token.parse()).collect::<Result<_>>()?,
-        timeout: json.timeout_ms.map_or(Ok(defaults.timeout), parse_timeout)?,
-        allow_partial: json.allow_partial.unwrap_or(defaults.allow_partial),
-        consistency: json.consistency.unwrap_or(defaults.consistency),
-        include_vector: json.include_vector.unwrap_or(defaults.include_vector),
-        include_positions: json.include_positions.unwrap_or(defaults.include_positions),
-    })
+    decode::<SearchRequestJson>(body)?.into_request(SearchRequest::default())
 }
 
-/// Encodes the response to a search that took `elapsed`.
-pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
-    let json = SearchResponseJson {
-        hits: response.hits.iter().map(HitJson::new).collect(),
-        total_shards: response.total_shards,
-        unreachable_shards: response.unreachable_shards.clone(),
-        took_ms: elapsed.as_micros() as f64 / 1000.0,
-        positions: response.positions.as_ref().map(|positions| positions.iter().copied().collect()),
-    };
-    let mut body = Vec::with_capacity((response.hits.len() + 1) * TYPICAL_HIT_BYTES);
-    append(&json, &mut body);
-    body
-}
-
-/// Decodes the response to a search.
-pub fn decode_search_response(body: &[u8]) -> Result<SearchResponse> {
-    let json: SearchResponseJson = decode(body)?;
-    Ok(SearchResponse {
-        hits: json.hits.into_iter().map(HitJson::into_hit).collect::<Result<_>>()?,
-        total_shards: json.total_shards,
-        unreachable_shards: json.unreachable_shards,
-        positions: json.positions.map(|positions| positions.into_iter().collect()),
-    })
+impl SearchRequestJson<'_> {
+    pub(super) fn into_request(self, defaults: SearchRequest) -> Result<SearchRequest> {
+        let limit = self.limit.unwrap_or(defaults.limit);
+        let tokens = self.tokens.unwrap_or_default();
+        check_limit("the length of `tokens`", tokens.len(), MAX_TOKENS)?;
+        let (fusion, fusion_weights) = self.fusion.unwrap_or_default().parse()?;
+        let mut request = SearchRequest {
+            tenant: parse_tenant(self.tenant)?,
+            text: self.text.map(|text| text.0.into_owned()),
+            vector: self.vector.map(|vector| vector.0.into_owned()),
+            filter: self.filter.map(|filter| decode_filter(filter.get())).transpose()?,
+            limit,
+            offset: self.offset.unwrap_or(defaults.offset),
+            rank_window: self.rank_window.unwrap_or(defaults.rank_window.max(limit)),
+            fusion,
+            fusion_weights,
+            exact: self.exact.unwrap_or(defaults.exact),
+            tokens: tokens.iter().map(|token| token.parse()).collect::<Result<_>>()?,
+            timeout: self.timeout_ms.map_or(Ok(defaults.timeout), parse_timeout)?,
+            allow_partial: self.allow_partial.unwrap_or(defaults.allow_partial),
+            consistency: defaults.consistency,
+            include_vector: self.include_vector.unwrap_or(defaults.include_vector),
+            include_positions: self.include_positions.unwrap_or(defaults.include_positions),
+            text_options: TextOptions {
+                syntax: self.syntax.unwrap_or_default(),
+                operator: self.operator.unwrap_or_default(),
+                prefix: self.prefix.unwrap_or_default(),
+                fuzziness: self.fuzziness.map(parse_fuzziness).transpose()?.unwrap_or_default(),
+                field_weights: self.field_weights,
+            },
+            similar_to: self.similar_to,
+            min_vector_score: self.min_vector_score,
+            sort: self.sort.map(|fields| fields.into_iter().map(SortFieldJson::parse).collect()).transpose()?,
+            search_after: self.search_after.as_deref().map(parse_cursor).transpose()?,
+            track_total_hits: self.track_total_hits.unwrap_or_default(),
+            facets: self.facets.into_iter().flatten().map(Into::into).collect(),
+            highlight: self.highlight.and_then(|highlight| match highlight {
+                HighlightJson::Enabled(is_enabled) => is_enabled.then(HighlightOptions::default),
+                HighlightJson::Options(options) => Some(options),
+            }),
+            include_fields: self.include_fields,
+        };
+        request.consistency = self.consistency.unwrap_or(choose_default_consistency(&request, defaults.consistency));
+        Ok(request)
+    }
 }

@@ -1,7 +1,9 @@
 //! The operations of the public interface.
 
+mod aliases;
 mod cluster;
 mod collections;
+mod data;
 mod documents;
 mod keys;
 
@@ -76,6 +78,7 @@ impl Context<'_> {
 
     /// Runs `action` on the collection called `name`. The catalog may be out of date, so an unknown name, or a result
     /// that `may_be_outdated`, is checked against the metadata group, and `action` runs again if the name has moved on.
+    /// An alias is resolved only after that check.
     async fn run_on_collection<T, F: Future<Output = Result<T>>>(
         &self,
         name: &str,
@@ -101,7 +104,7 @@ impl Context<'_> {
                 None
             }
         };
-        match (catalog.find_by_name(name), first_attempt) {
+        match (catalog.find_by_name_or_alias(name), first_attempt) {
             (Some(entry), Some((id, result))) if entry.routes.id == id => result,
             (Some(entry), _) => action(entry).await,
             (None, _) => Err(create_not_found_error(name)),

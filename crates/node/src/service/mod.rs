@@ -4,6 +4,7 @@ mod confirm;
 mod describe;
 mod leader;
 mod pins;
+mod purge;
 mod scheduler;
 mod search;
 
@@ -57,6 +58,9 @@ impl Service {
             Request::Search(call) => self.search_shards(call, origin, deadline).await,
             Request::Confirm(call) => Ok(self.confirm_hits(&call)),
             Request::Leader { group, action } => self.act_as_leader(GroupId(group), action, deadline).await,
+            Request::Purge { collection, indexes, is_final } => {
+                Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
+            }
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
         };
         response.unwrap_or(Response::Dropped)

@@ -19,6 +19,8 @@ type Omissions = Vec<(ShardId, Omission)>;
 const MAX_INLINE_COST: u64 = 8_000_000;
 /// The cost of selecting one candidate, in rows scanned.
 const CANDIDATE_COST: u64 = 1000;
+/// The cost of one row for each pattern or facet of a search with an extension, which prunes nothing.
+const EXHAUSTIVE_ROW_COST: u64 = 100;
 /// The dimensions that an exact comparison handles in the time of one quantized row.
 const EXACT_DIMENSIONS_PER_UNIT: u64 = 2;
 
@@ -171,9 +173,23 @@ fn estimate_cost(query: &Query, row_count: u64) -> u64 {
     let vector = query.vector.as_ref().map(|vector| {
         (if vector.exact { vector.vector.len() as u64 / EXACT_DIMENSIONS_PER_UNIT } else { 1 }, vector.limit)
     });
+    let extension = query.extension.as_ref().map(|extension| {
+        let pattern_count = extension.text.as_ref().map_or(0, |text| text.patterns.len());
+        let limit = extension.sort.as_ref().map_or(0, |sort| sort.limit);
+        ((1 + pattern_count + extension.facet_keys.len()) as u64 * EXHAUSTIVE_ROW_COST, limit)
+    });
+    // These scan dictionaries or all tenants, whatever the row count.
+    let scans_more_than_rows = query.extension.as_ref().is_some_and(|extension| {
+        extension.tenants.is_some()
+            || extension.text.iter().flat_map(|text| &text.patterns).any(|pattern| pattern.is_expanded())
+    });
+    if scans_more_than_rows {
+        return u64::MAX;
+    }
     keyword
         .into_iter()
         .chain(vector)
+        .chain(extension)
         .map(|(row_cost, limit)| row_count * row_cost + limit as u64 * CANDIDATE_COST)
         .sum()
 }

@@ -1,8 +1,10 @@
 //! The routing table and the OpenAPI document.
 
+mod aliases;
 mod cluster;
 mod collections;
 mod console;
+mod data;
 mod documents;
 mod keys;
 mod search;
@@ -52,6 +54,15 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(documents::delete_document, documents::get_document))
         .routes(routes!(documents::write_bulk))
         .routes(routes!(search::search_documents))
+        .routes(routes!(data::get_documents))
+        .routes(routes!(data::count_documents))
+        .routes(routes!(data::scroll_documents))
+        .routes(routes!(data::delete_by_query))
+        .routes(routes!(data::purge_collection))
+        .routes(routes!(data::list_tenants))
+        .routes(routes!(data::delete_tenant))
+        .routes(routes!(aliases::list_aliases))
+        .routes(routes!(aliases::set_alias, aliases::remove_alias))
 }
 
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {

@@ -1,0 +1,7 @@
+//! Tests of the optional parts of a search, and of the requests that read or delete many documents.
+
+mod brute_force;
+mod data;
+mod examples;
+mod randomized;
+mod user_reports;

@@ -1,0 +1,94 @@
+//! Counts the rows that have each value of a key.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use raftsearch_blockfile::Corruption;
+use raftsearch_model::Scalar;
+use raftsearch_model::limits::MAX_FACET_VALUES;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::value::{ColumnKey, Tag, decode_scalar};
+use crate::{ColumnsReader, ParsedRow};
+
+/// A metadata key whose values are counted.
+#[derive(Clone, Copy, Debug)]
+pub struct FacetKey(ColumnKey);
+
+impl FacetKey {
+    /// Returns the key with the dotted `path`.
+    pub fn new(path: &str) -> Self {
+        Self(ColumnKey::ROOT.join_path(path))
+    }
+}
+
+/// The number of rows that have each value. A row counts once for each distinct scalar, and objects are not counted.
+/// It stops growing at one value more than [`MAX_FACET_VALUES`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FacetCounts(BTreeMap<Vec<u8>, u64>);
+
+impl FacetCounts {
+    /// Counts the values of `key` in `row`.
+    pub fn add_parsed_row(&mut self, key: FacetKey, row: &ParsedRow) {
+        let mut values: SmallVec<[&[u8]; 4]> =
+            row.iterate_entries().filter(|&(column, _)| column == key.0).map(|(_, value)| value).collect();
+        values.sort_unstable();
+        values.dedup();
+        values.into_iter().for_each(|value| self.add_value(value, 1));
+    }
+
+    /// Counts the values of `key` in each row `rows.start + i` for which bit `i` of `mask` is set.
+    pub fn add_rows(
+        &mut self,
+        key: FacetKey,
+        reader: &ColumnsReader,
+        rows: Range<u32>,
+        mask: &[u64],
+    ) -> Result<(), Corruption> {
+        reader.check_rows(&rows)?;
+        let Some(column) = reader.find_column(key.0)? else { return Ok(()) };
+        let mut ordinals = Vec::new();
+        column.read_entries(&rows)?.visit_selected(rows.start, mask, |ordinal| ordinals.push(ordinal));
+        if ordinals.len() < column.get_value_count() as usize {
+            return ordinals
+                .into_iter()
+                .try_for_each(|ordinal| column.read_value(ordinal).map(|value| self.add_value(value, 1)));
+        }
+        let mut counts = vec![0; column.get_value_count() as usize + 1];
+        for ordinal in ordinals {
+            let count = counts.get_mut(ordinal as usize);
+            *count.ok_or_else(|| Corruption::new(format!("ordinal {ordinal} exceeds its dictionary")))? += 1;
+        }
+        for (ordinal, count) in (0..).zip(counts).filter(|&(_, count)| count > 0) {
+            self.add_value(column.read_value(ordinal)?, count);
+        }
+        Ok(())
+    }
+
+    /// Adds the counts of other rows.
+    pub fn add_counts(&mut self, other: &Self) {
+        other.0.iter().for_each(|(value, &count)| self.add_value(value, count));
+    }
+
+    /// Returns the `limit` most frequent values, with ties in ascending order of value, or `None` if there are more
+    /// than [`MAX_FACET_VALUES`] distinct values.
+    pub fn select_most_frequent(&self, limit: usize) -> Option<Vec<(Scalar, u64)>> {
+        if self.0.len() > MAX_FACET_VALUES {
+            return None;
+        }
+        let mut counts: Vec<_> = self.0.iter().collect();
+        counts.sort_by(|left, right| right.1.cmp(left.1));
+        Some(
+            counts.into_iter().filter_map(|(value, &count)| Some((decode_scalar(value)?, count))).take(limit).collect(),
+        )
+    }
+
+    fn add_value(&mut self, value: &[u8], count: u64) {
+        if let Some(total) = self.0.get_mut(value) {
+            *total += count;
+        } else if value != [Tag::Container as u8] && self.0.len() <= MAX_FACET_VALUES {
+            self.0.insert(value.to_vec(), count);
+        }
+    }
+}

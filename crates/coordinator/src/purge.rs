@@ -1,0 +1,58 @@
+//! Removes deleted documents from every node's disk.
+
+use futures::future::join_all;
+use raftsearch_model::{Error, ErrorCode, NodeId, Result};
+use raftsearch_runtime::Instant;
+use raftsearch_shard::Command;
+
+use crate::protocol::{LeaderAction, Request, Response};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+impl Coordinator {
+    /// Commits a purge in every shard, then has each of `nodes` discard its older files and log. These are all nodes
+    /// of the cluster, because one whose replica has moved away may still hold the shard's entries.
+    pub async fn purge(&self, routes: &CollectionRoutes, nodes: &[NodeId], deadline: Instant) -> Result<()> {
+        // A checkpoint that is taken before the rewrites finish still names the old files. The entries of the second
+        // round follow the rewrites, so the checkpoints that cover them do not.
+        self.run_purge_round(routes, nodes, false, deadline).await?;
+        self.run_purge_round(routes, nodes, true, deadline).await
+    }
+
+    async fn run_purge_round(
+        &self,
+        routes: &CollectionRoutes,
+        nodes: &[NodeId],
+        is_final: bool,
+        deadline: Instant,
+    ) -> Result<()> {
+        let entry = Command::Purge.encode();
+        let proposals = routes
+            .shards
+            .iter()
+            .map(|route| self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline));
+        let (mut indexes, mut open_shards) = (Vec::new(), Vec::new());
+        for (shard, result) in (0..).zip(join_all(proposals).await) {
+            match result {
+                Ok(reply) => indexes.push(reply.index),
+                Err(LeaderFailure::Dropped) => return Err(routes.create_dropped_error()),
+                Err(_) => open_shards.push(shard),
+            }
+        }
+        if !open_shards.is_empty() {
+            return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, open_shards));
+        }
+        let request = Request::Purge { collection: routes.first_group, indexes, is_final };
+        let calls = nodes.iter().map(|&node| self.supervise_call(node, request.clone(), deadline, || false));
+        for (node, response) in nodes.iter().zip(join_all(calls).await) {
+            let cause = match response {
+                Ok(Response::Purge(Ok(()))) => continue,
+                Ok(Response::Purge(Err(cause))) => cause,
+                Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
+                _ => "it did not answer by the deadline".to_owned(),
+            };
+            let message = format!("node {node} may still hold deleted documents, so repeat the purge: {cause}");
+            return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! Highlights hits, and removes the fields that a search did not ask for.
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_model::{Content, HighlightOptions, Hit, Metadata, Text};
+use raftsearch_runtime::Pool;
+use raftsearch_textquery::{Highlighter, TextQuery};
+use serde_json::Value;
+
+use super::Search;
+
+/// Highlighting more text than this, which takes about a millisecond, leaves the workers that serve connections.
+const MAX_INLINE_BYTES: usize = 64 << 10;
+
+impl Search<'_> {
+    pub(super) async fn present_hits(&mut self, mut hits: Vec<Hit>) -> Vec<Hit> {
+        if let Some(options) = self.request.highlight.clone() {
+            let byte_count: usize =
+                hits.iter().flat_map(|hit| &hit.document.content.text).map(Text::get_byte_count).sum();
+            let (analyzer, query) = (self.routes.analyzer, self.queries.text.take().unwrap_or_default());
+            let job = move || highlight_hits(analyzer, &query, &options, hits);
+            let runtime = &self.coordinator.runtime;
+            hits = if byte_count <= MAX_INLINE_BYTES { job() } else { runtime.run_blocking(Pool::Compute, job).await };
+        }
+        if let Some(paths) = &self.request.include_fields {
+            hits.iter_mut().for_each(|hit| retain_fields(&mut hit.document.content, paths));
+        }
+        hits
+    }
+}
+
+fn highlight_hits(analyzer: Analyzer, query: &TextQuery, options: &HighlightOptions, mut hits: Vec<Hit>) -> Vec<Hit> {
+    let mut highlighter = Highlighter::new(analyzer, query, options);
+    for hit in &mut hits {
+        let text = hit.document.content.text.as_ref();
+        hit.highlights = Some(text.map(|text| highlighter.highlight_text(text)).unwrap_or_default());
+    }
+    hits
+}
+
+fn retain_fields(content: &mut Content, paths: &[String]) {
+    let paths: Vec<&str> = paths.iter().map(String::as_str).collect();
+    if !paths.contains(&"text") {
+        let names = strip_component(&paths, "text");
+        content.text = match content.text.take() {
+            Some(Text::Fields(mut fields)) if !names.is_empty() => {
+                fields.retain(|(name, _)| names.contains(&name.as_str()));
+                Some(Text::Fields(fields))
+            }
+            _ => None,
+        };
+    }
+    if !paths.contains(&"metadata") {
+        let paths = strip_component(&paths, "metadata");
+        let mut object = if paths.is_empty() { Default::default() } else { content.metadata.to_object() };
+        object.retain(|key, value| retain_entry(key, value, &paths));
+        content.metadata = Metadata::from_object(&object);
+    }
+}
+
+/// Reduces the `value` of `key` to what the dotted `paths` name, and returns whether anything is left.
+fn retain_entry(key: &str, value: &mut Value, paths: &[&str]) -> bool {
+    paths.contains(&key) || retain_children(value, &strip_component(paths, key))
+}
+
+fn retain_children(value: &mut Value, paths: &[&str]) -> bool {
+    match value {
+        Value::Object(object) if !paths.is_empty() => {
+            object.retain(|key, value| retain_entry(key, value, paths));
+            !object.is_empty()
+        }
+        Value::Array(elements) if !paths.is_empty() => {
+            elements.retain_mut(|element| retain_children(element, paths));
+            !elements.is_empty()
+        }
+        _ => false,
+    }
+}
+
+/// Returns the rest of each of `paths` that continues below `component`.
+fn strip_component<'a>(paths: &[&'a str], component: &str) -> Vec<&'a str> {
+    paths.iter().filter_map(|path| path.strip_prefix(component)?.strip_prefix('.')).collect()
+}

@@ -1,0 +1,77 @@
+//! Counts and sorts a search's result set: its matches, and the documents in the window of its vector ranking.
+
+use raftsearch_columns::FacetCounts;
+use raftsearch_index::{Neighbor, Summary};
+use raftsearch_model::limits::MAX_FACET_VALUES;
+use raftsearch_model::{Cursor, Error, ErrorCode, Facet, Result, SearchRequest};
+use raftsearch_runtime::HashMap;
+
+use super::Part;
+use super::fusion::PageEntry;
+use super::ranking::{Ranked, Rankings};
+
+/// Returns each part's index and summary.
+pub(super) fn iterate_summaries(parts: &[Part]) -> impl Iterator<Item = (usize, &Summary)> {
+    parts.iter().enumerate().filter_map(|(index, part)| Some((index, part.candidates.summary.as_deref()?)))
+}
+
+/// Returns the hits of the vector ranking that are not among the matches.
+fn iterate_neighbors<'a>(
+    parts: &'a [Part],
+    rankings: &Rankings<'a>,
+) -> impl Iterator<Item = (Ranked<'a>, &'a Neighbor)> {
+    rankings.vector.iter().filter_map(|&hit| {
+        Some((hit, parts[hit.part_index].candidates.summary.as_ref()?.neighbors.get(&hit.candidate.id)?))
+    })
+}
+
+pub(super) fn count_documents(parts: &[Part], rankings: &Rankings) -> u64 {
+    let match_count: u64 = iterate_summaries(parts).map(|(_, summary)| summary.match_count).sum();
+    match_count + iterate_neighbors(parts, rankings).count() as u64
+}
+
+pub(super) fn count_facets(parts: &[Part], rankings: &Rankings, request: &SearchRequest) -> Result<Vec<Facet>> {
+    let facets = request.facets.iter().enumerate().map(|(index, facet)| {
+        let of_matches = iterate_summaries(parts).map(|(_, summary)| &summary.facets);
+        let of_neighbors = iterate_neighbors(parts, rankings).map(|(_, neighbor)| &neighbor.facets);
+        let mut total = FacetCounts::default();
+        of_matches
+            .chain(of_neighbors)
+            .filter_map(|counts| counts.get(index))
+            .for_each(|counts| total.add_counts(counts));
+        let counts = total.select_most_frequent(facet.limit).ok_or_else(|| {
+            let message = format!(
+                "`facets` has the key \"{:.64}\", which has more than the limit of {MAX_FACET_VALUES} distinct values \
+                 among the matching documents",
+                facet.key
+            );
+            Error::new(ErrorCode::TooLarge, message)
+        })?;
+        Ok(Facet { key: facet.key.clone(), counts })
+    });
+    facets.collect()
+}
+
+/// Returns the requested page of the result set in the sort order.
+pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &SearchRequest) -> Vec<PageEntry> {
+    let matches = iterate_summaries(parts).flat_map(|(part_index, summary)| {
+        summary.sorted.iter().map(move |(key, candidate)| (key, Ranked { part_index, candidate, score: 0.0 }))
+    });
+    let neighbors = iterate_neighbors(parts, rankings).map(|(hit, neighbor)| (&neighbor.sort_key, hit));
+    let mut documents: Vec<_> =
+        matches.chain(neighbors).map(|(key, hit)| ((key.as_slice(), hit.candidate.id.as_str()), hit)).collect();
+    if let Some(after) = &request.search_after {
+        documents.retain(|(position, _)| *position > (after.sort_key.as_slice(), after.id.as_str()));
+    }
+    documents.sort_unstable_by_key(|&(position, _)| position);
+
+    let vector_scores: HashMap<_, _> =
+        rankings.vector.iter().map(|hit| (hit.candidate.id.as_str(), hit.score)).collect();
+    let page = documents.into_iter().skip(request.offset).take(request.limit);
+    page.map(|((sort_key, id), hit)| PageEntry {
+        vector_score: vector_scores.get(id).copied(),
+        cursor: Some(Cursor { sort_key: sort_key.to_vec(), id: id.to_owned() }),
+        ..PageEntry::new(parts, Ranked { score: 0.0, ..hit }, request)
+    })
+    .collect()
+}

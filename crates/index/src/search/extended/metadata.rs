@@ -1,0 +1,166 @@
+//! Filters, facets and sort keys of rows whose metadata is in columns, or parsed in a memtable or a patch.
+
+use std::ops::Range;
+
+use raftsearch_blockfile::Corruption;
+use raftsearch_columns::{ColumnsReader, FacetCounts, FacetKey, SortOrder};
+use raftsearch_model::Direction;
+
+use super::matching::combine_masks;
+use super::selection::Selection;
+use super::{Extension, Neighbor, SortQuery};
+use crate::bitmap::{clear_trailing_bits, iterate_bits};
+use crate::changes::RowFlag;
+use crate::search::scope::{Scope, Scopes};
+use crate::{Candidate, RowAddress};
+
+/// The mask words of the rows that a sort examines before it tightens its cutoff.
+const SORT_BLOCK_WORDS: usize = 32;
+
+/// A row by its sort key, id, view and address.
+type SortedRow<'a> = (Vec<u8>, &'a str, u32, RowAddress);
+
+/// Returns the live rows of `scope` that satisfy the filter.
+pub(super) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
+    let all_rows = || vec![u64::MAX; scope.rows.len().div_ceil(64)];
+    let mut mask = scopes.get_mask(scope, scope.candidate_mask).map_or_else(all_rows, <[u64]>::to_vec);
+    clear_trailing_bits(&mut mask, scope.rows.len() as u32);
+    if scopes.has_filter() {
+        for row in iterate_bits(&find_parsed_rows(scope, scope.rows.start, &mask)) {
+            mask[row as usize / 64] ^= u64::from(!scopes.matches_filter(scope, scope.rows.start + row)) << (row % 64);
+        }
+    }
+    mask
+}
+
+/// Returns a subset of `mask`, whose bit 0 is `first_row`, outside which every row's metadata is that of the columns.
+fn find_parsed_rows(scope: &Scope<'_>, first_row: u32, mask: &[u64]) -> Vec<u64> {
+    let mut rows = mask.to_vec();
+    if scope.snapshot.as_segment().is_some() {
+        scope.snapshot.get_changes().visit_flags(RowFlag::Patched, first_row, &mut rows, |word, flags| *word &= flags);
+    }
+    rows
+}
+
+fn get_columns<'a>(scope: &Scope<'a>) -> Option<&'a ColumnsReader> {
+    scope.snapshot.as_segment().map(|segment| &segment.columns)
+}
+
+/// Reads the metadata that an extension asks about.
+pub(super) struct MetadataReader {
+    facet_keys: Vec<FacetKey>,
+    order: SortOrder,
+}
+
+impl MetadataReader {
+    pub fn new(extension: &Extension) -> Self {
+        Self {
+            facet_keys: extension.facet_keys.iter().map(|key| FacetKey::new(key)).collect(),
+            order: SortOrder::new(extension.sort.as_ref().map_or(&[], |sort| &sort.fields)),
+        }
+    }
+
+    /// Counts the values of each facet key in the rows of each scope's mask.
+    pub fn count_facets<'a>(
+        &self,
+        masks: impl Iterator<Item = (&'a Scope<'a>, &'a [u64])>,
+    ) -> Result<Vec<FacetCounts>, Corruption> {
+        let mut facets = vec![FacetCounts::default(); self.facet_keys.len()];
+        for (scope, mask) in masks.filter(|_| !self.facet_keys.is_empty()) {
+            self.add_rows(scope, scope.rows.clone(), mask, &mut facets)?;
+        }
+        Ok(facets)
+    }
+
+    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32) -> Result<Neighbor, Corruption> {
+        let mut neighbor =
+            Neighbor { sort_key: Vec::new(), facets: vec![FacetCounts::default(); self.facet_keys.len()] };
+        self.read_sort_key(scope, row, &mut neighbor.sort_key)?;
+        self.add_rows(scope, row..row + 1, &[1], &mut neighbor.facets)?;
+        Ok(neighbor)
+    }
+
+    /// Returns the first rows of the masks in the sort order, with their keys.
+    pub fn select_first_rows<'a>(
+        &self,
+        masks: impl Iterator<Item = (&'a Scope<'a>, &'a [u64])>,
+        sort: &SortQuery,
+    ) -> Result<Vec<(Vec<u8>, Candidate)>, Corruption> {
+        // Rows are in order of age, and so are most sort keys. Starting at the better end gives a tight cutoff early.
+        let is_descending = sort.fields.first().is_some_and(|field| field.direction == Direction::Descending);
+        let mut first_rows = Selection::new(sort.limit);
+        for (scope, mask) in masks.filter(|_| sort.limit > 0) {
+            let mut blocks: Vec<_> =
+                (scope.rows.start..).step_by(SORT_BLOCK_WORDS * 64).zip(mask.chunks(SORT_BLOCK_WORDS)).collect();
+            if is_descending {
+                blocks.reverse();
+            }
+            for (first_row, block) in blocks.into_iter().filter(|(_, block)| block.iter().any(|&word| word != 0)) {
+                self.select_from_block(scope, first_row, block, sort, &mut first_rows)?;
+            }
+        }
+        let rows = first_rows.into_sorted_items().into_iter();
+        Ok(rows.map(|(key, id, view, row)| (key, Candidate { view, row, id: id.into(), score: 0.0 })).collect())
+    }
+
+    fn select_from_block<'a>(
+        &self,
+        scope: &'a Scope<'a>,
+        first_row: u32,
+        block: &[u64],
+        sort: &SortQuery,
+        first_rows: &mut Selection<SortedRow<'a>>,
+    ) -> Result<(), Corruption> {
+        let mut mask = block.to_vec();
+        if let (Some(columns), Some((cutoff, ..))) = (get_columns(scope), first_rows.get_cutoff())
+            && let Some(filter) = self.order.create_cutoff_filter(cutoff)
+        {
+            columns.evaluate(&filter, first_row..scope.rows.end.min(first_row + block.len() as u32 * 64), &mut mask)?;
+            combine_masks(&mut mask, block, |competitive, rows| competitive & rows);
+            combine_masks(&mut mask, &find_parsed_rows(scope, first_row, block), |rows, patched| rows | patched);
+        }
+        let after = sort.after.as_ref().map(|after| (after.sort_key.as_slice(), after.id.as_str()));
+        let mut key = Vec::new();
+        for row in iterate_bits(&mask).map(|bit| first_row + bit) {
+            self.read_sort_key(scope, row, &mut key)?;
+            let cutoff = first_rows.get_cutoff().map(|(key, id, ..)| (key.as_slice(), *id));
+            if cutoff.is_some_and(|(cutoff_key, _)| key.as_slice() > cutoff_key) {
+                continue;
+            }
+            let id = scope.snapshot.read_id_and_length(row)?.0;
+            let position = (key.as_slice(), id);
+            if after.is_none_or(|after| position > after) && cutoff.is_none_or(|cutoff| position < cutoff) {
+                first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row)));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_sort_key(&self, scope: &Scope<'_>, row: u32, key: &mut Vec<u8>) -> Result<(), Corruption> {
+        if let Some(parsed) = scope.snapshot.get_parsed_metadata(row) {
+            self.order.compute_key(parsed, key);
+        } else if let Some(columns) = get_columns(scope) {
+            self.order.read_key(columns, row, key)?;
+        }
+        Ok(())
+    }
+
+    fn add_rows(
+        &self,
+        scope: &Scope<'_>,
+        rows: Range<u32>,
+        mask: &[u64],
+        facets: &mut [FacetCounts],
+    ) -> Result<(), Corruption> {
+        let mut stored_rows = mask.to_vec();
+        for bit in iterate_bits(&find_parsed_rows(scope, rows.start, mask)) {
+            if let Some(parsed) = scope.snapshot.get_parsed_metadata(rows.start + bit) {
+                stored_rows[bit as usize / 64] ^= 1 << (bit % 64);
+                facets.iter_mut().zip(&self.facet_keys).for_each(|(counts, &key)| counts.add_parsed_row(key, parsed));
+            }
+        }
+        let Some(columns) = get_columns(scope) else { return Ok(()) };
+        let mut facets = facets.iter_mut().zip(&self.facet_keys);
+        facets.try_for_each(|(counts, &key)| counts.add_rows(key, columns, rows.clone(), &stored_rows))
+    }
+}

@@ -1,0 +1,74 @@
+//! Checks the optional parts of a search.
+
+use crate::limits::*;
+use crate::{Error, FieldWeights, FusionWeights, Result, SearchRequest};
+
+pub(crate) fn check_field_weights(weights: &FieldWeights) -> Result<()> {
+    check_limit("the field count of `field_weights`", weights.len(), MAX_TEXT_FIELDS)?;
+    for (name, weight) in weights {
+        check_limit("the byte length of a field name of `field_weights`", name.len(), MAX_FIELD_NAME_BYTES)?;
+        if !(0.0..=MAX_FIELD_WEIGHT).contains(weight) {
+            return Err(Error::invalid_request(format!(
+                "`field_weights.{name}` is {weight}, but it must be between 0 and {MAX_FIELD_WEIGHT}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn check_search_options(request: &SearchRequest) -> Result<()> {
+    check_combinations(request)?;
+    request.text_options.field_weights.iter().try_for_each(check_field_weights)?;
+    let FusionWeights { keyword, vector } = request.fusion_weights;
+    for (name, weight) in [("keyword", keyword), ("vector", vector)] {
+        if !(0.0..=MAX_FUSION_WEIGHT).contains(&weight) {
+            return Err(Error::invalid_request(format!(
+                "`fusion.weights.{name}` is {weight}, but it must be between 0 and {MAX_FUSION_WEIGHT}"
+            )));
+        }
+    }
+    check_limit("the length of `sort`", request.sort.as_ref().map_or(0, Vec::len), MAX_SORT_FIELDS)?;
+    check_limit("the length of `facets`", request.facets.len(), MAX_FACETS)?;
+    for (index, facet) in request.facets.iter().enumerate() {
+        if request.facets[..index].iter().any(|earlier| earlier.key == facet.key) {
+            return Err(Error::invalid_request(format!("`facets` has the key \"{:.64}\" twice", facet.key)));
+        }
+    }
+    let included_count = request.include_fields.as_ref().map_or(0, Vec::len);
+    check_limit("the length of `include_fields`", included_count, MAX_INCLUDED_FIELDS)?;
+    for path in request.include_fields.iter().flatten() {
+        if !matches!(path.split('.').next(), Some("text" | "metadata")) {
+            return Err(Error::invalid_request(format!(
+                "`include_fields` has \"{path:.64}\", but each must be `text`, `text.NAME`, `metadata` or `metadata.KEY`"
+            )));
+        }
+    }
+    if let Some(highlight) = &request.highlight {
+        check_limit("the byte length of `highlight.pre_tag`", highlight.pre_tag.len(), MAX_HIGHLIGHT_TAG_BYTES)?;
+        check_limit("the byte length of `highlight.post_tag`", highlight.post_tag.len(), MAX_HIGHLIGHT_TAG_BYTES)?;
+    }
+    Ok(())
+}
+
+/// Refuses an option that would have no effect, or that contradicts another.
+fn check_combinations(request: &SearchRequest) -> Result<()> {
+    let message = if request.vector.is_some() && request.similar_to.is_some() {
+        "`vector` and `similar_to` are both given, but a search takes only one of them"
+    } else if request.min_vector_score.is_some() && !request.has_vector_ranking() {
+        "`min_vector_score` is given, but `vector` and `similar_to` are missing"
+    } else if request.search_after.is_some() && !request.is_sorted() {
+        "`search_after` is given, but `sort` is missing; a search by relevance pages with `offset`"
+    } else if request.text.is_none() && !request.has_vector_ranking() && !request.has_unranked_purpose() {
+        "`text` and `vector` are both missing, but a search needs one of them, or `similar_to`, `filter`, `sort`, \
+         `facets` or `track_total_hits`"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid_request(message))
+}
+
+impl SearchRequest {
+    fn has_unranked_purpose(&self) -> bool {
+        self.filter.is_some() || self.sort.is_some() || self.has_aggregations()
+    }
+}

@@ -1,0 +1,58 @@
+//! Other names of collections.
+//!
+//! A request that names an alias always brings the catalog up to date first, so a change takes effect on all nodes at
+//! one instant.
+
+use std::collections::BTreeMap;
+
+use raftsearch_metadata::{Command, Outcome};
+use raftsearch_model::{Error, ErrorCode, Result, check_collection_name};
+
+use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
+use crate::Node;
+
+impl Node {
+    /// Creates `alias`, or moves it to `collection` atomically.
+    pub async fn set_alias(&self, alias: &str, collection: &str) -> Result<()> {
+        check_collection_name(alias)?;
+        self.change_alias(alias, Some(collection)).await
+    }
+
+    /// Removes `alias`.
+    pub async fn remove_alias(&self, alias: &str) -> Result<()> {
+        self.change_alias(alias, None).await
+    }
+
+    /// Returns the collection of each alias.
+    pub async fn list_aliases(&self) -> Result<BTreeMap<String, String>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        Ok(context.member.catalog.get_state().aliases.clone())
+    }
+
+    async fn change_alias(&self, alias: &str, target: Option<&str>) -> Result<()> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        if target.is_none() && !member.catalog.get_state().aliases.contains_key(alias) {
+            return Err(Error::new(ErrorCode::NotFound, format!("alias \"{alias:.128}\" does not exist")));
+        }
+        loop {
+            let state = member.catalog.get_state();
+            if state.aliases.get(alias).map(String::as_str) == target {
+                return Ok(());
+            }
+            if state.collections.contains_key(alias) {
+                return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{alias}\" is the name of a collection")));
+            }
+            let find_id = |name| {
+                state.find_live_collection(name).map(|found| found.id).ok_or_else(|| create_not_found_error(name))
+            };
+            let collection = target.map(find_id).transpose()?;
+            let command = Command::SetAlias { alias: alias.to_owned(), collection, base_index: state.index };
+            if member.propose_command(command, deadline).await? == Outcome::Done {
+                return Ok(());
+            }
+        }
+    }
+}

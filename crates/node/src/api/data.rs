@@ -1,0 +1,79 @@
+//! Reads and deletions of many documents.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
+use raftsearch_model::{Deletion, Document, DocumentKey, Error, Filter, Result, SearchRequest};
+
+use super::{Access, Context};
+use crate::Node;
+use crate::catalog::CollectionEntry;
+
+impl Node {
+    /// Reads each document linearizably. The reads are not one snapshot.
+    pub async fn get_documents(
+        &self,
+        collection: &str,
+        keys: Vec<DocumentKey>,
+        timeout: Duration,
+    ) -> Result<Vec<Option<Document>>> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
+        let _permit = member.admission.reads.admit()?;
+        let keys = &keys;
+        let read = |entry: Arc<CollectionEntry>| async move {
+            keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
+            member.coordinator.get_documents(&entry.routes, keys, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, read).await
+    }
+
+    /// Returns the first `limit` tenants whose names follow `after`, with their document counts. It is linearizable.
+    pub async fn list_tenants(
+        &self,
+        collection: &str,
+        after: &str,
+        limit: usize,
+        timeout: Duration,
+    ) -> Result<Vec<(String, u64)>> {
+        check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
+        let _permit = member.admission.reads.admit()?;
+        let list = |entry: Arc<CollectionEntry>| async move {
+            if !entry.routes.settings.multi_tenant {
+                return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));
+            }
+            member.coordinator.list_tenants(&entry.routes, after, limit, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, list).await
+    }
+
+    /// Deletes the documents that match the tenant, text and filter of `selection`.
+    pub async fn delete_by_query(&self, collection: &str, selection: SearchRequest) -> Result<Deletion> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, selection.timeout).await?;
+        let _permit = member.admission.bulk_writes.admit()?;
+        let selection = &selection;
+        let delete = |entry: Arc<CollectionEntry>| async move {
+            entry.routes.settings.check_search(selection)?;
+            member.coordinator.delete_by_query(&entry.routes, selection, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, delete).await
+    }
+
+    /// Returns once no node's files hold a document of the collection that was deleted or replaced before the call.
+    pub async fn purge(&self, collection: &str, timeout: Duration) -> Result<()> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, timeout).await?;
+        let _permit = member.admission.bulk_writes.admit()?;
+        context.sync_catalog().await?;
+        let nodes: &Vec<_> = &member.catalog.get_state().nodes.keys().copied().collect();
+        let purge =
+            |entry: Arc<CollectionEntry>| async move { member.coordinator.purge(&entry.routes, nodes, deadline).await };
+        context.run_on_collection(collection, |_| false, purge).await
+    }
+
+    /// Deletes all documents of `tenant`.
+    pub async fn delete_tenant(&self, collection: &str, tenant: String, timeout: Duration) -> Result<Deletion> {
+        let filter = Some(Filter::And(Vec::new()));
+        self.delete_by_query(collection, SearchRequest { tenant, filter, timeout, ..SearchRequest::default() }).await
+    }
+}

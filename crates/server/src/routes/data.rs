@@ -1,0 +1,188 @@
+//! Routes that read or delete many documents.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use raftsearch_model::json::{
+    self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, DeletionJson, MultiGetRequestJson,
+    MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson, TenantListJson,
+};
+use raftsearch_model::{Action, Error, Result};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::collections::CollectionPath;
+use super::search::EmptyQuery;
+use crate::authorization::{Caller, INSPECTION};
+use crate::body::RequestBody;
+use crate::extract::{PathParameters, QueryParameters};
+use crate::response::{ApiResult, JsonBody};
+use crate::state::SharedState;
+
+const DEFAULT_TENANT_LIMIT: usize = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct TenantPath {
+    /// The collection's name.
+    collection: String,
+    /// The tenant's name, percent-encoded.
+    tenant: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TenantListQuery {
+    /// The name that the tenants follow.
+    after: Option<String>,
+    /// The most tenants to return; by default 1000.
+    limit: Option<usize>,
+    /// The deadline in milliseconds; by default 5000.
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DeletionQuery {
+    /// The deadline in milliseconds; by default 60000.
+    timeout_ms: Option<u64>,
+}
+
+impl DeletionQuery {
+    fn parse_timeout(&self) -> Result<Duration> {
+        self.timeout_ms.map_or(Ok(DEFAULT_DELETION_TIMEOUT), json::parse_timeout)
+    }
+}
+
+/// Returns several documents of one tenant. Each read is linearizable.
+#[utoipa::path(post, path = "/v1/collections/{collection}/mget", tag = "documents",
+    params(CollectionPath), request_body = MultiGetRequestJson,
+    responses((status = 200, description = "The documents.", body = MultiGetResponseJson)))]
+pub(super) async fn get_documents(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    _: QueryParameters<EmptyQuery>,
+    mut body: RequestBody,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
+    keys.iter().try_for_each(|key| caller.authorize_tenant(&key.tenant))?;
+    let documents = state.node.get_documents(&collection, keys, timeout).await?.into_iter();
+    let documents: Vec<_> = documents.map(|document| document.filter(|document| caller.may_read(document))).collect();
+    Ok(JsonBody(json::encode_multi_get_response(&documents)))
+}
+
+/// Counts the documents that match a text and a filter. It is linearizable by default.
+///
+/// The body takes these fields of a search: `tenant`, `text`, `filter`, `syntax`, `operator`, `prefix`, `fuzziness`,
+/// `field_weights`, `tokens`, `timeout_ms` (by default 5000), `consistency` and `allow_partial`.
+#[utoipa::path(post, path = "/v1/collections/{collection}/count", tag = "search",
+    params(CollectionPath), request_body = SearchRequestJson,
+    responses((status = 200, description = "The count.", body = CountJson)))]
+pub(super) async fn count_documents(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    _: QueryParameters<EmptyQuery>,
+    mut body: RequestBody,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    let request = caller.restrict_search(body.parse(&state.bodies, json::decode_count_request).await?)?;
+    Ok(JsonBody::encode(&CountJson::from(state.node.search(&collection, request).await?)))
+}
+
+/// Returns a page of documents in order of id. Each page is linearizable by default, and a cursor never expires.
+///
+/// The body takes the fields of a count except `allow_partial`, and `limit` (by default 100), `search_after`,
+/// `include_vector` and `include_fields`.
+#[utoipa::path(post, path = "/v1/collections/{collection}/scroll", tag = "search",
+    params(CollectionPath), request_body = SearchRequestJson,
+    responses((status = 200, description = "The page.", body = ScrollPageJson)))]
+pub(super) async fn scroll_documents(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    _: QueryParameters<EmptyQuery>,
+    mut body: RequestBody,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    let request = caller.restrict_search(body.parse(&state.bodies, json::decode_scroll_request).await?)?;
+    let limit = request.limit;
+    Ok(JsonBody(json::encode_scroll_page(&state.node.search(&collection, request).await?, limit)))
+}
+
+/// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.
+///
+/// The body takes the fields of a count except `consistency` and `allow_partial`, and needs `text` or `filter`.
+/// `timeout_ms` is by default 60000.
+#[utoipa::path(post, path = "/v1/collections/{collection}/delete_by_query", tag = "documents",
+    params(CollectionPath), request_body = SearchRequestJson,
+    responses((status = 200, description = "No matching document is left.", body = DeletionJson)))]
+pub(super) async fn delete_by_query(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    _: QueryParameters<EmptyQuery>,
+    mut body: RequestBody,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    caller.authorize_collection(&[Action::Write], &collection)?;
+    let selection = caller.restrict_search(body.parse(&state.bodies, json::decode_deletion_request).await?)?;
+    Ok(JsonBody::encode(&DeletionJson::from(state.node.delete_by_query(&collection, selection).await?)))
+}
+
+/// Lists the tenants that have documents, with their sizes. It is linearizable.
+#[utoipa::path(get, path = "/v1/collections/{collection}/tenants", tag = "tenants",
+    params(CollectionPath, TenantListQuery),
+    responses((status = 200, description = "One page of tenants.", body = TenantListJson)))]
+pub(super) async fn list_tenants(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<TenantListQuery>,
+) -> ApiResult {
+    caller.authorize_collection(INSPECTION, &collection)?;
+    let limit = query.limit.unwrap_or(DEFAULT_TENANT_LIMIT);
+    if limit == 0 {
+        return Err(Error::invalid_request("`limit` is 0, but it must be at least 1").into());
+    }
+    let timeout = query.timeout_ms.map_or(Ok(DEFAULT_SCAN_TIMEOUT), json::parse_timeout)?;
+    let tenants = state.node.list_tenants(&collection, &query.after.unwrap_or_default(), limit, timeout).await?;
+    let next = tenants.get(limit - 1).map(|(tenant, _)| tenant.clone());
+    let tenants = tenants.into_iter().map(|(tenant, document_count)| TenantJson { tenant, document_count }).collect();
+    Ok(JsonBody::encode(&TenantListJson { tenants, next }))
+}
+
+/// Deletes all documents of a tenant. It is not atomic; after an error, a retry continues it.
+#[utoipa::path(delete, path = "/v1/collections/{collection}/tenants/{tenant}", tag = "tenants",
+    params(TenantPath, DeletionQuery),
+    responses((status = 200, description = "The tenant has no document left.", body = DeletionJson)))]
+pub(super) async fn delete_tenant(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(TenantPath { collection, tenant }): PathParameters<TenantPath>,
+    QueryParameters(query): QueryParameters<DeletionQuery>,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Write], &collection)?;
+    caller.authorize_tenant(&tenant)?;
+    let deletion = state.node.delete_tenant(&collection, tenant, query.parse_timeout()?).await?;
+    Ok(JsonBody::encode(&DeletionJson::from(deletion)))
+}
+
+/// Removes deleted and replaced documents from the disks of all nodes, including their logs.
+#[utoipa::path(post, path = "/v1/collections/{collection}/purge", tag = "collections",
+    params(CollectionPath, DeletionQuery),
+    responses((status = 200, description = "No node's files hold such a document.", body = SuccessJson)))]
+pub(super) async fn purge_collection(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<DeletionQuery>,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Admin], &collection)?;
+    state.node.purge(&collection, query.parse_timeout()?).await?;
+    Ok(JsonBody::encode_success())
+}

@@ -1,0 +1,103 @@
+//! Parses the text of a search, matches terms and highlights them.
+//!
+//! A [`TextQuery`] is a list of [`TermPattern`]s and of [`Clause`]s over them. The clauses decide which documents match.
+//! Each scored pattern counts as one BM25 term, whatever dictionary terms it stands for: its frequency is the sum of
+//! theirs, and its document frequency counts the documents with any of them. No list of expansions is ever cut off, so
+//! results do not depend on how documents are divided into shards and segments.
+//!
+//! Invariant: every string parses. The crate knows nothing of indexes.
+
+mod highlight;
+mod parse;
+mod pattern;
+mod syntax;
+
+use raftsearch_model::FieldWeights;
+use serde::{Deserialize, Serialize};
+
+pub use highlight::Highlighter;
+pub use pattern::{TermMatcher, TermPattern};
+
+/// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.
+const WEIGHT_UNIT: u32 = 100;
+
+/// What a clause demands of a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// A keyword match needs one such clause, unless the query has a clause of one of the next two roles.
+    Optional,
+    /// A keyword match needs the clause.
+    Required,
+    /// A hit of either ranking needs the clause.
+    Mandatory,
+    /// A hit of either ranking must not match the clause.
+    Excluded,
+}
+
+/// A word or a phrase.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Clause {
+    /// What the clause demands.
+    pub role: Role,
+    /// The index of each word's pattern, and the word's position relative to the first.
+    pub words: Vec<(usize, u32)>,
+}
+
+/// A parsed query text.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TextQuery {
+    /// Distinct patterns in order of first occurrence.
+    pub patterns: Vec<TermPattern>,
+    /// For each pattern, whether it contributes to scores. Those of exclusions do not.
+    pub is_scored: Vec<bool>,
+    /// Distinct clauses.
+    pub clauses: Vec<Clause>,
+    /// The weights that differ from 1.
+    pub field_weights: FieldWeights,
+}
+
+impl TextQuery {
+    /// Returns whether the query only ORs exact terms over all fields.
+    pub fn is_plain(&self) -> bool {
+        self.field_weights.is_empty()
+            && self.patterns.iter().all(|pattern| pattern.field.is_none() && !pattern.is_expanded())
+            && self.clauses.iter().all(|clause| clause.role == Role::Optional && clause.words.len() == 1)
+    }
+
+    /// Returns whether all indexes are in bounds, as they are after parsing. A query from a peer is checked with it.
+    pub fn is_consistent(&self) -> bool {
+        let mut words = self.clauses.iter().flat_map(|clause| &clause.words);
+        self.is_scored.len() == self.patterns.len() && words.all(|&(pattern, _)| pattern < self.patterns.len())
+    }
+
+    /// Returns whether a clause has `role`.
+    pub fn has_role(&self, role: Role) -> bool {
+        self.clauses.iter().any(|clause| clause.role == role)
+    }
+
+    /// Returns the frequency that stands for one occurrence of weight 1.
+    pub fn get_frequency_unit(&self) -> u32 {
+        if self.field_weights.is_empty() { 1 } else { WEIGHT_UNIT }
+    }
+
+    /// Returns what one occurrence of `pattern` in `field` adds to its frequency. It is 0 if the occurrence does not
+    /// count as a match.
+    pub fn get_occurrence_weight(&self, pattern: &TermPattern, field: &str) -> u32 {
+        let weight = self.field_weights.get(field).copied().unwrap_or(1.0);
+        if weight == 0.0 || pattern.field.as_ref().is_some_and(|name| name != field) {
+            return 0;
+        }
+        ((weight * f64::from(self.get_frequency_unit())).round() as u32).max(1)
+    }
+}
+
+impl Clause {
+    /// Returns the positions at which the clause starts, given the ascending positions of each pattern.
+    pub fn find_starts<'a>(&'a self, positions: &'a [Vec<u64>]) -> impl Iterator<Item = u64> + 'a {
+        let first_positions = self.words.first().map_or(&[][..], |&(pattern, _)| &positions[pattern]);
+        first_positions.iter().copied().filter(|start| {
+            let mut later_words = self.words.iter().skip(1);
+            later_words.all(|&(pattern, offset)| positions[pattern].binary_search(&(start + u64::from(offset))).is_ok())
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! The terms that one word of a query stands for.
+
+use serde::{Deserialize, Serialize};
+
+/// A set of terms: one exact term, and optionally its completions and its near misses.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TermPattern {
+    /// The analyzed word.
+    pub term: String,
+    /// Every term that starts with this also matches.
+    pub prefix: Option<String>,
+    /// Every term with the same first character and at most this many edits also matches. An edit is an insertion, a
+    /// deletion, a substitution, or a transposition of adjacent characters.
+    pub max_edits: u8,
+    /// The only text field in which occurrences count.
+    pub field: Option<String>,
+}
+
+impl TermPattern {
+    /// Returns whether a term other than `term` can match.
+    pub fn is_expanded(&self) -> bool {
+        self.prefix.is_some() || self.max_edits > 0
+    }
+
+    /// Returns strings of which every matching term other than `term` starts with exactly one.
+    pub fn list_scan_prefixes(&self) -> impl Iterator<Item = &str> {
+        let first_character = (self.max_edits > 0).then(|| &self.term[..self.term.ceil_char_boundary(1)]);
+        let prefix =
+            self.prefix.as_deref().filter(|prefix| first_character.is_none_or(|first| !prefix.starts_with(first)));
+        first_character.into_iter().chain(prefix)
+    }
+}
+
+/// Tests terms against a pattern. It is fastest on terms in sorted order, because it keeps the rows of the edit distance
+/// table that consecutive terms share.
+pub struct TermMatcher<'a> {
+    pattern: &'a TermPattern,
+    characters: Vec<char>,
+    /// The start of the previous term, as far as the table was computed.
+    previous: Vec<char>,
+    /// Row `i` holds the distances from `previous[..i]` to each prefix of `characters`.
+    table: Vec<u16>,
+    /// Whether every distance in the last row exceeds the maximum, so that no continuation of `previous` matches.
+    is_dead_end: bool,
+}
+
+impl<'a> TermMatcher<'a> {
+    /// Creates a matcher for `pattern`.
+    pub fn new(pattern: &'a TermPattern) -> Self {
+        let characters: Vec<char> = pattern.term.chars().collect();
+        let table = (0..=characters.len()).map(|distance| distance as u16).collect();
+        Self { pattern, characters, previous: Vec::new(), table, is_dead_end: false }
+    }
+
+    /// Returns whether `term` is in the pattern's set.
+    pub fn matches(&mut self, term: &str) -> bool {
+        let TermPattern { term: exact_term, prefix, max_edits, .. } = self.pattern;
+        term == exact_term
+            || prefix.as_ref().is_some_and(|prefix| term.starts_with(prefix))
+            || (*max_edits > 0 && term.chars().next() == self.characters.first().copied() && self.is_near(term))
+    }
+
+    fn is_near(&mut self, term: &str) -> bool {
+        let shared_count = term.chars().zip(&self.previous).take_while(|(left, right)| left == *right).count();
+        if self.is_dead_end && shared_count == self.previous.len() {
+            return false;
+        }
+        self.previous.truncate(shared_count);
+        self.table.truncate((shared_count + 1) * (self.characters.len() + 1));
+        self.is_dead_end = false;
+        for character in term.chars().skip(shared_count) {
+            if self.push_row(character) > self.pattern.max_edits.into() {
+                self.is_dead_end = true;
+                return false;
+            }
+        }
+        self.table[self.table.len() - 1] <= self.pattern.max_edits.into()
+    }
+
+    /// Appends the row for the next `character` of a term, and returns its smallest distance.
+    fn push_row(&mut self, character: char) -> u16 {
+        let width = self.characters.len() + 1;
+        let above = self.table.len() - width;
+        let mut distance = self.table[above].saturating_add(1);
+        let mut minimum = distance;
+        self.table.push(distance);
+        for (index, &expected) in self.characters.iter().enumerate() {
+            let substitution = self.table[above + index].saturating_add((expected != character).into());
+            distance = substitution.min(distance.min(self.table[above + index + 1]).saturating_add(1));
+            if index > 0 && self.characters[index - 1] == character && self.previous.last() == Some(&expected) {
+                distance = distance.min(self.table[above - width + index - 1].saturating_add(1));
+            }
+            self.table.push(distance);
+            minimum = minimum.min(distance);
+        }
+        self.previous.push(character);
+        minimum
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn near_misses_are_those_of_the_reference_distance(
+            term in "[abé]{1,6}",
+            max_edits in 0..3u8,
+            candidates in prop::collection::vec("[abé]{1,8}", 200),
+        ) {
+            let pattern = TermPattern { term, prefix: None, max_edits, field: None };
+            let mut matcher = TermMatcher::new(&pattern);
+            let mut sorted = candidates.clone();
+            sorted.sort();
+            for candidate in candidates.iter().chain(&sorted) {
+                let expected = candidate.chars().next() == pattern.term.chars().next()
+                    && strsim::osa_distance(candidate, &pattern.term) <= max_edits.into();
+                prop_assert_eq!(matcher.matches(candidate), expected, "{}", candidate);
+            }
+        }
+    }
+}
