@@ -2,7 +2,7 @@
 //!
 //! [`Oracle::rank`] computes the answer to a search from the documents that it saw, and [`Oracle::check`] tells whether
 //! given hits are a right answer. [`Oracle::evaluate_batch`] does the same for many searches over a stream of documents
-//! that need not fit in memory.
+//! that need not fit in memory. [`check_history`] checks a record of concurrent requests against the product's promises.
 //!
 //! Invariant: scoring, filtering and fusion are written here from their definitions, without any index. Only the data
 //! model and the analyzer are shared with the product.
@@ -10,10 +10,12 @@
 mod batch;
 mod check;
 mod filter;
+mod history;
 mod ranking;
 mod scoring;
 
 pub use batch::{Case, DocumentSource, Oracle};
 pub use check::{Evaluation, ExpectedHit, Mismatch};
 pub use filter::matches_filter;
+pub use history::{Call, Event, History, Verdict, Violation, ViolationKind, check_history};
 pub use scoring::compute_vector_score;

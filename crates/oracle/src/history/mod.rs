@@ -1,0 +1,168 @@
+//! Checks what clients sent and received against the product's promises.
+//!
+//! Responses reveal log indexes, so the checker does not search for an order of the writes. It rebuilds each shard's
+//! log from versions ([`writes`]), checks that the log agrees with real time ([`order`]), replays each document along
+//! it ([`timeline`], [`register`]), and recomputes each search at its positions ([`searches`]).
+//!
+//! Invariant: a history of a correct cluster has no violation. A write whose outcome is unknown, and whose version no
+//! response reveals, may therefore take effect at any unused log index after its invocation. Such a write may explain
+//! more than one observation.
+
+mod order;
+mod reads;
+mod register;
+mod searches;
+mod timeline;
+mod writes;
+
+use std::fmt;
+use std::time::Duration;
+
+use raftsearch_model::{
+    CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteResult,
+};
+
+/// Every request that one collection received, from its creation on.
+///
+/// Requests must be well-formed, and the metadata of every put and patch must hold a value that no other one has.
+/// Retries under one idempotency key must follow within the time for which keys are remembered.
+#[derive(Clone, Debug)]
+pub struct History {
+    /// The collection's settings.
+    pub settings: CollectionSettings,
+    /// The requests, in any order. A [`Violation`] names them by their index here.
+    pub events: Vec<Event>,
+}
+
+impl History {
+    /// Creates an empty history.
+    pub fn new(settings: CollectionSettings) -> Self {
+        Self { settings, events: Vec::new() }
+    }
+
+    /// Appends `event`.
+    pub fn push(&mut self, event: Event) {
+        self.events.push(event);
+    }
+}
+
+/// One request. The times of all events come from one monotonic clock.
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// A time before the request was sent.
+    pub start: Duration,
+    /// A time after the response arrived, or at which the client gave up.
+    pub end: Duration,
+    /// The request and its response.
+    pub call: Call,
+}
+
+/// A request and its response. A `result` is `None` if no response arrived.
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// One attempt of a single or bulk write.
+    Write {
+        /// The operations, in line order.
+        operations: Vec<Operation>,
+        /// Whether the request is a bulk request.
+        is_bulk: bool,
+        /// The `Idempotency-Key` header.
+        idempotency_key: Option<String>,
+        /// An error of the whole request, or one result per operation.
+        result: Option<Result<Vec<Result<WriteResult>>>>,
+    },
+    /// A read of one document.
+    Get {
+        /// The document.
+        key: DocumentKey,
+        /// The response.
+        result: Option<Result<Document>>,
+    },
+    /// A search, which must set `include_positions` and `include_vector`.
+    Search {
+        /// The request.
+        request: SearchRequest,
+        /// The response.
+        result: Option<Result<SearchResponse>>,
+    },
+}
+
+/// The promise that a [`Violation`] breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ViolationKind {
+    /// A write's version is not above one that was committed before it began, or two writes share a log index.
+    WriteOrder,
+    /// A write's result does not follow from the document's state: existence, `if_version` or the patch rules.
+    WriteResult,
+    /// A retry returned another result than the first attempt, or a write took effect twice.
+    Idempotency,
+    /// A write that was refused took effect.
+    RefusedWriteApplied,
+    /// A read missed a committed write: it is stale, or the write was lost or reverted.
+    StaleRead,
+    /// A document's text, vector and metadata are not those of its version.
+    MixedContent,
+    /// A hit is not the document's version at the reported position.
+    NotAPrefix,
+    /// A `validated` or `linearizable` search returned a deleted or superseded version.
+    StaleHit,
+    /// A search did not reach one of its tokens.
+    TokenIgnored,
+    /// A `linearizable` search did not reach a write that was committed before it began.
+    StaleSearch,
+    /// A search neither covered a shard nor named it, or left out a shard that was not optional.
+    ShardDropped,
+    /// A response holds a document of another tenant, or another one than was asked for.
+    ForeignDocument,
+    /// The hits differ from the brute-force answer at the reported positions.
+    WrongRanking,
+    /// A well-formed request got a response that the interface does not allow for it.
+    UnexpectedResponse,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The promise.
+    pub kind: ViolationKind,
+    /// The index of the event that shows it.
+    pub event: usize,
+    /// The evidence.
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} in event {}: {}", self.kind, self.event, self.message)
+    }
+}
+
+/// The result of [`check_history`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verdict {
+    /// The broken promises. One fault may cause many.
+    pub violations: Vec<Violation>,
+    /// The searches whose hits were compared with the brute-force answer.
+    pub ranked_search_count: usize,
+    /// The events that unknown outcomes may explain in more ways than the checker tries.
+    pub undecided_events: Vec<usize>,
+}
+
+impl Verdict {
+    fn report(&mut self, kind: ViolationKind, event: usize, message: String) {
+        self.violations.push(Violation { kind, event, message });
+    }
+}
+
+/// Checks `history` against every promise about writes, reads and searches.
+pub fn check_history(history: &History) -> Verdict {
+    let mut verdict = Verdict::default();
+    let mut writes = writes::collect_writes(history, &mut verdict);
+    let searches = searches::check_envelopes(history, &mut verdict);
+    let mut reads = reads::collect_reads(history, &searches, &mut verdict);
+    reads::locate_unknown_writes(&mut writes, &mut reads, &mut verdict);
+    let orders = order::build_orders(history, &writes, &reads, &searches, &mut verdict);
+    let timelines = timeline::replay_documents(history, &writes, &reads, &orders, &mut verdict);
+    searches::check_answers(history, &searches, &orders, &timelines, &mut verdict);
+    verdict
+}

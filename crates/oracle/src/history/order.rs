@@ -1,0 +1,106 @@
+//! The relation between real time and each shard's log indexes.
+
+use std::time::Duration;
+
+use raftsearch_model::LogIndex;
+
+use super::reads::Read;
+use super::searches::Search;
+use super::writes::{Outcome, Write};
+use super::{History, Verdict, ViolationKind};
+
+/// An event's proof about a log index at a time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Evidence {
+    time: Duration,
+    pub index: LogIndex,
+    pub event: usize,
+}
+
+/// Bounds on the commit index of one shard over time.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ShardOrder {
+    /// The index was committed by the time. Both ascend.
+    commits: Vec<Evidence>,
+    /// The index was not yet proposed at the time. Both ascend.
+    proposals: Vec<Evidence>,
+    /// The indexes of the known writes, ascending.
+    used_indexes: Vec<LogIndex>,
+}
+
+impl ShardOrder {
+    /// Returns the highest index that a response showed to be committed before `time`.
+    pub fn get_floor(&self, time: Duration) -> Evidence {
+        let count = self.commits.partition_point(|evidence| evidence.time < time);
+        self.commits[..count].last().copied().unwrap_or_default()
+    }
+
+    /// Returns the highest index that can have been committed at `time`.
+    pub fn get_ceiling(&self, time: Duration) -> LogIndex {
+        let count = self.proposals.partition_point(|evidence| evidence.time <= time);
+        self.proposals.get(count).map_or(LogIndex::MAX, |evidence| evidence.index.saturating_sub(1))
+    }
+
+    /// Returns whether an index above `after`, up to `last`, belongs to no known write.
+    pub fn has_unused_index(&self, after: LogIndex, last: LogIndex) -> bool {
+        let count_up_to = |bound| self.used_indexes.partition_point(|&index| index <= bound) as u64;
+        after < last && count_up_to(last) - count_up_to(after) < last - after
+    }
+
+    /// Sorts the evidence and drops what other evidence implies.
+    fn sort_evidence(&mut self) {
+        self.commits.sort_by_key(|evidence| evidence.time);
+        self.commits.dedup_by(|later, earlier| later.index <= earlier.index);
+        self.proposals.sort_by_key(|evidence| std::cmp::Reverse(evidence.time));
+        self.proposals.dedup_by(|earlier, later| earlier.index >= later.index);
+        self.proposals.reverse();
+    }
+}
+
+/// Returns the order of each shard, and checks the log index of each write against it.
+pub(super) fn build_orders(
+    history: &History,
+    writes: &[Write<'_>],
+    reads: &[Read<'_>],
+    searches: &[Search<'_>],
+    verdict: &mut Verdict,
+) -> Vec<ShardOrder> {
+    let mut orders = vec![ShardOrder::default(); history.settings.shards as usize];
+    let create_commit = |event: usize, index| Evidence { time: history.events[event].end, index, event };
+    let mut located: Vec<_> = writes.iter().filter_map(|write| Some((write.index?, write))).collect();
+    located.sort_by_key(|&(index, write)| (write.shard, index));
+    for &(index, write) in &located {
+        let order = &mut orders[write.shard as usize];
+        order.proposals.push(Evidence { time: write.start, index, event: write.event });
+        if write.outcome != Outcome::Unknown {
+            order.commits.push(Evidence { time: write.end, index, event: write.event });
+        }
+        if order.used_indexes.last() != Some(&index) {
+            order.used_indexes.push(index);
+        }
+    }
+    for read in reads.iter().filter(|read| read.position.is_none()) {
+        let commits = &mut orders[read.key.compute_shard(history.settings.shards) as usize].commits;
+        commits.extend(read.document.map(|document| create_commit(read.event, document.version)));
+    }
+    for search in searches {
+        for (order, position) in orders.iter_mut().zip(&search.positions) {
+            order.commits.extend(position.map(|index| create_commit(search.event, index)));
+        }
+    }
+    orders.iter_mut().for_each(ShardOrder::sort_evidence);
+
+    for (number, &(index, write)) in located.iter().enumerate() {
+        let floor = orders[write.shard as usize].get_floor(write.start);
+        let cause = match located[..number].last() {
+            Some(&(other_index, other)) if (other.shard, other_index) == (write.shard, index) => {
+                format!("so has event {}", other.event)
+            }
+            _ if index <= floor.index => format!("event {} saw index {} before it began", floor.event, floor.index),
+            _ => continue,
+        };
+        let message = format!("the write has index {index} in shard {}, but {cause}", write.shard);
+        verdict.report(ViolationKind::WriteOrder, write.event, message);
+    }
+    orders
+}

@@ -1,0 +1,70 @@
+//! The specification of one document.
+
+use std::rc::Rc;
+
+use raftsearch_model::{Change, Content, Document, ErrorCode, LogIndex, Operation, WriteEffect};
+
+/// A document, or `None` if it does not exist.
+pub(super) type State = Option<Rc<Document>>;
+
+/// What one operation returned.
+pub(super) type LineResult = Result<WriteEffect, ErrorCode>;
+
+/// The version that a write at an unknown log index gives its document.
+pub(super) const UNKNOWN_VERSION: LogIndex = 0;
+
+/// Applies `operation` as `version`. An error leaves `state` unchanged.
+pub(super) fn apply_operation(state: &mut State, operation: &Operation, version: LogIndex) -> LineResult {
+    let is_expected_version = match (operation.if_version, &state) {
+        (None, _) | (Some(0), None) => true,
+        (Some(0), Some(_)) | (Some(_), None) => false,
+        (Some(expected), Some(document)) => document.version == expected,
+    };
+    let (content, effect) = match (&operation.change, &state) {
+        (Change::Patch(_), None) => return Err(ErrorCode::NotFound),
+        _ if !is_expected_version => return Err(ErrorCode::VersionConflict),
+        (Change::Delete, _) => return Ok(state.take().map_or(WriteEffect::NotFound, |_| WriteEffect::Deleted)),
+        (Change::Put(content), None) => (content.clone(), WriteEffect::Created),
+        (Change::Put(content), Some(_)) => (content.clone(), WriteEffect::Updated),
+        (Change::Patch(patch), Some(document)) => {
+            (merge_patch(&document.content, patch, operation.if_version.is_some())?, WriteEffect::Updated)
+        }
+    };
+    *state = Some(Rc::new(Document { key: operation.key.clone(), version, content }));
+    Ok(effect)
+}
+
+fn merge_patch(old: &Content, patch: &Content, has_if_version: bool) -> Result<Content, ErrorCode> {
+    let is_allowed = match (&patch.text, &patch.vector) {
+        (Some(_), None) => old.vector.is_none(),
+        (None, Some(_)) => has_if_version,
+        _ => true,
+    };
+    if !is_allowed {
+        return Err(ErrorCode::InvalidRequest);
+    }
+    Ok(Content {
+        text: patch.text.as_ref().or(old.text.as_ref()).cloned(),
+        vector: patch.vector.as_ref().or(old.vector.as_ref()).cloned(),
+        metadata: old.metadata.merge_patch(&patch.metadata),
+    })
+}
+
+/// Returns whether `operation` is the put or patch whose distinct metadata `document` carries.
+pub(super) fn is_author(operation: &Operation, document: &Document) -> bool {
+    let metadata = &document.content.metadata;
+    operation.key == document.key
+        && match &operation.change {
+            Change::Put(content) => content.metadata == *metadata,
+            Change::Patch(patch) => metadata.merge_patch(&patch.metadata) == *metadata,
+            Change::Delete => false,
+        }
+}
+
+/// Describes `state` for a violation.
+pub(super) fn describe_state(state: Option<&Document>) -> String {
+    state.map_or("no document".to_owned(), |document| {
+        let Content { text, vector, metadata } = &document.content;
+        format!("version {} with {}, {text:?} and {vector:?}", document.version, metadata.as_json())
+    })
+}

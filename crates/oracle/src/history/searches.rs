@@ -1,0 +1,194 @@
+//! Checks searches: coverage, tokens, freshness, and the hits against the brute-force answer.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use raftsearch_model::{Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse};
+
+use super::order::ShardOrder;
+use super::register::State;
+use super::timeline::Timeline;
+use super::{Call, History, Verdict, ViolationKind};
+use crate::Oracle;
+
+/// The most combinations of document states that are ranked for one search.
+const MAX_RANKING_COUNT: usize = 1000;
+/// Wrong rankings are costly to prove, so the comparison ends after this many.
+const MAX_WRONG_RANKING_COUNT: usize = 20;
+
+/// A successful search whose hits all lie in its tenant and within its positions.
+pub(super) struct Search<'a> {
+    pub event: usize,
+    pub request: &'a SearchRequest,
+    pub response: &'a SearchResponse,
+    /// By shard; `None` for an unreachable one.
+    pub positions: Vec<Option<LogIndex>>,
+}
+
+/// Checks what needs no knowledge of the writes, and returns the searches that pass.
+pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Search<'a>> {
+    let mut searches = Vec::new();
+    for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
+        let Call::Search { request, result: Some(result) } = call else { continue };
+        match result {
+            Ok(response) => match check_envelope(history.settings.shards, request, response) {
+                Ok(positions) => searches.push(Search { event, request, response, positions }),
+                Err((kind, message)) => verdict.report(kind, event, message),
+            },
+            Err(error) => match error.code {
+                ErrorCode::Overloaded => {}
+                ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached if !error.unreachable_shards.is_empty() => {}
+                _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}")),
+            },
+        }
+    }
+    searches
+}
+
+fn check_envelope(
+    shard_count: u32,
+    request: &SearchRequest,
+    response: &SearchResponse,
+) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
+    let SearchResponse { hits, total_shards, unreachable_shards, positions } = response;
+    let reported = positions.as_deref().unwrap_or_default();
+    let mut shards: Vec<_> = reported.iter().map(|&(shard, _)| shard).chain(unreachable_shards.clone()).collect();
+    shards.sort_unstable();
+    let is_complete = *total_shards == shard_count && shards.into_iter().eq(0..shard_count);
+    if !is_complete || !(request.allow_partial || unreachable_shards.is_empty()) {
+        let message = format!(
+            "the positions are {reported:?} and the unreachable shards {unreachable_shards:?} of {total_shards}, with \
+             {shard_count} shards and allow_partial {}",
+            request.allow_partial
+        );
+        return Err((ViolationKind::ShardDropped, message));
+    }
+    let mut positions = vec![None; shard_count as usize];
+    reported.iter().for_each(|&(shard, index)| positions[shard as usize] = Some(index));
+    for token in &request.tokens {
+        let position = positions[token.shard as usize];
+        if position < Some(token.index) {
+            return Err((ViolationKind::TokenIgnored, format!("the position of {token:?} is {position:?}")));
+        }
+    }
+    for Document { key, version, .. } in hits.iter().map(|hit| &hit.document) {
+        let position = positions[key.compute_shard(shard_count) as usize];
+        if key.tenant != request.tenant {
+            return Err((ViolationKind::ForeignDocument, format!("tenant {:?} got the hit {key:?}", request.tenant)));
+        }
+        if position < Some(*version) {
+            return Err((ViolationKind::NotAPrefix, format!("{key:?} has version {version} at position {position:?}")));
+        }
+    }
+    Ok(positions)
+}
+
+/// Checks the positions of `linearizable` searches, and the hits of all.
+pub(super) fn check_answers(
+    history: &History,
+    searches: &[Search<'_>],
+    orders: &[ShardOrder],
+    timelines: &BTreeMap<&DocumentKey, Timeline<'_>>,
+    verdict: &mut Verdict,
+) {
+    for search in searches.iter().filter(|search| search.request.consistency == Consistency::Linearizable) {
+        for (shard, (order, position)) in orders.iter().zip(&search.positions).enumerate() {
+            let floor = order.get_floor(history.events[search.event].start);
+            if let Some(position) = position.filter(|&position| position < floor.index) {
+                let (event, index) = (floor.event, floor.index);
+                let message = format!("shard {shard} has position {position}, but event {event} saw {index} before");
+                verdict.report(ViolationKind::StaleSearch, search.event, message);
+            }
+        }
+    }
+    let oracle = Oracle::new(&history.settings).expect("the settings of a collection name a known analyzer");
+    let mut timelines_by_tenant = BTreeMap::<&str, Vec<&Timeline>>::new();
+    timelines.iter().for_each(|(key, timeline)| timelines_by_tenant.entry(&key.tenant).or_default().push(timeline));
+    let mut wrong_count = 0;
+    for search in searches {
+        let timelines = timelines_by_tenant.get(search.request.tenant.as_str()).map_or(&[][..], Vec::as_slice);
+        match check_ranking(&oracle, search, timelines) {
+            Ranking::Right => verdict.ranked_search_count += 1,
+            Ranking::Undecided => verdict.undecided_events.push(search.event),
+            Ranking::Wrong(message) => {
+                verdict.report(ViolationKind::WrongRanking, search.event, message);
+                wrong_count += 1;
+            }
+        }
+        if wrong_count == MAX_WRONG_RANKING_COUNT {
+            return;
+        }
+    }
+}
+
+enum Ranking {
+    Right,
+    Undecided,
+    Wrong(String),
+}
+
+fn check_ranking(oracle: &Oracle, search: &Search<'_>, timelines: &[&Timeline<'_>]) -> Ranking {
+    let covered: Vec<_> =
+        timelines.iter().filter_map(|timeline| Some((timeline, search.positions[timeline.shard as usize]?))).collect();
+    let mut states: Vec<State> =
+        covered.iter().map(|(timeline, position)| timeline.get_likely_state(*position).cloned()).collect();
+    let check =
+        |states: &[State]| oracle.check(search.request, states.iter().flatten().map(Rc::as_ref), &search.response.hits);
+    let Err(mismatch) = check(&states) else { return Ranking::Right };
+
+    let mut explorer = Explorer { alternatives: Vec::new(), remaining_count: MAX_RANKING_COUNT };
+    let mut is_complete = true;
+    for (number, (timeline, position)) in covered.iter().enumerate() {
+        let possible = timeline.list_states(*position);
+        is_complete &= possible.is_some();
+        let others: Vec<_> = possible.into_iter().flatten().filter(|state| *state != states[number]).collect();
+        if !others.is_empty() {
+            explorer.alternatives.push((number, others));
+        }
+    }
+    let accept = |states: &[State]| check(states).is_ok();
+    if (1..=explorer.alternatives.len()).any(|change_count| explorer.find(&mut states, 0, change_count, &accept)) {
+        Ranking::Right
+    } else if is_complete && explorer.remaining_count > 0 {
+        Ranking::Wrong(format!("at the positions {:?}, {mismatch}", search.positions))
+    } else {
+        Ranking::Undecided
+    }
+}
+
+/// Tries the combinations of states that unlocated writes allow.
+struct Explorer {
+    /// A document's number, and its possible states other than the likely one.
+    alternatives: Vec<(usize, Vec<State>)>,
+    remaining_count: usize,
+}
+
+impl Explorer {
+    /// Returns whether changing `change_count` documents, from `alternatives[first]` on, satisfies `accept`.
+    fn find(
+        &mut self,
+        states: &mut [State],
+        first: usize,
+        change_count: usize,
+        accept: &dyn Fn(&[State]) -> bool,
+    ) -> bool {
+        if change_count == 0 {
+            self.remaining_count -= 1;
+            return accept(states);
+        }
+        for next in first..=self.alternatives.len() - change_count {
+            let (number, others) = self.alternatives[next].clone();
+            for other in others {
+                if self.remaining_count == 0 {
+                    return false;
+                }
+                let likely = std::mem::replace(&mut states[number], other);
+                if self.find(states, next + 1, change_count - 1, accept) {
+                    return true;
+                }
+                states[number] = likely;
+            }
+        }
+        false
+    }
+}
