@@ -62,14 +62,14 @@ struct Cluster {
 impl Cluster {
     fn new(seed: u64, node_count: usize) -> Self {
         let simulation = Simulation::new(seed);
-        let hosts = (0..node_count).map(|id| simulation.add_host(&format!("node{id}"))).collect();
+        let hosts = (0..node_count).map(|id| simulation.add_host(&format!("host{id}"))).collect();
         Self { simulation, hosts }
     }
 
     async fn start_node(&self, id: usize, cluster_id: u64) -> Node {
         let node = Node::start(self.hosts[id].start(), id as NodeId, "0.0.0.0:1", cluster_id).await;
         for peer in (0..self.hosts.len()).filter(|&peer| peer != id) {
-            node.transport.set_peer(peer as NodeId, &format!("node{peer}:1"));
+            node.transport.set_peer(peer as NodeId, &format!("host{peer}:1"));
         }
         node
     }
@@ -247,7 +247,7 @@ fn other_cluster_and_removed_peer_reach_only_the_address_handler() {
         cluster.simulation.sleep(5 * SECOND).await;
         for node in [second, foreign] {
             assert_eq!(node.call(0, ECHO, b"").await, Err(SendError::NotConnected.into()));
-            let response = node.transport.call_address("node0:1", "a".into(), node.runtime.now() + SECOND).await;
+            let response = node.transport.call_address("host0:1", "a".into(), node.runtime.now() + SECOND).await;
             assert_eq!(response.unwrap(), "a");
         }
     });

@@ -136,7 +136,7 @@ fn founders_with_different_lists_do_not_found() {
     let cluster = Cluster::new(1, 2, 0);
     cluster.simulation.block_on(async {
         let mut config = cluster.create_config(1);
-        config.initial_cluster.insert(5, "node5:1".to_owned());
+        config.initial_cluster.insert(5, "host5:1".to_owned());
         cluster.start_node(0);
         cluster.start_with_config(1, config);
         cluster.simulation.sleep(30 * SECOND).await;

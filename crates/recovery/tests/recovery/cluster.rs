@@ -40,7 +40,7 @@ impl Cluster {
         raftsearch_simulation::initialize_logging();
         let simulation = Simulation::new(seed);
         let hosts: Vec<_> =
-            (0..founder_count + joiner_count).map(|id| simulation.add_host(&format!("node{id}"))).collect();
+            (0..founder_count + joiner_count).map(|id| simulation.add_host(&format!("host{id}"))).collect();
         let outcomes = hosts.iter().map(|_| Outcome::default()).collect();
         Self { simulation, hosts, founder_count, outcomes }
     }
@@ -54,10 +54,10 @@ impl Cluster {
             ..RecoveryConfig::default()
         };
         if id < self.founder_count {
-            config.initial_cluster = (0..self.founder_count).map(|id| (id as NodeId, format!("node{id}:1"))).collect();
+            config.initial_cluster = (0..self.founder_count).map(|id| (id as NodeId, format!("host{id}:1"))).collect();
         } else {
-            config.advertise_address = Some(format!("node{id}:1"));
-            config.join_addresses = vec!["nowhere:1".to_owned(), "node0:1".to_owned()];
+            config.advertise_address = Some(format!("host{id}:1"));
+            config.join_addresses = vec!["nowhere:1".to_owned(), "host0:1".to_owned()];
         }
         config
     }
