@@ -154,6 +154,9 @@ pub(crate) struct ClusterOptions {
     /// The API key of a running cluster.
     #[arg(long, env = "RAFTSEARCH_API_KEY", hide_env_values = true)]
     pub api_key: Option<String>,
+    /// The certificate of the authority that signed the certificates of https:// nodes.
+    #[arg(long, env = "RAFTSEARCH_CA_FILE", value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
     /// The node count of the local cluster.
     #[arg(long, default_value_t = 3, value_parser = create_count_parser())]
     pub nodes: usize,

@@ -45,7 +45,11 @@ impl Driver {
     pub fn new(options: RunOptions) -> Result<Self> {
         raftsearch_model::check_collection_name(&options.collection.collection)?;
         let corpus = Corpus::new(options.corpus.to_spec());
-        let endpoints = Endpoints::new(options.cluster.api_key.as_deref(), options.traffic.connections)?;
+        let endpoints = Endpoints::new(
+            options.cluster.api_key.as_deref(),
+            options.cluster.ca_file.clone(),
+            options.traffic.connections,
+        )?;
         options.cluster.urls.iter().try_for_each(|url| endpoints.add(url))?;
 
         let (min_size, max_size) = options.traffic.tenant_sizes.unwrap_or((0, u64::MAX));

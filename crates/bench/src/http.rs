@@ -1,5 +1,6 @@
 //! HTTP connections to the nodes, and the choice of a node as a load balancer would make it.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,9 +12,9 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::uri::{Authority, Scheme};
 use hyper::{Method, StatusCode, Uri};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use parking_lot::RwLock;
+use raftsearch_client::{Connector, create_connector};
 use raftsearch_model::json::{self, ErrorResponseJson};
 use raftsearch_model::{Error, ErrorCode};
 use tokio::sync::Semaphore;
@@ -72,7 +73,8 @@ impl Failure {
 /// One node's HTTP endpoint.
 pub(crate) struct Endpoint {
     pub authority: Authority,
-    client: Client<HttpConnector, Full<Bytes>>,
+    scheme: Scheme,
+    client: Client<Connector, Full<Bytes>>,
     authorization: Option<HeaderValue>,
     connections: Semaphore,
     /// False from a connection error or a timeout until `/ready` succeeds.
@@ -102,7 +104,8 @@ impl Endpoint {
 
     async fn exchange(&self, request: &Request) -> Result<(StatusCode, Bytes)> {
         let _permit = self.connections.acquire().await?;
-        let uri = Uri::builder().scheme(Scheme::HTTP).authority(self.authority.clone()).path_and_query(&request.path);
+        let uri =
+            Uri::builder().scheme(self.scheme.clone()).authority(self.authority.clone()).path_and_query(&request.path);
         let mut builder = hyper::Request::builder().method(&request.method).uri(uri.build()?);
         builder = builder.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(key) = &request.idempotency_key {
@@ -141,23 +144,28 @@ pub(crate) struct Endpoints {
     endpoints: RwLock<Vec<Arc<Endpoint>>>,
     turn: AtomicUsize,
     authorization: Option<HeaderValue>,
+    ca_file: Option<PathBuf>,
     connection_limit: usize,
 }
 
 impl Endpoints {
-    pub fn new(api_key: Option<&str>, connection_limit: usize) -> Result<Self> {
+    pub fn new(api_key: Option<&str>, ca_file: Option<PathBuf>, connection_limit: usize) -> Result<Self> {
         let authorization = api_key.map(|key| HeaderValue::try_from(format!("Bearer {key}"))).transpose();
         let authorization = authorization.context("--api-key has characters that a header cannot hold")?;
-        Ok(Self { endpoints: RwLock::default(), turn: AtomicUsize::new(0), authorization, connection_limit })
+        Ok(Self { endpoints: RwLock::default(), turn: AtomicUsize::new(0), authorization, ca_file, connection_limit })
     }
 
     /// Adds the node at `url`, which gets requests once it is ready. Needs a runtime.
     pub fn add(&self, url: &str) -> Result<()> {
-        let authority = url.strip_prefix("http://").unwrap_or(url).trim_end_matches('/').parse();
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
+        let (scheme, authority) = match url.strip_prefix("https://") {
+            Some(authority) => (Scheme::HTTPS, authority),
+            None => (Scheme::HTTP, url.strip_prefix("http://").unwrap_or(url)),
+        };
+        let authority = authority.trim_end_matches('/').parse();
+        let connector = create_connector(scheme == Scheme::HTTPS, self.ca_file.as_deref(), None)?;
         let endpoint = Arc::new(Endpoint {
-            authority: authority.with_context(|| format!("--urls has \"{url}\", which is not http://HOST:PORT"))?,
+            authority: authority.with_context(|| format!("--urls has \"{url}\", which is not http[s]://HOST:PORT"))?,
+            scheme,
             client: Client::builder(TokioExecutor::new()).build(connector),
             authorization: self.authorization.clone(),
             connections: Semaphore::new(self.connection_limit),

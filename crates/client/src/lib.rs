@@ -22,12 +22,13 @@
 
 mod client;
 mod collection;
+mod connector;
 mod error;
 mod retry;
-mod tls;
 mod transport;
 
 pub use client::{Client, ClientOptions};
 pub use collection::Collection;
+pub use connector::{Connector, create_connector};
 pub use error::{ClientError, Result};
 pub use raftsearch_model as model;

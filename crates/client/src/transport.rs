@@ -7,14 +7,12 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, StatusCode, Uri};
-use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client as HttpClient;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
 
-use crate::tls::create_tls_config;
+use crate::connector::{Connector, create_connector};
 use crate::{ClientError, ClientOptions, Result};
 
 /// How long a node that failed to respond is skipped while another node is available.
@@ -48,7 +46,7 @@ struct Endpoint {
 
 /// The connections to a cluster's nodes.
 pub(crate) struct Transport {
-    http: HttpClient<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: HttpClient<Connector, Full<Bytes>>,
     authorization: Option<HeaderValue>,
     endpoints: Vec<Endpoint>,
     next_endpoint: AtomicUsize,
@@ -63,12 +61,8 @@ impl Transport {
         if endpoints.is_empty() {
             return Err(ClientError::InvalidArgument("`urls` is empty, but it must name a node".to_owned()));
         }
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(options.connect_timeout));
-        connector.enforce_http(false);
         let uses_tls = endpoints.iter().any(|endpoint| endpoint.url.starts_with("https:"));
-        let connector = HttpsConnector::from((connector, create_tls_config(uses_tls, options.ca_file.as_deref())?));
+        let connector = create_connector(uses_tls, options.ca_file.as_deref(), Some(options.connect_timeout))?;
         let authorization = options.api_key.as_deref().map(format_authorization).transpose()?;
         let http = HttpClient::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
         Ok(Self { http, authorization, endpoints, next_endpoint: AtomicUsize::new(0), options })

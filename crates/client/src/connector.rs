@@ -1,16 +1,31 @@
-//! The certificates that the client trusts.
+//! Opens connections, with TLS where a URL asks for it.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::HttpConnector;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
 use crate::{ClientError, Result};
 
+/// Opens `http` and `https` connections for a `hyper_util` client.
+pub type Connector = HttpsConnector<HttpConnector>;
+
+/// Returns the connector of a [`crate::Client`], for programs that schedule their own requests.
+pub fn create_connector(uses_tls: bool, ca_file: Option<&Path>, timeout: Option<Duration>) -> Result<Connector> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(timeout);
+    connector.enforce_http(false);
+    Ok((connector, create_tls_config(uses_tls, ca_file)?).into())
+}
+
 /// Trusts the authorities in `ca_file`, or else those of the system. Those are read only if `uses_tls`.
-pub(crate) fn create_tls_config(uses_tls: bool, ca_file: Option<&Path>) -> Result<ClientConfig> {
+fn create_tls_config(uses_tls: bool, ca_file: Option<&Path>) -> Result<ClientConfig> {
     let mut authorities = RootCertStore::empty();
     if let Some(path) = ca_file {
         let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
