@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
 use raftsearch_runtime::{BoxFuture, Pool};
@@ -24,11 +23,16 @@ const MAX_INLINE_BATCH_BYTES: u64 = 32 << 10;
 /// A longer backlog is published in several batches.
 const MAX_BATCH_BYTES: u64 = 2 << 20;
 const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint's data must fit into one WAL record.
 const MAX_CHECKPOINT_DATA_BYTES: usize = 32 << 20;
 
 type Machine = Box<dyn StateMachine>;
+
+/// A failure that is no sign of damaged data, so rebuilding the replica would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot prepare the replica's directory: {0}")]
+struct DirectoryError(io::Error);
 
 struct Applier {
     handle: Arc<ReplicaHandle>,
@@ -114,7 +118,10 @@ impl Applier {
                     self.announce_applied();
                     return Ok(Some(machine));
                 }
-                Err(error) if is_disk_full(&error) => self.shared.runtime.sleep(FULL_DISK_RETRY_INTERVAL).await,
+                Err(error) if is_disk_full(&error) || error.is::<DirectoryError>() => {
+                    tracing::warn!(group = %self.handle.get_group(), "opening the replica will be retried: {error:#}");
+                    self.shared.runtime.sleep(OPEN_RETRY_INTERVAL).await;
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -227,8 +234,8 @@ fn is_disk_full(error: &anyhow::Error) -> bool {
 fn open_state_machine(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> anyhow::Result<Machine> {
     let (shared, group) = (&handle.shared, handle.get_group());
     let directory = shared.get_group_directory(group);
-    shared.runtime.disk.create_directory(&directory).with_context(|| format!("cannot create {directory:?}"))?;
-    move_received_files(shared, group, checkpoint.get_files()).context("cannot move the files of a snapshot")?;
+    let result = shared.runtime.disk.create_directory(&directory);
+    result.and_then(|()| move_received_files(shared, group, checkpoint.get_files())).map_err(DirectoryError)?;
     let mut machine = shared.factory.open(group, handle.get_descriptor(), &directory, checkpoint.state.as_ref())?;
     machine.publish(checkpoint.index);
     Ok(machine)

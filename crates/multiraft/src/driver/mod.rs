@@ -255,7 +255,9 @@ impl Driver {
     fn receive_message(&mut self, sender: Member, envelope: Envelope) {
         match (self.groups.get_mut(&envelope.group), &envelope.body) {
             (Some(group), Body::RemovalInquiry) => {
-                group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);
+                if group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica) {
+                    queue_group(&mut self.queued_groups, group);
+                }
             }
             (Some(group), _) if group.is_superseded_replica(sender.replica) => {
                 group.announce_removal(&mut self.context, sender.node, sender.replica);

@@ -119,7 +119,7 @@ impl Group {
         }
         let Some(follower) = self.find_follower(term, sender.replica) else { return false };
         (follower.response_tick, follower.has_answered) = (context.tick, true);
-        (follower.is_ready, follower.commit_index) = (is_ready, commit.index);
+        follower.is_ready = is_ready;
         self.retransmit_if_stalled(sender.replica)
     }
 

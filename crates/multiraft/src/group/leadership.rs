@@ -20,7 +20,6 @@ pub(super) struct Follower {
     pub response_tick: u64,
     pub has_answered: bool,
     pub is_ready: bool,
-    pub commit_index: LogIndex,
     /// Its matched index at its previous heartbeat response.
     pub previous_matched_index: LogIndex,
     /// The consecutive heartbeat responses at which it lagged and had made no progress.
@@ -36,7 +35,6 @@ impl Follower {
             response_tick: tick,
             has_answered: false,
             is_ready: false,
-            commit_index: 0,
             previous_matched_index: 0,
             stalled_count: 0,
             is_reading: false,
@@ -58,6 +56,8 @@ pub(super) struct Leadership {
     /// The ReadIndex requests that wait for a majority, by context. A context is unique within the term.
     pub reads: VecDeque<(u64, Vec<ReadSender>)>,
     pub next_read_context: u64,
+    /// An entry that was appended after the current configuration took effect, or 0.
+    pub removal_barrier: LogIndex,
     /// The commit index at the previous tick.
     previous_commit_index: LogIndex,
     transfer_tick: Option<u64>,
@@ -71,6 +71,7 @@ impl Leadership {
             announced_commit_index: 0,
             reads: VecDeque::new(),
             next_read_context: 0,
+            removal_barrier: 0,
             previous_commit_index: 0,
             transfer_tick: None,
         };

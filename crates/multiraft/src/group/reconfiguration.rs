@@ -131,6 +131,7 @@ impl Group {
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.update_followers(&next, self.raft.id, context.tick);
+            leadership.removal_barrier = 0;
         }
         self.handle.configuration.store(next.clone());
         self.configuration = next;
@@ -169,17 +170,23 @@ impl Group {
         }
     }
 
-    /// Confirms a removal once a majority knows of it. Until then, an election may need the removed replica's vote.
-    pub fn answer_removal_inquiry(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
-        let Some(leadership) = &self.leadership else { return };
-        let knows_configuration = |voter: &Member| {
-            leadership
-                .get_follower(voter.replica)
-                .is_none_or(|follower| follower.commit_index >= self.configuration.index)
-        };
-        if self.configuration.is_removed(replica) && self.configuration.has_quorum(knows_configuration) {
+    /// Confirms a removal once a majority durably knows that it is committed. Until then, an election may need the
+    /// removed replica's vote.
+    ///
+    /// Every entry is stored with the commit index, so the commit of an entry that was appended after the configuration
+    /// took effect proves that. Returns whether the group must be processed.
+    pub fn answer_removal_inquiry(&mut self, context: &mut Context, node: NodeId, replica: ReplicaId) -> bool {
+        let is_removed = self.is_leader() && self.configuration.is_removed(replica);
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_removed) else { return false };
+        if leadership.removal_barrier == 0 {
+            leadership.removal_barrier = self.raft.raft_log.last_index() + 1;
+            self.append_entries(&mut [Entry::default()]);
+            return true;
+        }
+        if self.raft.raft_log.committed >= leadership.removal_barrier {
             self.announce_removal(context, node, replica);
         }
+        false
     }
 
     /// Makes `replica` on `node` delete itself.
