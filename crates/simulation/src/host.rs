@@ -13,6 +13,8 @@ use crate::process::Process;
 use crate::scheduler::Scheduler;
 use crate::{Exit, SimulatedDisk, SimulatedNetwork};
 
+const DEFAULT_POOL_LATENCY: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(1);
+
 /// The faults of a host that outlast a process.
 pub(crate) struct Conditions {
     /// The time from the submission of a job to its execution, indexed by [`Pool`].
@@ -43,12 +45,9 @@ struct State {
 pub struct Host(Arc<State>);
 
 impl Host {
-    /// The time from the submission of a blocking job to its execution, unless it is set.
-    pub const DEFAULT_POOL_LATENCY: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(1);
-
     pub(crate) fn new(index: usize, name: &str, scheduler: Arc<Scheduler>, network: SimulatedNetwork) -> Self {
         let conditions = Mutex::new(Conditions {
-            pool_latencies: [Self::DEFAULT_POOL_LATENCY; 4],
+            pool_latencies: [DEFAULT_POOL_LATENCY; 4],
             task_delay: (0.0, Duration::ZERO),
             wall_clock_offset_ms: 0,
         });
@@ -143,7 +142,7 @@ impl Host {
     }
 
     /// Sets the time from the submission of a job of `pool` to its execution, which models a slow disk or a long
-    /// computation. Jobs that were submitted earlier keep their latency.
+    /// computation. The default is 0.1 to 1 ms. Jobs that were submitted earlier keep their latency.
     pub fn set_pool_latency(&self, pool: Pool, latency: RangeInclusive<Duration>) {
         self.lock_conditions().pool_latencies[pool as usize] = latency;
     }

@@ -50,7 +50,7 @@ fn check_envelope(
     request: &SearchRequest,
     response: &SearchResponse,
 ) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
-    let SearchResponse { hits, total_shards, unreachable_shards, positions } = response;
+    let SearchResponse { hits, total_shards, unreachable_shards, positions, .. } = response;
     let reported = positions.as_deref().unwrap_or_default();
     let mut shards: Vec<_> = reported.iter().map(|&(shard, _)| shard).chain(unreachable_shards.clone()).collect();
     shards.sort_unstable();

@@ -1,0 +1,171 @@
+//! Requests to one collection, and their record.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::future::Future;
+use std::time::Duration;
+
+use raftsearch_model::{
+    CollectionRequest, CollectionSettings, Document, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result,
+    SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
+};
+use raftsearch_node::Node;
+use raftsearch_oracle::{Call, Event, History, check_history};
+
+use crate::convergence::PROGRESS_TIMEOUT;
+use crate::{Cluster, Member};
+
+/// How long after its deadline a response may reach the client.
+const DEADLINE_TOLERANCE: Duration = Duration::from_millis(5);
+/// How long a client waits for a call that has no timeout of its own.
+pub(crate) const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Sends requests for one collection and records them. A result is `None` if no response arrived.
+pub struct Client<'a> {
+    /// The cluster.
+    pub cluster: &'a Cluster,
+    /// The collection's name.
+    pub collection: &'static str,
+    /// The collection's settings.
+    pub settings: CollectionSettings,
+    /// The probability that the client disconnects before the response.
+    pub(crate) cancel_probability: Cell<f64>,
+    history: RefCell<History>,
+    digests: RefCell<BTreeMap<(ShardId, LogIndex), String>>,
+}
+
+impl<'a> Client<'a> {
+    /// Creates the collection, through any node that can.
+    pub async fn create_collection(cluster: &'a Cluster, request: &CollectionRequest) -> Result<Self, String> {
+        let collection = "main";
+        let create = async || {
+            let request = request.clone();
+            let call = |node: Node| async move { node.create_collection(collection, request).await };
+            require_success(cluster.choose_member().call(ADMINISTRATION_TIMEOUT, call).await)
+        };
+        let settings = cluster.wait_until(PROGRESS_TIMEOUT, create).await?;
+        let history = RefCell::new(History::new(settings.clone()));
+        let (cancel_probability, digests) = Default::default();
+        Ok(Self { cluster, collection, settings, cancel_probability, history, digests })
+    }
+
+    /// Sends a request, checks that the response meets `timeout`, and records what `create_call` makes of it.
+    async fn send<T, F>(
+        &self,
+        member: &Member,
+        timeout: Duration,
+        request: impl FnOnce(Node) -> F,
+        create_call: impl FnOnce(Option<Result<T>>) -> Call,
+    ) -> Option<Result<T>>
+    where
+        T: Clone + Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        // A refused connection has no effect.
+        member.get_node()?;
+        let (simulation, ended_stalls) = (&self.cluster.simulation, member.stalls.get_ended_count());
+        let is_cancelled = self.cluster.sample_event(self.cancel_probability.get());
+        let cancel_after = if is_cancelled { self.cluster.sample_millis(0..=3) } else { PROGRESS_TIMEOUT };
+        let (start, runtime) = (simulation.get_elapsed(), simulation.get_runtime());
+        let deadline = runtime.now() + timeout + DEADLINE_TOLERANCE;
+        let response = runtime.timeout_at(deadline, member.call(cancel_after, request)).await;
+        let result = response.clone().ok().flatten();
+        let call = create_call(result.clone());
+        tracing::debug!(node = member.id, ?start, ?call);
+        if response.is_err() && !member.stalls.was_active_since(ended_stalls) {
+            let message = format!("node {} did not respond within {timeout:?} from {start:?}: {call:?}", member.id);
+            self.cluster.report_violation("deadline", message);
+        }
+        self.history.borrow_mut().push(Event { start, end: simulation.get_elapsed(), call });
+        result
+    }
+
+    /// Writes one document through `member`.
+    pub async fn write(
+        &self,
+        member: &Member,
+        operation: Operation,
+        options: WriteOptions,
+    ) -> Option<Result<WriteResult>> {
+        let (name, timeout) = (self.collection, options.timeout);
+        let (operations, idempotency_key) = (vec![operation.clone()], options.idempotency_key.clone());
+        let request = |node: Node| async move { node.write(name, operation, options).await };
+        let create_call = |result: Option<Result<_>>| {
+            let result = result.map(|result| Ok(vec![result]));
+            Call::Write { operations, is_bulk: false, idempotency_key, result }
+        };
+        self.send(member, timeout, request, create_call).await
+    }
+
+    /// Sends a bulk write through `member`.
+    pub async fn write_bulk(
+        &self,
+        member: &Member,
+        operations: Vec<Operation>,
+        options: WriteOptions,
+    ) -> Option<Result<Vec<Result<WriteResult>>>> {
+        let (name, timeout) = (self.collection, options.timeout);
+        let (sent, idempotency_key) = (operations.clone(), options.idempotency_key.clone());
+        let request = |node: Node| async move { node.write_bulk(name, sent, options).await };
+        let create_call = |result| Call::Write { operations, is_bulk: true, idempotency_key, result };
+        self.send(member, timeout, request, create_call).await
+    }
+
+    /// Reads one document through `member`.
+    pub async fn get_document(&self, member: &Member, key: DocumentKey, timeout: Duration) -> Option<Result<Document>> {
+        let (name, sent) = (self.collection, key.clone());
+        let request = |node: Node| async move { node.get_document(name, sent, timeout).await };
+        self.send(member, timeout, request, |result| Call::Get { key, result }).await
+    }
+
+    /// Searches through `member`, and asks for the positions and vectors that the checker needs.
+    pub async fn search(&self, member: &Member, request: SearchRequest) -> Option<Result<SearchResponse>> {
+        let request = SearchRequest { include_positions: true, include_vector: true, ..request };
+        let (name, timeout, sent) = (self.collection, request.timeout, request.clone());
+        let call = |node: Node| async move { node.search(name, sent).await };
+        // A node that is not ready may not know the collection, and so cannot name its shards.
+        let is_ready = member.is_ready();
+        let is_refusal = |error: &Error| !is_ready && error.code == ErrorCode::ShardsUnreachable;
+        let create_call = |result: Option<Result<_>>| Call::Search {
+            request,
+            result: result.filter(|result| !result.as_ref().is_err_and(is_refusal)),
+        };
+        self.send(member, timeout, call, create_call).await
+    }
+
+    /// Returns the state of the shards, and checks each digest against those seen earlier at the same log index.
+    pub async fn get_shards(&self, member: &Member) -> Result<Vec<ShardStatus>, String> {
+        let name = self.collection;
+        let request = |node: Node| async move { node.get_shards(name, true).await };
+        let shards = require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)?;
+        let mut digests = self.digests.borrow_mut();
+        for (shard, replica) in shards.iter().flat_map(|status| status.replicas.iter().map(|one| (status.shard, one))) {
+            let Some(digest) = &replica.digest else { continue };
+            let expected = digests.entry((shard, replica.applied_index)).or_insert_with(|| digest.clone());
+            if expected != digest {
+                let message = format!("shard {shard} had the digest {expected} at the index of {replica:?}");
+                self.cluster.report_violation("digest", message);
+            }
+        }
+        Ok(shards)
+    }
+
+    /// Checks the record against every promise, and reports the violations to the cluster.
+    pub fn check_history(&self) {
+        let history = self.history.borrow();
+        let verdict = check_history(&history);
+        metrics::counter!("simulator_requests_total").increment(history.events.len() as u64);
+        metrics::counter!("simulator_ranked_searches_total").increment(verdict.ranked_search_count as u64);
+        metrics::counter!("simulator_undecided_requests_total").increment(verdict.undecided_events.len() as u64);
+        for violation in verdict.violations {
+            let message = format!("{}\n{:?}", violation.message, history.events[violation.event]);
+            self.cluster.report_violation(&format!("{:?}", violation.kind), message);
+        }
+    }
+}
+
+/// Turns an error response, and the lack of a response, into a description.
+pub(crate) fn require_success<T, E: Debug>(result: Option<Result<T, E>>) -> Result<T, String> {
+    result.ok_or("no response")?.map_err(|error| format!("{error:?}"))
+}

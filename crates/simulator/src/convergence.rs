@@ -1,0 +1,115 @@
+//! The checks of progress once the faults have stopped.
+
+use std::time::Duration;
+
+use raftsearch_model::{
+    Change, Consistency, Document, DocumentKey, ErrorCode, NodeState, Operation, ReplicaState, SearchRequest, Token,
+    WriteOptions,
+};
+use raftsearch_node::Node;
+
+use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
+use crate::workload::Workload;
+use crate::{Client, Member};
+
+/// The virtual time within which a cluster without faults must reach any expected state.
+pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(40);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Client<'_> {
+    /// Waits until every drain has finished, and every shard has a leader and all its replicas at one log index.
+    pub async fn wait_until_converged(&self) -> Result<(), String> {
+        let check = async || {
+            self.cluster.check_redundancy()?;
+            for member in self.cluster.list_members() {
+                self.check_nodes(&member).await?;
+            }
+            self.check_shards(&self.cluster.choose_member()).await
+        };
+        self.cluster.wait_until(PROGRESS_TIMEOUT, check).await
+    }
+
+    async fn check_nodes(&self, member: &Member) -> Result<(), String> {
+        if member.is_leaving.get() {
+            return Err(format!("the drained node {} has not exited", member.id));
+        }
+        let request = |node: Node| async move { node.get_nodes().await };
+        let nodes = require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)?;
+        let up_nodes = nodes.iter().filter(|node| node.state == NodeState::Up).map(|node| node.id);
+        let lists_drained_node = nodes.iter().any(|node| self.cluster.get_member(node.id).is_leaving.get());
+        if lists_drained_node || !up_nodes.eq(self.cluster.list_members().iter().map(|member| member.id)) {
+            return Err(format!("node {} lists {nodes:?}", member.id));
+        }
+        Ok(())
+    }
+
+    async fn check_shards(&self, member: &Member) -> Result<(), String> {
+        for status in self.get_shards(member).await? {
+            let is_converged = status.leader.is_some()
+                && status.replicas.len() == self.settings.replicas as usize
+                && status.replicas.iter().all(|replica| {
+                    replica.state == ReplicaState::Ready
+                        && replica.digest.is_some()
+                        && replica.applied_index == status.replicas[0].applied_index
+                });
+            if !is_converged {
+                return Err(format!("node {} reports {status:?}", member.id));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Workload<'_> {
+    /// Waits for convergence, then reads every key, writes to every shard, and searches through every node. A
+    /// rebalancing step may still be under way, so each request may be repeated.
+    pub async fn check_progress(&self) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        client.wait_until_converged().await?;
+        self.read_documents().await?;
+        for member in cluster.list_members() {
+            self.write_to_every_shard(&member).await?;
+            for consistency in [Consistency::Linearizable, Consistency::Validated] {
+                let request = SearchRequest { consistency, allow_partial: false, ..self.create_search() };
+                let search = async || require_success(client.search(&member, request.clone()).await);
+                cluster.wait_until(PROGRESS_TIMEOUT, search).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the documents that exist among the clients' keys.
+    pub async fn read_documents(&self) -> Result<Vec<Document>, String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        let mut documents = Vec::new();
+        for key in &self.keys {
+            let read = async || match client.get_document(&cluster.choose_member(), key.clone(), REQUEST_TIMEOUT).await
+            {
+                Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(None),
+                result => require_success(result).map(Some),
+            };
+            documents.extend(cluster.wait_until(PROGRESS_TIMEOUT, read).await?);
+        }
+        Ok(documents)
+    }
+
+    /// Returns the token of a new write to each shard.
+    pub async fn write_to_every_shard(&self, member: &Member) -> Result<Vec<Token>, String> {
+        let mut tokens = Vec::new();
+        for shard in 0..self.client.settings.shards {
+            let write = async || {
+                let change = Change::Put(self.create_content());
+                let operation = Operation { key: self.find_key(shard), change, if_version: None };
+                require_success(self.client.write(member, operation, WriteOptions::default()).await)
+            };
+            tokens.push(self.client.cluster.wait_until(PROGRESS_TIMEOUT, write).await?.token);
+        }
+        Ok(tokens)
+    }
+
+    /// Returns a key of `shard` that the clients did not use.
+    fn find_key(&self, shard: u32) -> DocumentKey {
+        let mut keys = (0..).map(|number| DocumentKey::new(&self.keys[0].tenant, format!("final-{number}")));
+        keys.find(|key| key.compute_shard(self.client.settings.shards) == shard).expect("the keys are endless")
+    }
+}

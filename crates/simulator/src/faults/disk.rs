@@ -1,0 +1,136 @@
+//! Slow, full, failing, corrupt, wiped and rolled-back disks.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::{DiskOperation, Host};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::FaultInjector;
+use crate::convergence::PROGRESS_TIMEOUT;
+use crate::scenario::choose;
+use crate::{Member, convert_millis};
+
+impl FaultInjector<'_> {
+    /// Delays the jobs of one pool: log appends, checkpoints and transfers, searches, or index builds.
+    pub(super) async fn slow_disk(&self, member: &Member) {
+        let pools = [Pool::Log, Pool::Log, Pool::Disk, Pool::Compute, Pool::Background];
+        let pool = choose(&mut self.cluster.get_generator(), &pools);
+        let latency = choose(&mut self.cluster.get_generator(), &[0..=20, 20..=200, 500..=2000]);
+        member.host.set_pool_latency(pool, convert_millis(latency));
+        self.sleep_during_fault().await;
+        self.reset_pool_latencies(member);
+    }
+
+    pub(super) fn reset_pool_latencies(&self, member: &Member) {
+        for pool in [Pool::Log, Pool::Disk, Pool::Compute, Pool::Background] {
+            member.host.set_pool_latency(pool, self.scenario.pool_latency.clone());
+        }
+    }
+
+    /// Fills the disk of `member`, or all disks.
+    pub(super) async fn fill_disks(&self, member: &Rc<Member>) {
+        let fills_all = !self.scenario.expects_availability && self.cluster.sample_event(0.3);
+        let members = if fills_all { self.cluster.list_members() } else { vec![member.clone()] };
+        let fill_disk = async |member: &Rc<Member>| {
+            let available_bytes = choose(&mut self.cluster.get_generator(), &[0, 0, 1000, 20_000]);
+            member.host.get_disk().set_available_bytes(Some(available_bytes));
+            member.full_disks.count_during(self.sleep_during_fault()).await;
+            member.host.get_disk().set_available_bytes(None);
+        };
+        join_all(members.iter().map(fill_disk)).await;
+    }
+
+    /// Makes syncs, writes or reads fail. A replica that cannot be read is rebuilt, so that counts as damage.
+    pub(super) async fn fail_disk(&self, member: &Member) {
+        let operations = [DiskOperation::Sync, DiskOperation::Write, DiskOperation::Read];
+        let mut operation = choose(&mut self.cluster.get_generator(), &operations);
+        if operation == DiskOperation::Read && !self.mark_damaged(member) {
+            operation = DiskOperation::Sync;
+        }
+        member.host.get_disk().set_failing_operation(Some(operation));
+        member.disk_faults.count_during(self.sleep_during_fault()).await;
+        member.host.get_disk().set_failing_operation(None);
+    }
+
+    /// Returns whether `member` may be damaged. Damage can stay unnoticed, so no other node loses state until the disk
+    /// of `member` is wiped.
+    fn mark_damaged(&self, member: &Member) -> bool {
+        // Damage that is noticed during a later fault would make that a second one.
+        let is_allowed = !self.scenario.expects_availability && self.can_lose_state(member);
+        member.is_damaged.set(member.is_damaged.get() || is_allowed);
+        member.is_damaged.get()
+    }
+
+    /// Flips a bit of a file or zeroes a part of it, under a running node or before a restart.
+    pub(super) async fn corrupt_file(&self, member: &Rc<Member>) -> bool {
+        let mut files = member.host.get_disk().list_files();
+        files.retain(|&(_, length)| length > 0);
+        let file = files.choose(&mut self.cluster.get_generator()).cloned();
+        let Some((path, _)) = file.filter(|_| self.mark_damaged(member)) else { return false };
+        let corrupt = |bytes: &mut Vec<u8>| {
+            let generator = &mut *self.cluster.get_generator();
+            // The zeros at the end of a file are mostly unused space.
+            let used_length = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 1;
+            let offset = generator.random_range(0..used_length);
+            match generator.random_range(0..5) {
+                0 => bytes[offset..used_length.min(offset + 512)].fill(0),
+                1 => bytes.truncate(offset),
+                _ => bytes[offset] ^= 1 << generator.random_range(0..8),
+            }
+            tracing::info!(node = member.id, ?path, offset, "corrupted a file");
+        };
+        member.host.get_disk().modify_file(&path, corrupt).expect("the file was just listed");
+        if self.cluster.sample_event(0.7) {
+            self.stop_member(member, Host::kill).await;
+        }
+        true
+    }
+
+    pub(super) async fn wipe_disk(&self, member: &Rc<Member>) -> bool {
+        let is_allowed = self.can_lose_state(member) && !member.is_leaving.get();
+        if is_allowed {
+            member.is_damaged.set(false);
+            self.disk_images.borrow_mut().remove(&member.id);
+            let wipe = |host: &Host| {
+                host.cut_power();
+                host.get_disk().wipe();
+            };
+            self.stop_member(member, wipe).await;
+        }
+        is_allowed
+    }
+
+    /// Copies a disk and restores the copy later. No protocol can detect that while the peers that know better are
+    /// unreachable, so no other fault is in effect until the node has met its peers.
+    pub(super) async fn roll_back_disk(&self, member: &Member) -> Result<bool, String> {
+        if !self.disk_images.borrow().contains_key(&member.id) || self.cluster.sample_event(0.3) {
+            self.disk_images.borrow_mut().insert(member.id, member.host.get_disk().create_image());
+            self.sleep_during_fault().await;
+        }
+        let _exclusive = self.exclusion.write().await;
+        let check = async || self.cluster.check_redundancy();
+        let is_allowed = self.cluster.wait_until(Duration::from_secs(1), check).await.is_ok()
+            && self.can_lose_state(member)
+            && !member.is_damaged.get()
+            && !member.is_leaving.get()
+            && !member.is_retired.get();
+        let Some(image) = self.disk_images.borrow_mut().remove(&member.id).filter(|_| is_allowed) else {
+            return Ok(false);
+        };
+        let is_block_level = self.cluster.sample_event(0.5);
+        tracing::info!(node = member.id, is_block_level, "rolling a disk back");
+        member.host.kill();
+        match is_block_level {
+            true => member.host.get_disk().restore_image(&image),
+            false => member.host.get_disk().restore_files(&image),
+        }
+        self.cluster.keep_stopped(member, self.cluster.sleep_millis(0..=500)).await;
+        let restart = self.cluster.simulation.wait_until(PROGRESS_TIMEOUT, || member.is_ready());
+        let is_ready = member.disk_faults.count_during(restart).await;
+        is_ready.then_some(true).ok_or_else(|| format!("node {} is not ready after a rollback", member.id))
+    }
+}

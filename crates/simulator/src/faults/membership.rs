@@ -1,0 +1,71 @@
+//! Nodes that join, are drained, or fail for good.
+
+use raftsearch_model::ErrorCode;
+use raftsearch_node::Node;
+
+use super::FaultInjector;
+use crate::Member;
+use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
+use crate::convergence::PROGRESS_TIMEOUT;
+
+const MAX_NODE_COUNT: usize = 7;
+
+impl FaultInjector<'_> {
+    pub(super) fn join_node(&self) -> bool {
+        let is_allowed = self.are_lasting_faults_allowed.get() && self.cluster.list_members().len() < MAX_NODE_COUNT;
+        is_allowed.then(|| self.cluster.join_node()).is_some()
+    }
+
+    /// Returns whether enough nodes stay if `member` goes. If not, it adds a node for a later attempt.
+    fn prepare_departure(&self, member: &Member) -> bool {
+        let required_count = self.scenario.collection.replicas.unwrap_or(1) as usize;
+        let members = self.cluster.list_members();
+        let others = || members.iter().filter(|other| other.id != member.id && !other.is_leaving.get());
+        if others().count() < required_count {
+            self.join_node();
+            return false;
+        }
+        self.are_lasting_faults_allowed.get() && !member.is_leaving.get() && others().all(|other| other.is_ready())
+    }
+
+    pub(super) async fn drain_node(&self, member: &Member) -> bool {
+        let is_allowed = member.is_ready() && self.prepare_departure(member);
+        if is_allowed {
+            member.is_leaving.set(true);
+            // `finish_drains` repeats a request that fails.
+            drop(self.request_drain(member).await);
+        }
+        is_allowed
+    }
+
+    /// Stops a node for good. Its replicas are replaced after the delay, or sooner if the operator drains it.
+    pub(super) async fn destroy_node(&self, member: &Member) -> bool {
+        let is_allowed = self.can_lose_state(member) && self.prepare_departure(member);
+        if is_allowed {
+            member.host.cut_power();
+            member.is_retired.set(true);
+            if self.cluster.sample_event(0.5) {
+                member.is_leaving.set(true);
+                drop(self.request_drain(member).await);
+            }
+        }
+        is_allowed
+    }
+
+    async fn request_drain(&self, member: &Member) -> Result<(), String> {
+        let id = member.id;
+        let request = |node: Node| async move { node.drain_node(id).await };
+        match self.cluster.choose_member().call(ADMINISTRATION_TIMEOUT, request).await {
+            Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(()),
+            result => require_success(result).map_err(|problem| format!("cannot drain node {id}: {problem}")),
+        }
+    }
+
+    /// Repeats every drain request until it is accepted.
+    pub async fn finish_drains(&self) -> Result<(), String> {
+        for member in self.cluster.list_all_members().into_iter().filter(|member| member.is_leaving.get()) {
+            self.cluster.wait_until(PROGRESS_TIMEOUT, async || self.request_drain(&member).await).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,218 @@
+//! The choice and the timing of faults.
+
+mod disk;
+mod membership;
+mod network;
+mod process;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use raftsearch_model::NodeId;
+use raftsearch_simulation::{DiskImage, Host};
+use rand::seq::IndexedRandom;
+use tokio::sync::RwLock;
+
+use crate::scenario::choose;
+use crate::{Cluster, Member, Scenario};
+
+/// A kind of fault or operator action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Kill,
+    PowerLoss,
+    ClusterPowerLoss,
+    GracefulRestart,
+    CrashAtDiskOperation,
+    Pause,
+    ThreadPause,
+    CpuStarvation,
+    ClockJump,
+    Isolation,
+    Partition,
+    OneWayPartition,
+    PartialPartition,
+    UnreliableNetwork,
+    ConnectionReset,
+    SlowDisk,
+    FullDisk,
+    IoError,
+    Corruption,
+    Wipe,
+    Rollback,
+    Join,
+    Drain,
+    PermanentFailure,
+}
+
+impl Fault {
+    pub const ALL: [Self; 24] = [
+        Self::Kill,
+        Self::PowerLoss,
+        Self::ClusterPowerLoss,
+        Self::GracefulRestart,
+        Self::CrashAtDiskOperation,
+        Self::Pause,
+        Self::ThreadPause,
+        Self::CpuStarvation,
+        Self::ClockJump,
+        Self::Isolation,
+        Self::Partition,
+        Self::OneWayPartition,
+        Self::PartialPartition,
+        Self::UnreliableNetwork,
+        Self::ConnectionReset,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::IoError,
+        Self::Corruption,
+        Self::Wipe,
+        Self::Rollback,
+        Self::Join,
+        Self::Drain,
+        Self::PermanentFailure,
+    ];
+
+    /// Returns whether the fault can be confined to one node, and is over when that node has recovered.
+    pub fn strikes_one_node(self) -> bool {
+        !matches!(
+            self,
+            Self::ClusterPowerLoss
+                | Self::Partition
+                | Self::PartialPartition
+                | Self::UnreliableNetwork
+                | Self::Corruption
+        )
+    }
+}
+
+/// Injects the faults of a scenario. Each method for one fault also ends it, and returns whether it could inject it.
+pub(crate) struct FaultInjector<'a> {
+    cluster: &'a Cluster,
+    scenario: &'a Scenario,
+    /// Held exclusively by a fault that must not overlap with others, and shared by the rest.
+    exclusion: RwLock<()>,
+    /// Whether faults may destroy state or change the membership.
+    are_lasting_faults_allowed: Cell<bool>,
+    /// An earlier state of each node's disk.
+    disk_images: RefCell<BTreeMap<NodeId, DiskImage>>,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(cluster: &'a Cluster, scenario: &'a Scenario) -> Self {
+        let (exclusion, are_lasting_faults_allowed, disk_images) = Default::default();
+        cluster.simulation.get_network().set_conditions(scenario.link_conditions.clone());
+        let injector = Self { cluster, scenario, exclusion, are_lasting_faults_allowed, disk_images };
+        cluster.list_members().iter().for_each(|member| injector.reset_pool_latencies(member));
+        injector
+    }
+
+    pub fn allow_lasting_faults(&self) {
+        self.are_lasting_faults_allowed.set(true);
+    }
+
+    /// Starts faults until the virtual time `end`, and returns when all have ended. Fails if a node does not recover.
+    pub async fn run_until(&self, end: Duration) -> Result<(), String> {
+        let run_sequence = async |_| {
+            while self.cluster.simulation.get_elapsed() < end {
+                self.cluster.sleep_millis(0..=700).await;
+                if self.cluster.sample_event(0.3) {
+                    self.wait_for_raft_event().await;
+                }
+                if self.cluster.simulation.get_elapsed() < end {
+                    let member = self.choose_victim();
+                    member.faults.count_during(self.run_fault(&member)).await?;
+                }
+            }
+            Ok(())
+        };
+        try_join_all((0..self.scenario.concurrent_fault_count).map(run_sequence)).await.map(drop)
+    }
+
+    /// Waits briefly for an election, a configuration change or a new replica, so that a fault interrupts it.
+    async fn wait_for_raft_event(&self) {
+        let Some(multiraft) = self.cluster.choose_member().get_node().and_then(|node| node.get_multiraft()) else {
+            return;
+        };
+        let (runtime, mut subscription) = (self.cluster.simulation.get_runtime(), multiraft.subscribe());
+        let deadline = runtime.now() + Duration::from_millis(500);
+        drop(runtime.timeout_at(deadline, subscription.wait_for_changes()).await);
+        self.cluster.sleep_millis(0..=3).await;
+    }
+
+    async fn run_fault(&self, member: &Rc<Member>) -> Result<(), String> {
+        let fault = choose(&mut self.cluster.get_generator(), &self.scenario.faults);
+        if self.inject_fault(fault, member).await? {
+            metrics::counter!("simulator_faults_total", "fault" => format!("{fault:?}")).increment(1);
+        }
+        if self.scenario.expects_availability && self.are_lasting_faults_allowed.get() {
+            self.cluster.wait_until_healthy().await?;
+        }
+        Ok(())
+    }
+
+    async fn inject_fault(&self, fault: Fault, member: &Rc<Member>) -> Result<bool, String> {
+        if fault == Fault::Rollback {
+            return self.roll_back_disk(member).await;
+        }
+        let _shared = self.exclusion.read().await;
+        if member.is_retired.get() {
+            return Ok(false);
+        }
+        tracing::info!(?fault, node = member.id, "begin");
+        let mut is_injected = true;
+        match fault {
+            Fault::Kill => self.stop_member(member, Host::kill).await,
+            Fault::PowerLoss => self.stop_member(member, Host::cut_power).await,
+            Fault::ClusterPowerLoss => self.stop_members(&self.cluster.list_members(), Host::cut_power).await,
+            Fault::GracefulRestart => self.restart_gracefully(member).await,
+            Fault::CrashAtDiskOperation => is_injected = self.crash_at_disk_operation(member).await,
+            Fault::Pause => self.pause_process(member).await,
+            Fault::ThreadPause => is_injected = self.pause_thread(member).await,
+            Fault::CpuStarvation => self.starve_process(member).await,
+            Fault::ClockJump => self.move_clocks(member).await,
+            Fault::Isolation | Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition => {
+                self.partition_network(fault, member).await;
+            }
+            Fault::UnreliableNetwork => self.degrade_network().await,
+            Fault::ConnectionReset => member.host.reset_connections(),
+            Fault::SlowDisk => self.slow_disk(member).await,
+            Fault::FullDisk => self.fill_disks(member).await,
+            Fault::IoError => self.fail_disk(member).await,
+            Fault::Corruption => is_injected = self.corrupt_file(member).await,
+            Fault::Wipe => is_injected = self.wipe_disk(member).await,
+            Fault::Join => is_injected = self.join_node(),
+            Fault::Drain => is_injected = self.drain_node(member).await,
+            Fault::PermanentFailure => is_injected = self.destroy_node(member).await,
+            Fault::Rollback => unreachable!("it is handled above"),
+        }
+        tracing::info!(?fault, node = member.id, is_injected, "end");
+        Ok(is_injected)
+    }
+
+    /// Returns a random node, with a preference for leaders.
+    fn choose_victim(&self) -> Rc<Member> {
+        let member = self.cluster.choose_member();
+        let replicas = self.cluster.list_replicas(&member);
+        let leader = replicas.choose(&mut self.cluster.get_generator()).and_then(|replica| replica.get_leader());
+        let leader = leader.map(|leader| self.cluster.get_member(leader)).filter(|leader| !leader.is_retired.get());
+        leader.filter(|_| self.cluster.sample_event(0.5)).unwrap_or(member)
+    }
+
+    /// Waits for the duration of a fault: below, near or above the timeouts of the failure detector.
+    async fn sleep_during_fault(&self) {
+        let range = choose(&mut self.cluster.get_generator(), &[0..=100, 200..=600, 200..=600, 600..=2500]);
+        self.cluster.sleep_millis(range).await;
+    }
+
+    /// Returns whether the cluster tolerates that `member` loses its durable state now.
+    fn can_lose_state(&self, member: &Member) -> bool {
+        self.are_lasting_faults_allowed.get()
+            && self.scenario.collection.replicas >= Some(3)
+            && self.cluster.list_members().iter().all(|other| other.id == member.id || !other.is_damaged.get())
+            && self.cluster.check_redundancy().is_ok()
+    }
+}

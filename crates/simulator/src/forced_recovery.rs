@@ -1,0 +1,95 @@
+//! The permanent loss of many nodes at once, and the operator's recovery from it.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use raftsearch_model::{
+    Document, ErrorCode, NodeId, RecoveryCause, RecoveryRequest, SearchRequest, ShardId, Token, get_epoch,
+};
+use raftsearch_node::Node;
+
+use crate::Member;
+use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
+use crate::convergence::PROGRESS_TIMEOUT;
+use crate::workload::Workload;
+
+impl Workload<'_> {
+    /// Destroys the disks of most nodes of a converged cluster and recovers it. Checks that every shard with a surviving
+    /// replica keeps its documents, and that no token from before its recovery passes.
+    pub async fn check_forced_recovery(&self) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        let (documents, tokens) =
+            (self.read_documents().await?, self.write_to_every_shard(&cluster.choose_member()).await?);
+        client.wait_until_converged().await?;
+        let survivor = cluster.choose_member();
+        if cluster.list_members().iter().any(|member| member.is_damaged.get()) {
+            return Ok(());
+        }
+        let lost_nodes = self.destroy_nodes(survivor.id);
+        let mut emptied_shards = BTreeSet::new();
+        let mut recover = async |accept_data_loss| {
+            let request = RecoveryRequest { lost_nodes: lost_nodes.clone(), accept_data_loss, source_node: None };
+            let call = |node: Node| async move { node.force_recovery(&request).await };
+            let report = require_success(survivor.call(ADMINISTRATION_TIMEOUT, call).await)?;
+            tracing::info!(?report);
+            let emptied_groups = report.groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
+            emptied_shards.extend(emptied_groups.filter_map(|group| group.shard));
+            Ok(())
+        };
+        cluster.wait_until(PROGRESS_TIMEOUT, async || recover(false).await).await?;
+        cluster.wait_until(PROGRESS_TIMEOUT, async || recover(true).await).await?;
+        client.wait_until_converged().await?;
+
+        let is_kept =
+            |document: &Document| !emptied_shards.contains(&document.key.compute_shard(client.settings.shards));
+        let expected: Vec<_> = documents.into_iter().filter(is_kept).collect();
+        let actual = self.read_documents().await?;
+        if actual != expected {
+            cluster.report_violation("recovery", format!("the documents are {actual:?}, expected {expected:?}"));
+        }
+        let new_tokens = self.write_to_every_shard(&cluster.choose_member()).await?;
+        for (old_token, new_token) in tokens.into_iter().zip(new_tokens) {
+            self.check_old_token(old_token, new_token, &emptied_shards).await?;
+        }
+        metrics::counter!("simulator_forced_recoveries_total").increment(1);
+        Ok(())
+    }
+
+    /// Wipes or replaces most nodes but `survivor`. Returns the cluster's nodes that never start again.
+    fn destroy_nodes(&self, survivor: NodeId) -> Vec<NodeId> {
+        let cluster = self.client.cluster;
+        for member in cluster.list_members().iter().filter(|member| member.id != survivor && cluster.sample_event(0.8))
+        {
+            member.host.cut_power();
+            member.host.get_disk().wipe();
+            member.is_retired.set(cluster.sample_event(0.5));
+            tracing::info!(node = member.id, is_retired = member.is_retired.get(), "destroyed a disk");
+            if member.is_retired.get() {
+                cluster.join_node();
+            }
+        }
+        let is_lost = |member: &Rc<Member>| member.is_retired.get() && !member.is_leaving.get();
+        cluster.list_all_members().into_iter().filter(is_lost).map(|member| member.id).collect()
+    }
+
+    async fn check_old_token(&self, old: Token, new: Token, emptied_shards: &BTreeSet<ShardId>) -> Result<(), String> {
+        let cluster = self.client.cluster;
+        let search = async || {
+            let request = SearchRequest { tokens: vec![old], ..self.create_search() };
+            match self.client.search(&cluster.choose_member(), request).await {
+                Some(Err(error)) if error.code == ErrorCode::InvalidToken => Ok(false),
+                result => require_success(result).map(|_| true),
+            }
+        };
+        let is_accepted = cluster.wait_until(PROGRESS_TIMEOUT, search).await?;
+        let is_same_epoch = get_epoch(old.index) == get_epoch(new.index);
+        if new.index <= old.index
+            || is_accepted != is_same_epoch
+            || (is_accepted && emptied_shards.contains(&old.shard))
+        {
+            let message = format!("{old:?} precedes {new:?} and the recovery, and is accepted: {is_accepted}");
+            cluster.report_violation("recovery", message);
+        }
+        Ok(())
+    }
+}

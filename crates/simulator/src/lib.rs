@@ -1,0 +1,58 @@
+//! A deterministic simulator of a whole cluster under faults.
+//!
+//! [`run_seed`] runs the production [`raftsearch_node::Node`] on simulated hosts. The seed chooses the cluster's shape,
+//! its thresholds, the clients' requests, the faults and the order of all tasks, so a failure replays from its seed.
+//! [`Cluster`] and [`Client`] also serve scenarios that are written by hand.
+//!
+//! A run checks that:
+//!
+//! - the clients' history keeps every promise, according to the checker of `raftsearch-oracle`;
+//! - replicas have equal digests at equal log indexes;
+//! - no node panics, stops without a disk fault, or misses a deadline while it is scheduled;
+//! - no node denies a created collection or serves a dropped one;
+//! - once the faults stop, all replicas converge, drains finish, and every request succeeds through every node.
+//!
+//! The faults stay within what the product tolerates: at most one node at a time has lost durable state, except in
+//! the last step of some runs, which an operator's forced recovery follows.
+
+mod client;
+mod cluster;
+mod collections;
+mod convergence;
+mod counters;
+mod faults;
+mod forced_recovery;
+mod member;
+mod run;
+mod scenario;
+mod workload;
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+pub use client::Client;
+pub use cluster::Cluster;
+pub use counters::Counters;
+pub use member::Member;
+pub use run::{Report, run_seed};
+pub use scenario::Scenario;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The name of the check that failed.
+    pub check: String,
+    /// What the check observed.
+    pub message: String,
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "[{}] {}", self.check, self.message)
+    }
+}
+
+/// Converts a range of milliseconds.
+fn convert_millis(range: RangeInclusive<u64>) -> RangeInclusive<Duration> {
+    Duration::from_millis(*range.start())..=Duration::from_millis(*range.end())
+}

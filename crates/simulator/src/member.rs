@@ -1,0 +1,157 @@
+//! One node of a simulated cluster, across its restarts.
+
+use std::cell::{Cell, RefCell};
+use std::future::Future;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use raftsearch_model::NodeId;
+use raftsearch_node::{Node, NodeConfig, StopReason};
+use raftsearch_runtime::Runtime;
+use raftsearch_simulation::{Exit, Host};
+
+/// The reason with which the process of a drained node stops.
+pub(crate) const REMOVED_REASON: &str = "the node has left the cluster";
+/// The start of the reason with which a process stops if [`Node::start`] fails.
+pub(crate) const START_FAILURE_REASON: &str = "cannot start";
+
+/// The number of faults of one class that are in effect, and whether any has been since the last reset.
+#[derive(Default)]
+pub(crate) struct FaultCounter {
+    active_count: Cell<u32>,
+    begun_count: Cell<u32>,
+}
+
+impl FaultCounter {
+    /// Counts a fault as active while `fault` runs.
+    pub async fn count_during<T>(&self, fault: impl Future<Output = T>) -> T {
+        self.begun_count.update(|count| count + 1);
+        self.active_count.update(|count| count + 1);
+        let output = fault.await;
+        self.active_count.update(|count| count - 1);
+        output
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.active_count.get() > 0
+    }
+
+    /// Returns the value to pass to [`FaultCounter::was_active_since`].
+    pub fn get_ended_count(&self) -> u32 {
+        self.begun_count.get() - self.active_count.get()
+    }
+
+    pub fn was_active_since(&self, ended_count: u32) -> bool {
+        self.begun_count.get() > ended_count
+    }
+}
+
+struct Process {
+    runtime: Runtime,
+    node: Arc<OnceLock<Node>>,
+    ended_disk_faults: u32,
+    ended_full_disks: u32,
+}
+
+/// A node and its host.
+pub struct Member {
+    /// The node's id.
+    pub id: NodeId,
+    /// The node's host, which is the way to inject faults.
+    pub host: Host,
+    pub(crate) config: NodeConfig,
+    process: RefCell<Option<Process>>,
+    /// All faults that are aimed at this node.
+    pub(crate) faults: FaultCounter,
+    /// Faults that keep the process from being restarted.
+    pub(crate) outages: FaultCounter,
+    /// Faults that delay the process's tasks or move its clock, so that it may miss deadlines.
+    pub(crate) stalls: FaultCounter,
+    /// I/O errors and rollbacks, after which the process may stop itself.
+    pub(crate) disk_faults: FaultCounter,
+    pub(crate) full_disks: FaultCounter,
+    /// Whether the disk may hold damaged or old data that the node has not noticed.
+    pub(crate) is_damaged: Cell<bool>,
+    /// Whether a drain was requested.
+    pub(crate) is_leaving: Cell<bool>,
+    /// Whether the node is never started again.
+    pub(crate) is_retired: Cell<bool>,
+}
+
+impl Member {
+    pub(crate) fn new(host: Host, config: NodeConfig) -> Self {
+        Self {
+            id: config.id,
+            host,
+            config,
+            process: RefCell::default(),
+            faults: FaultCounter::default(),
+            outages: FaultCounter::default(),
+            stalls: FaultCounter::default(),
+            disk_faults: FaultCounter::default(),
+            full_disks: FaultCounter::default(),
+            is_damaged: Cell::default(),
+            is_leaving: Cell::default(),
+            is_retired: Cell::default(),
+        }
+    }
+
+    /// Starts a process, always with the same configuration.
+    pub fn start(&self) {
+        tracing::info!(node = self.id, "starting a process");
+        let (runtime, node) = (self.host.start(), Arc::<OnceLock<Node>>::default());
+        runtime.spawn(run_process(runtime.clone(), self.config.clone(), node.clone()));
+        let (ended_disk_faults, ended_full_disks) =
+            (self.disk_faults.get_ended_count(), self.full_disks.get_ended_count());
+        self.process.replace(Some(Process { runtime, node, ended_disk_faults, ended_full_disks }));
+    }
+
+    /// Returns the node of the running process, once it has opened its directory.
+    pub fn get_node(&self) -> Option<Node> {
+        self.process.borrow().as_ref().filter(|_| self.host.is_running())?.node.get().cloned()
+    }
+
+    /// Returns whether the node can coordinate requests.
+    pub fn is_ready(&self) -> bool {
+        self.get_node().is_some_and(|node| node.is_ready())
+    }
+
+    /// Runs `request` in the node's process. The result is `None` if there is no process, if it stops first, or if the
+    /// request is dropped after `cancel_after`, as when its client disconnects.
+    pub async fn call<T, F>(&self, cancel_after: Duration, request: impl FnOnce(Node) -> F) -> Option<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let request = request(self.get_node()?);
+        let runtime = self.process.borrow().as_ref()?.runtime.clone();
+        self.host.run(async move { runtime.timeout_at(runtime.now() + cancel_after, request).await.ok() }).await?
+    }
+
+    /// Returns the reason with which the last process stopped itself, unless an injected fault explains it.
+    pub(crate) fn find_unexpected_exit(&self) -> Option<String> {
+        let Some(Exit::Aborted(reason)) = self.host.get_exit() else { return None };
+        let process = self.process.borrow();
+        let process = process.as_ref()?;
+        let is_expected = match reason.as_str() {
+            REMOVED_REASON => self.is_leaving.get(),
+            _ if self.is_damaged.get() || self.disk_faults.was_active_since(process.ended_disk_faults) => true,
+            _ => reason.starts_with(START_FAILURE_REASON) && self.full_disks.was_active_since(process.ended_full_disks),
+        };
+        (!is_expected).then_some(reason)
+    }
+}
+
+/// Does what the `node` command does, without HTTP.
+async fn run_process(runtime: Runtime, config: NodeConfig, slot: Arc<OnceLock<Node>>) {
+    let reason = match Node::start(runtime.clone(), config).await {
+        Ok(node) => {
+            let node = slot.get_or_init(|| node);
+            let reason = node.wait_until_stopped().await;
+            node.shutdown().await;
+            if reason == StopReason::Removed { REMOVED_REASON.to_owned() } else { format!("{reason:?}") }
+        }
+        Err(error) => format!("{START_FAILURE_REASON}: {error:#}"),
+    };
+    runtime.tasks.abort_process(&reason);
+}

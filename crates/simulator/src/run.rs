@@ -1,0 +1,111 @@
+//! One run: bootstrap, requests under faults, and the final checks.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_simulation::Simulation;
+
+use crate::collections::CollectionChurn;
+use crate::faults::FaultInjector;
+use crate::workload::Workload;
+use crate::{Client, Cluster, Scenario, Violation};
+
+const BOOTSTRAP_FAULT_DURATION: Duration = Duration::from_secs(2);
+/// The probability that a client disconnects right after sending a request.
+const CANCEL_PROBABILITY: f64 = 0.02;
+
+/// The result of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// The broken promises, in order of detection.
+    pub violations: Vec<Violation>,
+    /// The virtual duration.
+    pub duration: Duration,
+    /// The number of polls and blocking jobs.
+    pub step_count: u64,
+    /// A hash of every step, frame and disk write.
+    pub trace_hash: u64,
+}
+
+/// Runs the scenario of `seed`.
+///
+/// # Panics
+///
+/// Panics if a node does.
+pub fn run_seed(seed: u64) -> Report {
+    let simulation = Simulation::new(seed);
+    let scenario = Scenario::sample(&mut simulation.create_generator());
+    tracing::info!(seed, ?scenario);
+    let cluster = Cluster::new(simulation, scenario.founder_count, scenario.zone_count, scenario.tuning.clone());
+    if let Err(problem) = cluster.run(run_scenario(&cluster, &scenario)) {
+        cluster.report_violation("progress", format!("{problem}\n{}", cluster.describe()));
+    }
+    Report {
+        violations: cluster.list_violations(),
+        duration: cluster.simulation.get_elapsed(),
+        step_count: cluster.simulation.get_step_count(),
+        trace_hash: cluster.simulation.get_trace_hash(),
+    }
+}
+
+/// Fails with a description of the state in which the cluster stopped making progress.
+async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), String> {
+    let injector = FaultInjector::new(cluster, scenario);
+    let bootstrap_end = if scenario.has_bootstrap_faults { BOOTSTRAP_FAULT_DURATION } else { Duration::ZERO };
+    let (client, bootstrap_result) =
+        futures::join!(Client::create_collection(cluster, &scenario.collection), injector.run_until(bootstrap_end));
+    let client = bootstrap_result.and(client)?;
+    injector.allow_lasting_faults();
+    if scenario.expects_availability {
+        cluster.wait_until_healthy().await?;
+    }
+
+    let workload = Workload::new(&client, scenario);
+    let result = run_workload(&workload, &injector, scenario).await;
+    // A forced recovery may lose writes, so the history ends before it.
+    client.check_history();
+    if result.is_ok() && scenario.has_forced_recovery {
+        return workload.check_forced_recovery().await;
+    }
+    result
+}
+
+async fn run_workload(
+    workload: &Workload<'_>,
+    injector: &FaultInjector<'_>,
+    scenario: &Scenario,
+) -> Result<(), String> {
+    let cluster = workload.client.cluster;
+    let end = cluster.simulation.get_elapsed() + scenario.duration;
+    let is_running = || cluster.simulation.get_elapsed() < end;
+    let run_client = async |_| {
+        while is_running() {
+            workload.send_request().await;
+            // Bursts make requests race with each other.
+            cluster.sleep_millis(0..=if cluster.sample_event(0.3) { 1 } else { scenario.max_think_time_ms }).await;
+        }
+    };
+    let run_churn = async {
+        let mut churn = CollectionChurn::new(cluster, &scenario.collection);
+        while scenario.has_collection_churn && is_running() {
+            churn.run_cycle().await?;
+            cluster.sleep_millis(0..=1500).await;
+        }
+        Ok(())
+    };
+    workload.client.cancel_probability.set(CANCEL_PROBABILITY);
+    let clients = join_all((0..scenario.client_count).map(run_client));
+    let (_, churn_result, fault_result) = futures::join!(clients, run_churn, injector.run_until(end));
+    workload.client.cancel_probability.set(0.0);
+    tracing::info!("the faults have stopped");
+    fault_result.and(churn_result)?;
+
+    injector.finish_drains().await?;
+    workload.check_progress().await?;
+    if scenario.has_final_power_loss {
+        tracing::info!("all nodes lose power");
+        cluster.list_hosts().iter().for_each(|host| host.cut_power());
+        workload.check_progress().await?;
+    }
+    Ok(())
+}

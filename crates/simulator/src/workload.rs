@@ -1,0 +1,214 @@
+//! Random requests on a small set of keys, a few of which are far busier than the rest.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raftsearch_model::{
+    Change, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata, Operation, Predicate,
+    Result, Scalar, SearchRequest, Text, Token, WriteEffect, WriteOptions, WriteResult,
+};
+use raftsearch_simulation::Generator;
+use rand::Rng;
+use serde_json::json;
+
+use crate::scenario::choose;
+use crate::{Client, Member, Scenario};
+
+const WORDS: [&str; 8] = ["refund", "card", "login", "invoice", "delay", "reset", "parcel", "upgrade"];
+const STATUSES: [&str; 2] = ["open", "closed"];
+const MAX_WRITE_ATTEMPTS: usize = 3;
+
+/// What all clients know together.
+pub(crate) struct Workload<'a> {
+    pub client: &'a Client<'a>,
+    pub keys: Vec<DocumentKey>,
+    expects_availability: bool,
+    generator: RefCell<Generator>,
+    write_count: Cell<u64>,
+    /// The last acknowledged version of each key, or 0 after a delete.
+    versions: RefCell<BTreeMap<DocumentKey, LogIndex>>,
+    /// In order of acknowledgement.
+    tokens: RefCell<Vec<Token>>,
+}
+
+/// Returns an index below `count`. Low ones are far more likely.
+fn sample_skewed_index(generator: &mut Generator, count: usize) -> usize {
+    (generator.random::<f64>().powi(2) * count as f64) as usize
+}
+
+fn sample_text(generator: &mut Generator, max_word_count: usize) -> String {
+    let word_count = generator.random_range(1..=max_word_count);
+    (0..word_count).map(|_| WORDS[sample_skewed_index(generator, WORDS.len())]).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns a vector of small non-zero integers, so that scores often tie.
+fn sample_vector(generator: &mut Generator, dimensions: u32) -> Vec<f32> {
+    (0..dimensions).map(|_| choose(generator, &[-2.0, -1.0, 1.0, 2.0, 3.0])).collect()
+}
+
+fn sample_filter(generator: &mut Generator) -> Filter {
+    let (key, predicate) = match generator.random() {
+        true => ("status", Predicate::In(vec![Scalar::String(choose(generator, &STATUSES).to_owned())])),
+        false => ("priority", Predicate::GreaterOrEqual(Scalar::Integer(generator.random_range(1..4)))),
+    };
+    let condition = Filter::Condition { key: key.to_owned(), predicate };
+    if generator.random_bool(0.2) { Filter::Not(Box::new(condition)) } else { condition }
+}
+
+impl<'a> Workload<'a> {
+    pub fn new(client: &'a Client<'a>, scenario: &Scenario) -> Self {
+        let Scenario { key_count, expects_availability, .. } = *scenario;
+        let tenants = if client.settings.multi_tenant { &["acme", "acme", "globex"][..] } else { &[""] };
+        let keys =
+            (0..key_count).zip(tenants.iter().cycle()).map(|(id, &tenant)| DocumentKey::new(tenant, id.to_string()));
+        let generator = RefCell::new(client.cluster.simulation.create_generator());
+        let (write_count, versions, tokens) = Default::default();
+        Self { client, keys: keys.collect(), expects_availability, generator, write_count, versions, tokens }
+    }
+
+    fn choose_key(&self, generator: &mut Generator) -> DocumentKey {
+        self.keys[sample_skewed_index(generator, self.keys.len())].clone()
+    }
+
+    /// Returns content whose metadata field `write` is unique.
+    pub fn create_content(&self) -> Content {
+        let generator = &mut *self.generator.borrow_mut();
+        self.write_count.update(|count| count + 1);
+        let metadata = json!({
+            "write": self.write_count.get(),
+            "status": choose(generator, &STATUSES),
+            "priority": generator.random_range(0..4),
+        });
+        let text = match generator.random_range(0..10) {
+            0 => None,
+            1 => {
+                Some(Text::Fields(["body", "subject"].map(|name| (name.to_owned(), sample_text(generator, 3))).into()))
+            }
+            _ => Some(Text::Plain(sample_text(generator, 6))),
+        };
+        let vector = generator.random_bool(0.9).then(|| sample_vector(generator, self.client.settings.dimensions));
+        Content { text, vector, metadata: Metadata::from_object(metadata.as_object().expect("it is an object")) }
+    }
+
+    fn create_operation(&self) -> Operation {
+        let content = self.create_content();
+        let generator = &mut *self.generator.borrow_mut();
+        let key = self.choose_key(generator);
+        let change = match generator.random_range(0..20) {
+            0..4 => Change::Delete,
+            4..7 => Change::Patch(Content { text: None, vector: None, ..content }),
+            7 if content.text.is_some() && content.vector.is_some() => Change::Patch(content),
+            _ => Change::Put(content),
+        };
+        let if_version = generator.random_bool(0.15).then(|| self.versions.borrow().get(&key).copied().unwrap_or(0));
+        Operation { key, change, if_version }
+    }
+
+    pub fn create_search(&self) -> SearchRequest {
+        let generator = &mut *self.generator.borrow_mut();
+        let (has_text, has_vector) = choose(generator, &[(true, false), (false, true), (true, true)]);
+        let token_count = choose(generator, &[0, 0, 1, 4]);
+        let (limit, offset) = choose(generator, &[(1, 0), (3, 0), (3, 2), (10, 0), (100, 0)]);
+        let levels = [Consistency::Validated, Consistency::Validated, Consistency::Linearizable, Consistency::Local];
+        SearchRequest {
+            tenant: self.choose_key(generator).tenant,
+            text: has_text.then(|| sample_text(generator, 3)),
+            vector: has_vector.then(|| sample_vector(generator, self.client.settings.dimensions)),
+            filter: generator.random_bool(0.3).then(|| sample_filter(generator)),
+            limit,
+            offset,
+            rank_window: limit + offset + choose(generator, &[0, 2, 50]),
+            exact: generator.random_bool(0.7),
+            tokens: self.tokens.borrow().iter().rev().take(token_count).copied().collect(),
+            allow_partial: generator.random_bool(0.3),
+            consistency: choose(generator, &levels),
+            ..SearchRequest::default()
+        }
+    }
+
+    /// Notes the acknowledged writes, and returns whether any outcome is unknown.
+    fn note_results(&self, operations: &[Operation], results: &[Result<WriteResult>]) -> bool {
+        for (operation, result) in operations.iter().zip(results) {
+            if let Ok(WriteResult { token, effect }) = result {
+                let exists = matches!(effect, WriteEffect::Created | WriteEffect::Updated);
+                self.versions.borrow_mut().insert(operation.key.clone(), if exists { token.index } else { 0 });
+                self.tokens.borrow_mut().push(*token);
+            }
+        }
+        results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown))
+    }
+
+    /// Sends a write, and returns the errors of its first attempt. One with an idempotency key is repeated through other
+    /// nodes while its outcome is unknown, and sometimes although it is known.
+    async fn send_write(&self, member: &Member, timeout: Duration, is_bulk: bool) -> Vec<Error> {
+        let cluster = self.client.cluster;
+        let operation_count = if is_bulk { self.generator.borrow_mut().random_range(1..=8) } else { 1 };
+        let operations: Vec<_> = (0..operation_count).map(|_| self.create_operation()).collect();
+        let idempotency_key = cluster.sample_event(0.5).then(|| format!("request-{}", self.write_count.get()));
+        let options = WriteOptions { timeout, idempotency_key };
+        let (mut member, mut first_errors) = (cluster.get_member(member.id), None);
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let results = match is_bulk {
+                true => self.client.write_bulk(&member, operations.clone(), options.clone()).await,
+                false => {
+                    self.client.write(&member, operations[0].clone(), options.clone()).await.map(|one| Ok(vec![one]))
+                }
+            };
+            let results = results.map(|results| results.unwrap_or_else(|error| vec![Err(error)]));
+            let is_unknown = results.as_ref().is_none_or(|results| self.note_results(&operations, results));
+            first_errors.get_or_insert_with(|| results.into_iter().flatten().filter_map(Result::err).collect());
+            if options.idempotency_key.is_none() || !(is_unknown || cluster.sample_event(0.05)) {
+                break;
+            }
+            member = cluster.choose_member();
+        }
+        first_errors.unwrap_or_default()
+    }
+
+    /// Returns `default` if the request must succeed, and otherwise a timeout that faults often exceed.
+    fn choose_timeout(&self, default: Duration) -> Duration {
+        let timeout_ms = choose(&mut self.generator.borrow_mut(), &[30, 100, 100, 300, 1500]);
+        if self.expects_availability { default } else { Duration::from_millis(timeout_ms) }
+    }
+
+    /// Sends one random request through `member`, and returns its errors.
+    async fn send_random_request(&self, member: &Member) -> Vec<Error> {
+        let timeout = self.choose_timeout(WriteOptions::default().timeout);
+        let kind = self.generator.borrow_mut().random_range(0..100);
+        let error = match kind {
+            0..48 => return self.send_write(member, timeout, kind >= 40).await,
+            48..58 => {
+                let key = self.choose_key(&mut self.generator.borrow_mut());
+                self.client.get_document(member, key, timeout).await.and_then(Result::err)
+            }
+            58..60 => {
+                drop(self.client.get_shards(member).await);
+                None
+            }
+            _ => {
+                let mut request = self.create_search();
+                request.timeout = self.choose_timeout(request.timeout);
+                request.allow_partial &= !self.expects_availability;
+                self.client.search(member, request).await.and_then(Result::err)
+            }
+        };
+        Vec::from_iter(error)
+    }
+
+    /// Sends one random request through a random node, and checks its success if the scenario expects availability.
+    pub async fn send_request(&self) {
+        use ErrorCode::{DiskFull, NoQuorum, OutcomeUnknown, ShardsUnreachable, TokenNotReached};
+        let cluster = self.client.cluster;
+        let (member, start) = (cluster.choose_member(), cluster.simulation.get_elapsed());
+        let (was_ready, ended_faults) = (member.is_ready(), member.faults.get_ended_count());
+        let errors = self.send_random_request(&member).await;
+        let is_well = was_ready && !member.faults.was_active_since(ended_faults) && !member.is_leaving.get();
+        let is_outage = |error: &&Error| {
+            matches!(error.code, NoQuorum | ShardsUnreachable | TokenNotReached | OutcomeUnknown | DiskFull)
+        };
+        if let Some(error) = errors.iter().find(is_outage).filter(|_| self.expects_availability && is_well) {
+            cluster.report_violation("availability", format!("{error} (sent to node {} at {start:?})", member.id));
+        }
+    }
+}

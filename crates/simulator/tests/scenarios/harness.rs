@@ -1,0 +1,122 @@
+//! The set-up and the requests that the scenarios share.
+
+use std::ops::{Deref, Range};
+use std::rc::Rc;
+use std::time::Duration;
+
+use raftsearch_model::{
+    Change, CollectionRequest, Consistency, Content, DocumentKey, Hit, Metadata, Operation, SearchRequest, Text, Token,
+    WriteOptions,
+};
+use raftsearch_node::Tuning;
+use raftsearch_simulation::{Simulation, initialize_logging};
+use raftsearch_simulator::{Client, Cluster, Counters, Member};
+use serde_json::json;
+
+/// A client of a converged cluster of 3 nodes.
+pub struct Harness<'a> {
+    client: Client<'a>,
+    counters: &'a Counters,
+}
+
+impl<'a> Deref for Harness<'a> {
+    type Target = Client<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.client
+    }
+}
+
+/// Runs `scenario` once for each of `seeds`, on a collection of `shard_count` shards with `replica_count` replicas.
+pub fn run_scenario(seeds: Range<u64>, (shard_count, replica_count): (u32, u32), scenario: impl AsyncFn(&Harness)) {
+    initialize_logging();
+    for seed in seeds {
+        let counters = Counters::default();
+        let _recorder = metrics::set_default_local_recorder(&counters);
+        let cluster = Cluster::new(Simulation::new(seed), 3, 0, Tuning::create_for_simulation());
+        cluster.run(async {
+            let (shards, replicas) = (Some(shard_count), Some(replica_count));
+            let request = CollectionRequest { shards, replicas, ..CollectionRequest::new(2) };
+            let client = Client::create_collection(&cluster, &request).await.unwrap();
+            let harness = Harness { client, counters: &counters };
+            harness.converge().await;
+            scenario(&harness).await;
+            harness.converge().await;
+            harness.check_history();
+        });
+        assert_eq!(cluster.list_violations(), []);
+    }
+}
+
+pub fn create_key(id: usize) -> DocumentKey {
+    DocumentKey::new("", format!("{id:03}"))
+}
+
+/// Returns a put of a ticket whose text, vector and metadata all show `status`, which is "open" or "closed".
+pub fn create_put(id: usize, status: &str) -> Operation {
+    let content = Content {
+        text: Some(Text::Plain(format!("ticket {status}"))),
+        vector: Some(vec![1.0, if status == "open" { 1.0 } else { -1.0 }]),
+        metadata: Metadata::from_object(json!({"status": status}).as_object().unwrap()),
+    };
+    Operation { key: create_key(id), change: Change::Put(content), if_version: None }
+}
+
+pub fn create_delete(id: usize) -> Operation {
+    Operation { key: create_key(id), change: Change::Delete, if_version: None }
+}
+
+/// Returns a search that finds every ticket.
+pub fn create_search(consistency: Consistency) -> SearchRequest {
+    SearchRequest { text: Some("ticket".into()), limit: 1000, rank_window: 1000, consistency, ..Default::default() }
+}
+
+pub fn list_ids(hits: &[Hit]) -> Vec<usize> {
+    hits.iter().map(|hit| hit.document.key.id.parse().unwrap()).collect()
+}
+
+impl Harness<'_> {
+    pub async fn converge(&self) {
+        if let Err(problem) = self.wait_until_converged().await {
+            panic!("{problem}\n{}", self.cluster.describe());
+        }
+    }
+
+    pub async fn sleep_millis(&self, milliseconds: u64) {
+        self.cluster.simulation.sleep(Duration::from_millis(milliseconds)).await;
+    }
+
+    /// Returns the sum of the counters whose names start with `prefix`.
+    pub fn get_counter(&self, prefix: &str) -> u64 {
+        self.counters.get_values().iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value).sum()
+    }
+
+    /// Returns the leader of shard 0 and the two other nodes.
+    pub async fn list_roles(&self) -> [Rc<Member>; 3] {
+        let find_leader = async || self.get_shards(&self.cluster.get_member(1)).await?[0].leader.ok_or("none".into());
+        let leader = self.cluster.wait_until(Duration::from_secs(1), find_leader).await.unwrap();
+        [0, 1, 2].map(|offset| self.cluster.get_member((leader + offset - 1) % 3 + 1))
+    }
+
+    /// Commits each of `operations` through `member`, and returns the last token.
+    pub async fn commit(&self, member: &Member, operations: impl IntoIterator<Item = Operation>) -> Token {
+        let mut token = None;
+        for operation in operations {
+            token = Some(self.write(member, operation, WriteOptions::default()).await.unwrap().unwrap().token);
+        }
+        token.unwrap()
+    }
+
+    pub async fn find_hits(&self, member: &Member, request: SearchRequest) -> Vec<Hit> {
+        self.search(member, request).await.unwrap().unwrap().hits
+    }
+
+    /// Waits for convergence, and asserts that each node's own replicas hold exactly the tickets `expected_ids`.
+    pub async fn assert_tickets(&self, expected_ids: Range<usize>) {
+        self.converge().await;
+        for member in self.cluster.list_members() {
+            let hits = self.find_hits(&member, create_search(Consistency::Local)).await;
+            assert_eq!(list_ids(&hits), Vec::from_iter(expected_ids.clone()), "node {}", member.id);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Scenarios written by hand, most of them after faults that users of other systems have reported.
+//!
+//! Besides its own assertions, each one ends with convergence, equal digests and a check of its whole history.
+
+mod durability;
+mod harness;
+mod ranking;
+mod visibility;

@@ -1,0 +1,57 @@
+//! Every replica gives the same ranking.
+
+use std::time::Duration;
+
+use raftsearch_model::{Consistency, Hit, SearchRequest, Token};
+use raftsearch_runtime::Pool;
+
+use crate::harness::*;
+
+/// Returns the hits of a hybrid search, after asserting that every node's own replicas give the same ones.
+async fn find_hits_on_every_replica(harness: &Harness<'_>, token: Token) -> Vec<Hit> {
+    // Every replica has applied the write by then, so no node turns to another.
+    harness.sleep_millis(200).await;
+    let request = SearchRequest {
+        text: Some("ticket closed".into()),
+        vector: Some(vec![1.0, 0.0]),
+        tokens: vec![token],
+        ..create_search(Consistency::Local)
+    };
+    let hits = harness.find_hits(&harness.cluster.get_member(1), request.clone()).await;
+    for node in [2, 3] {
+        assert_eq!(harness.find_hits(&harness.cluster.get_member(node), request.clone()).await, hits);
+    }
+    hits
+}
+
+/// <https://github.com/elastic/elasticsearch/issues/90967>
+#[test]
+fn scores_are_equal_whether_or_not_a_replica_has_merged() {
+    run_scenario(0..3, (1, 3), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        harness.commit(&leader, (0..20).map(|id| create_put(id, "open"))).await;
+        let stall = Duration::from_secs(3);
+        follower.host.set_pool_latency(Pool::Background, stall..=stall);
+        let token = harness.commit(&leader, (0..15).map(|index| create_put(index % 5, "closed"))).await;
+        let hits = find_hits_on_every_replica(harness, token).await;
+        assert!(hits[0].keyword_score > hits[19].keyword_score);
+
+        follower.host.set_pool_latency(Pool::Background, Duration::ZERO..=Duration::ZERO);
+        harness.cluster.simulation.sleep(stall).await;
+        assert_eq!(find_hits_on_every_replica(harness, token).await, hits);
+    });
+}
+
+/// <https://github.com/elastic/elasticsearch/issues/101232>
+#[test]
+fn tied_hits_are_ordered_by_id_on_every_replica_and_after_a_restart() {
+    run_scenario(0..3, (3, 3), async |harness| {
+        let puts = (0..40).map(|index| create_put(index * 17 % 40, "open"));
+        let token = harness.commit(&harness.cluster.get_member(1), puts).await;
+        let hits = find_hits_on_every_replica(harness, token).await;
+        assert_eq!(list_ids(&hits), Vec::from_iter(0..40));
+        harness.cluster.list_hosts().iter().for_each(|host| host.kill());
+        harness.converge().await;
+        assert_eq!(find_hits_on_every_replica(harness, token).await, hits);
+    });
+}

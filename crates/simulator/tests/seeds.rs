@@ -1,0 +1,33 @@
+//! A fixed set of seeds. The `raftsearch-simulator` binary runs any other.
+
+use std::ops::Range;
+
+use raftsearch_simulation::initialize_logging;
+use raftsearch_simulator::run_seed;
+
+fn check_seeds(seeds: Range<u64>) {
+    initialize_logging();
+    for seed in seeds {
+        let violations: Vec<_> = run_seed(seed).violations.iter().map(ToString::to_string).collect();
+        assert!(violations.is_empty(), "seed {seed}: {}", violations.join("\n"));
+    }
+}
+
+#[test]
+fn seeds_0_to_39_keep_every_promise() {
+    check_seeds(0..40);
+}
+
+#[test]
+fn seeds_40_to_79_keep_every_promise() {
+    check_seeds(40..80);
+}
+
+#[test]
+fn two_runs_of_a_seed_are_identical() {
+    let reports: Vec<_> = (0..4).map(run_seed).collect();
+    // Another thread has other addresses, thread-local values and hash keys.
+    let repeated: Vec<_> = std::thread::spawn(|| (0..4).map(run_seed).collect()).join().unwrap();
+    assert_eq!(reports, repeated);
+    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}
