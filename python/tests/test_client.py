@@ -55,6 +55,32 @@ def test_bulk_splits_requests_and_reports_failed_lines(client: Client, name: str
     assert len(session.search("ticket", limit=100).hits) == 59
 
 
+def test_search_options_and_data_calls(client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=3, multi_tenant=True, field_weights={"subject": 2})
+    client.set_alias(f"{name}-alias", name)
+    assert client.list_aliases()[f"{name}-alias"] == name
+    session = client.open_collection(f"{name}-alias").start_session()
+    session.write_bulk(
+        BulkLine(id=str(n), tenant="acme", text={"subject": "late refund"}, metadata={"n": n % 2}) for n in range(5)
+    )
+    result = session.search(
+        "refu", tenant="acme", prefix=True, highlight=True, facets=["n"], sort=[{"n": "desc"}], limit=1
+    )
+    assert (result.hits[0].id, result.hits[0].highlights) == ("1", {"subject": ["late <em>refund</em>"]})
+    assert result.facets == {"n": [{"value": 0, "count": 3}, {"value": 1, "count": 2}]}
+    last_page = session.scroll(tenant="acme", search_after=session.scroll(tenant="acme", limit=4).cursor)
+    assert (session.get_many(["absent", "4"], tenant="acme"), last_page.cursor) == ([None, *last_page.documents], None)
+    assert session.list_tenants() == {"acme": 5}
+
+    old_tokens = session.tokens
+    assert session.delete_by_query(tenant="acme", filter={"n": 1}) == 2
+    assert session.tokens != old_tokens and len(session.tokens) == 3
+    assert sorted(session.start_session(session.tokens + old_tokens).tokens) == sorted(session.tokens)
+    assert (session.count(tenant="acme"), session.delete_tenant("acme")) == (3, 3)
+    session.purge()
+    client.remove_alias(f"{name}-alias")
+
+
 async def test_async_session_reads_its_concurrent_writes(cluster: LocalCluster, name: str) -> None:
     async with AsyncClient(cluster.urls, retry_timeout=60) as client:
         await client.create_collection(name, 2, shards=3)

@@ -3,6 +3,7 @@
 mod connection;
 mod credentials;
 mod demo;
+mod export;
 mod import;
 mod local_cluster;
 mod node;
@@ -49,6 +50,8 @@ enum Command {
     Bench(Box<raftsearch_bench::Arguments>),
     /// Load a JSON Lines or CSV file, which may be gzipped, into a collection.
     Import(import::Arguments),
+    /// Write a collection's documents as JSON Lines, which `import` reads.
+    Export(export::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -72,6 +75,7 @@ fn run_command() -> Result<()> {
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),
+        Command::Export(arguments) => run_async(export::run(arguments)),
         Command::Import(arguments) => run_async(import::run(arguments)),
     }
 }

@@ -7,7 +7,7 @@ use raftsearch_model::{SearchRequest, json};
 use serde_json::{Map, Value};
 
 use crate::connection::{ConnectionArguments, INTERACTIVE_RETRY_TIMEOUT};
-use crate::output::{format_hits, print_line};
+use crate::output::{format_hits, format_table, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,6 +59,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         print_line(format_hits(&response.hits))?;
     }
     print_line(format_args!("{} hits in {elapsed:.1?}", response.hits.len()))?;
+    if let Some(total) = response.total_hits {
+        print_line(format_args!("{total} documents match"))?;
+    }
+    for facet in response.facets.iter().filter(|facet| !facet.counts.is_empty()) {
+        let rows =
+            facet.counts.iter().map(|(value, count)| [json::format_scalar(value).to_string(), count.to_string()]);
+        print_line(format_args!("\n{}", format_table([&facet.key, "COUNT"], rows)))?;
+    }
     if !response.unreachable_shards.is_empty() {
         eprintln!("warning: the result is partial; the unreachable shards are {:?}", response.unreachable_shards);
     }

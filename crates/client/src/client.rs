@@ -1,12 +1,15 @@
 //! Calls that concern the cluster and whole collections.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
-use raftsearch_model::json::{self, ClusterJson, CollectionJson, CollectionListJson, ShardListJson, SuccessJson};
+use raftsearch_model::json::{
+    self, AliasJson, AliasListJson, ClusterJson, CollectionJson, CollectionListJson, ShardListJson, SuccessJson,
+};
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
     ShardStatus,
@@ -93,6 +96,22 @@ impl Client {
     pub async fn get_shards(&self, name: &str, with_digest: bool) -> Result<Vec<ShardStatus>> {
         let target = format!("{}/shards?digest={with_digest}", format_collection_path(name));
         Ok(self.get::<ShardListJson>(target).await?.shards)
+    }
+
+    /// Creates the alias `alias`, or moves it to `collection` atomically.
+    pub async fn set_alias(&self, alias: &str, collection: &str) -> Result<()> {
+        let body = json::encode(&AliasJson { collection: collection.to_owned() });
+        self.call::<SuccessJson>(Method::PUT, format!("/v1/aliases/{}", escape(alias)), body).await.map(drop)
+    }
+
+    /// Returns the collection of each alias.
+    pub async fn list_aliases(&self) -> Result<BTreeMap<String, String>> {
+        Ok(self.get::<AliasListJson>("/v1/aliases".to_owned()).await?.aliases)
+    }
+
+    /// Removes an alias. Its collection stays.
+    pub async fn remove_alias(&self, alias: &str) -> Result<()> {
+        self.delete(format!("/v1/aliases/{}", escape(alias))).await
     }
 
     /// Returns the members of the cluster.

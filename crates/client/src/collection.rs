@@ -22,8 +22,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A handle for the documents of a collection. Cloning is cheap, and clones of a session share its tokens.
 #[derive(Clone)]
 pub struct Collection {
-    transport: Arc<Transport>,
-    path: String,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) path: String,
     /// The newest token of each shard, if this handle is a session.
     session_tokens: Option<Arc<Mutex<BTreeMap<ShardId, Token>>>>,
 }

@@ -25,6 +25,7 @@ mod collection;
 mod connector;
 mod error;
 mod retry;
+mod selection;
 mod transport;
 
 pub use client::{Client, ClientOptions};
@@ -32,3 +33,4 @@ pub use collection::Collection;
 pub use connector::{Connector, create_connector};
 pub use error::{ClientError, Result};
 pub use raftsearch_model as model;
+pub use selection::ScrollPage;

@@ -1,9 +1,10 @@
 """The calls of the HTTP API, written once for the synchronous and the asynchronous client."""
 
+import base64
 import copy
 import threading
 import uuid
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, Self, Unpack
 from urllib.parse import quote
 
@@ -17,8 +18,11 @@ from ._types import (
     Document,
     Hit,
     Json,
+    ScrollOptions,
+    ScrollPage,
     SearchOptions,
     SearchResult,
+    Selection,
     Text,
     Vector,
     WriteOptions,
@@ -29,6 +33,8 @@ from ._types import (
 _ADMINISTRATION_TIMEOUT = 60.0
 _DEFAULT_TIMEOUT_MS = 5000
 _SEARCH_TIMEOUT_MS = 1000
+_DELETION_TIMEOUT_MS = 60_000
+_TOKEN_CHECKSUM_BYTES = 4
 _BULK_REQUEST_BYTES = 4 << 20
 
 
@@ -59,10 +65,13 @@ class ClusterCalls:
         replicas: int | None = None,
         multi_tenant: bool = False,
         analyzer: str = "standard",
+        field_weights: Mapping[str, float] | None = None,
     ) -> Call[CollectionInfo]:
         """Create a collection. Repeating it with equal settings succeeds."""
         settings = {"dimensions": dimensions, "metric": metric, "shards": shards, "replicas": replicas}
-        body = encode_json(settings | {"multi_tenant": multi_tenant, "analyzer": analyzer})
+        body = encode_json(
+            settings | {"multi_tenant": multi_tenant, "analyzer": analyzer, "field_weights": field_weights or {}}
+        )
         return parse_result(CollectionInfo, (yield from self._send("PUT", _format_collection_path(name), body)))
 
     def _get_collection(self, name: str) -> Call[CollectionInfo]:
@@ -81,25 +90,53 @@ class ClusterCalls:
         """Return the leader and the replicas of each shard of a collection."""
         return list((yield from self._send("GET", f"{_format_collection_path(name)}/shards", digest=digest))["shards"])
 
+    def _set_alias(self, alias: str, collection: str) -> Call[None]:
+        """Create an alias, or move it to another collection atomically."""
+        yield from self._send("PUT", f"/v1/aliases/{_escape(alias)}", encode_json({"collection": collection}))
+
+    def _list_aliases(self) -> Call[dict[str, str]]:
+        """Return the collection of each alias."""
+        return dict((yield from self._send("GET", "/v1/aliases"))["aliases"])
+
+    def _remove_alias(self, alias: str) -> Call[None]:
+        """Remove an alias. Its collection stays."""
+        yield from self._send("DELETE", f"/v1/aliases/{_escape(alias)}")
+
     def _get_nodes(self) -> Call[list[Json]]:
         """Return the id, zone and state of each node."""
         return list((yield from self._send("GET", "/v1/cluster"))["nodes"])
 
 
+def _parse_token(token: str) -> tuple[int, int]:
+    """Return the shard and the log index of a token, whose fields after the format version are LEB128 integers."""
+    numbers, number, shift = [], 0, 0
+    for byte in base64.urlsafe_b64decode(token + "==")[1:-_TOKEN_CHECKSUM_BYTES]:
+        number, shift = number | (byte & 0x7F) << shift, shift + 7
+        if byte < 0x80:
+            numbers.append(number)
+            number, shift = 0, 0
+    _collection, shard, index = numbers
+    return shard, index
+
+
 class _SessionTokens:
-    """The newest write of each shard."""
+    """The newest token of each shard."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._writes: dict[int, WriteResult] = {}
+        self._newest: dict[int, tuple[int, str]] = {}
 
-    def add_write(self, write: WriteResult) -> None:
+    def add_token(self, token: str, shard: int, index: int) -> None:
         with self._lock:
-            self._writes[write.shard] = max(self._writes.get(write.shard, write), write, key=lambda item: item.version)
+            self._newest[shard] = max(self._newest.get(shard, (0, "")), (index, token))
+
+    def add_tokens(self, tokens: Iterable[str]) -> None:
+        for token in tokens:
+            self.add_token(token, *_parse_token(token))
 
     def list_tokens(self) -> list[str]:
         with self._lock:
-            return [write.token for write in self._writes.values()]
+            return [token for _, token in self._newest.values()]
 
 
 class CollectionCalls:
@@ -111,15 +148,16 @@ class CollectionCalls:
         self._path = _format_collection_path(name)
         self._session: _SessionTokens | None = None
 
-    def start_session(self) -> Self:
-        """Return a new session: a handle whose searches reflect all writes that were made through it."""
+    def start_session(self, tokens: Iterable[str] = ()) -> Self:
+        """Return a new session: a handle whose searches reflect its own writes and those of `tokens`."""
         session = copy.copy(self)
         session._session = _SessionTokens()
+        session._session.add_tokens(tokens)
         return session
 
     @property
     def tokens(self) -> list[str]:
-        """The session's newest token of each shard. Another process can pass them to a search."""
+        """The session's newest token of each shard. Another process can start a session with them."""
         return self._session.list_tokens() if self._session else []
 
     def _put(
@@ -190,12 +228,57 @@ class CollectionCalls:
         body = yield from self._query("search", {"text": text, "vector": vector, **options}, _SEARCH_TIMEOUT_MS)
         return parse_result(SearchResult, body | {"hits": [parse_result(Hit, hit) for hit in body["hits"]]})
 
+    def _get_many(self, ids: Sequence[str], *, tenant: str | None = None) -> Call[list[Document | None]]:
+        """Return the document of each of up to 10,000 `ids`, in order, or None where it does not exist."""
+        body = yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, encode_json({"tenant": tenant, "ids": ids}))
+        return [document and parse_result(Document, document) for document in body["documents"]]
+
+    def _count(self, text: str | None = None, **selection: Unpack[Selection]) -> Call[int]:
+        """Count the documents that match `text` and the filter."""
+        return int((yield from self._query("count", {"text": text, **selection}, _DEFAULT_TIMEOUT_MS))["count"])
+
+    def _scroll(self, text: str | None = None, **options: Unpack[ScrollOptions]) -> Call[ScrollPage]:
+        """Return one page of the documents that match `text` and the filter."""
+        body = yield from self._query("scroll", {"text": text, **options}, _DEFAULT_TIMEOUT_MS)
+        return ScrollPage([parse_result(Document, document) for document in body["documents"]], body["cursor"])
+
+    def _delete_by_query(self, text: str | None = None, **selection: Unpack[Selection]) -> Call[int]:
+        """Delete the documents that match `text` and the filter, and return how many the last attempt deleted."""
+        return self._record_deletion(self._query("delete_by_query", {"text": text, **selection}, _DELETION_TIMEOUT_MS))
+
+    def _delete_tenant(self, tenant: str) -> Call[int]:
+        """Delete all documents of `tenant`, and return how many the last attempt deleted."""
+        return self._record_deletion(self._send("DELETE", f"tenants/{_escape(tenant)}", _DELETION_TIMEOUT_MS))
+
+    def _list_tenants(self) -> Call[dict[str, int]]:
+        """Return the document count of each tenant that has documents."""
+        counts, after = {}, ""
+        while after is not None:
+            body = yield from self._send("GET", "tenants", _DEFAULT_TIMEOUT_MS, after=after)
+            counts.update({item["tenant"]: item["document_count"] for item in body["tenants"]})
+            after = body["next"]
+        return counts
+
+    def _purge(self, *, timeout_ms: int = _DELETION_TIMEOUT_MS) -> Call[None]:
+        """Remove deleted and replaced documents from the disks of all nodes."""
+        yield from self._send("POST", "purge", timeout_ms, timeout_ms=timeout_ms)
+
+    def _record_deletion(self, call: Call[Json]) -> Call[int]:
+        body = yield from call
+        if self._session:
+            self._session.add_tokens(body["tokens"])
+        return int(body["deleted"])
+
+    def _send(self, method: str, route: str, timeout_ms: int, body: bytes = b"", /, **parameters: object) -> Call[Json]:
+        return self._cluster.send_idempotent(
+            Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters)
+        )
+
     def _query(self, route: str, body: Json, default_timeout_ms: int) -> Call[Json]:
-        """Send a read-only POST that carries the session's tokens."""
+        """Send a selection with the session's tokens."""
         tokens = [*body.get("tokens", ()), *self.tokens]
-        timeout = body.get("timeout_ms", default_timeout_ms) / 1000
-        request = Request("POST", f"{self._path}/{route}", timeout, encode_json(body | {"tokens": tokens}))
-        return self._cluster.send_idempotent(request)
+        timeout_ms = body.get("timeout_ms", default_timeout_ms)
+        return self._send("POST", route, timeout_ms, encode_json(body | {"tokens": tokens}))
 
     def _write(self, method: str, id: str, body: bytes, options: WriteOptions) -> Call[WriteResult]:
         parameters: Json = dict(options)
@@ -210,7 +293,7 @@ class CollectionCalls:
 
     def _record_outcome(self, outcome: Outcome) -> None:
         if self._session and isinstance(outcome, WriteResult):
-            self._session.add_write(outcome)
+            self._session.add_token(outcome.token, outcome.shard, outcome.version)
 
     def _format_path(self, id: str) -> str:
         if not isinstance(id, str) or not id:

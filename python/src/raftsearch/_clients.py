@@ -111,6 +111,13 @@ class Collection(CollectionCalls):
     get = _make_blocking(CollectionCalls._get)
     write_bulk = _make_blocking(CollectionCalls._write_bulk)
     search = _make_blocking(CollectionCalls._search)
+    get_many = _make_blocking(CollectionCalls._get_many)
+    count = _make_blocking(CollectionCalls._count)
+    scroll = _make_blocking(CollectionCalls._scroll)
+    delete_by_query = _make_blocking(CollectionCalls._delete_by_query)
+    delete_tenant = _make_blocking(CollectionCalls._delete_tenant)
+    list_tenants = _make_blocking(CollectionCalls._list_tenants)
+    purge = _make_blocking(CollectionCalls._purge)
 
 
 class Client(_ClientBase):
@@ -129,6 +136,9 @@ class Client(_ClientBase):
     drop_collection = _make_blocking(ClusterCalls._drop_collection)
     get_shards = _make_blocking(ClusterCalls._get_shards)
     get_nodes = _make_blocking(ClusterCalls._get_nodes)
+    set_alias = _make_blocking(ClusterCalls._set_alias)
+    list_aliases = _make_blocking(ClusterCalls._list_aliases)
+    remove_alias = _make_blocking(ClusterCalls._remove_alias)
 
     def close(self) -> None:
         """Close all connections."""
@@ -154,6 +164,13 @@ class AsyncCollection(CollectionCalls):
     get = _make_async(CollectionCalls._get)
     write_bulk = _make_async(CollectionCalls._write_bulk)
     search = _make_async(CollectionCalls._search)
+    get_many = _make_async(CollectionCalls._get_many)
+    count = _make_async(CollectionCalls._count)
+    scroll = _make_async(CollectionCalls._scroll)
+    delete_by_query = _make_async(CollectionCalls._delete_by_query)
+    delete_tenant = _make_async(CollectionCalls._delete_tenant)
+    list_tenants = _make_async(CollectionCalls._list_tenants)
+    purge = _make_async(CollectionCalls._purge)
 
 
 class AsyncClient(_ClientBase):
@@ -172,6 +189,9 @@ class AsyncClient(_ClientBase):
     drop_collection = _make_async(ClusterCalls._drop_collection)
     get_shards = _make_async(ClusterCalls._get_shards)
     get_nodes = _make_async(ClusterCalls._get_nodes)
+    set_alias = _make_async(ClusterCalls._set_alias)
+    list_aliases = _make_async(ClusterCalls._list_aliases)
+    remove_alias = _make_async(ClusterCalls._remove_alias)
 
     async def aclose(self) -> None:
         """Close all connections."""

@@ -47,21 +47,44 @@ class BulkLine(TypedDict, total=False):
     if_version: int | None
 
 
-class SearchOptions(TypedDict, total=False):
-    """The keyword arguments of a search, which are the fields of the HTTP request."""
+class Selection(TypedDict, total=False):
+    """The keyword arguments that select documents in a search, count, scroll or deletion."""
 
     tenant: str | None
     filter: Mapping[str, Any] | None
+    syntax: Literal["plain", "simple"]
+    operator: Literal["or", "and"]
+    prefix: bool
+    fuzziness: Literal[0, 1, 2, "auto"]
+    field_weights: Mapping[str, float]
+    tokens: Sequence[str]
+    timeout_ms: int
+
+
+class ScrollOptions(Selection, total=False):
+    """The keyword arguments of a scroll. `limit` is the size of a page."""
+
     limit: int
+    search_after: str | None
+    consistency: Literal["validated", "linearizable", "local"]
+    include_vector: bool
+    include_fields: Sequence[str]
+
+
+class SearchOptions(ScrollOptions, total=False):
+    """The keyword arguments of a search, which are the fields of the HTTP request."""
+
     offset: int
     rank_window: int
     fusion: Mapping[str, Any]
     exact: bool
-    tokens: Sequence[str]
-    timeout_ms: int
+    similar_to: str
+    min_vector_score: float
+    sort: Sequence[Mapping[str, Literal["asc", "desc"]]]
+    facets: Sequence[str | Mapping[str, Any]]
+    track_total_hits: bool
+    highlight: bool | Mapping[str, Any]
     allow_partial: bool
-    consistency: Literal["validated", "linearizable", "local"]
-    include_vector: bool
     include_positions: bool
 
 
@@ -76,6 +99,7 @@ class CollectionInfo:
     replicas: int
     multi_tenant: bool
     analyzer: str
+    field_weights: dict[str, float]
     document_count: int | None = None
 
 
@@ -132,6 +156,8 @@ class Hit(Document):
     score: float
     keyword_score: float | None = None
     vector_score: float | None = None
+    highlights: dict[str, list[str]] | None = None
+    cursor: str | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -143,6 +169,16 @@ class SearchResult:
     unreachable_shards: list[int]
     took_ms: float
     positions: dict[str, int] | None = None
+    total_hits: int | None = None
+    facets: dict[str, list[Json]] | None = None
+
+
+@dataclass(frozen=True)
+class ScrollPage:
+    """Documents in order of id. `cursor` is the `search_after` of the next page, or None after the last one."""
+
+    documents: list[Document]
+    cursor: str | None
 
 
 _Result = TypeVar("_Result", CollectionInfo, WriteResult, Document, Hit, SearchResult)

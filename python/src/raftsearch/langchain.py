@@ -31,7 +31,7 @@ class RaftsearchVectorStore(VectorStore):
             tenant: The tenant of all documents and searches. Required exactly in a multi-tenant collection.
             hybrid: Whether a search by text fuses a BM25 ranking with the vector ranking.
         """
-        if collection not in client.list_collections():
+        if collection not in client.list_collections() and collection not in client.list_aliases():
             dimensions = len(embedding.embed_query("dimensions"))
             client.create_collection(collection, dimensions, multi_tenant=tenant is not None)
         self._client = client
@@ -91,7 +91,7 @@ class RaftsearchVectorStore(VectorStore):
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents of `ids` that exist."""
-        documents = (self._session.get(id, tenant=self._tenant) for id in ids)
+        documents = self._session.get_many(list(ids), tenant=self._tenant)
         return [_convert_document(document) for document in documents if document]
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:

@@ -145,6 +145,13 @@ fn filter_of_a_key_hides_documents() {
     assert_eq!(get_ids(&post("search", json!({"text": "ticket", "vector": [1, 0]})).expect_success()), ["1"]);
     assert!(get_ids(&post("search", json!({"text": "ticket", "filter": {"visibility": "internal"}})).body).is_empty());
 
+    assert_eq!(post("count", json!({})).expect_success()["count"], 1);
+    assert_eq!(post("scroll", json!({})).expect_success()["documents"].as_array().unwrap().len(), 1);
+    assert_eq!(post("mget", json!({"ids": ["2"]})).expect_success()["documents"], json!([null]));
+    let facets = &post("search", json!({"facets": ["visibility"]})).expect_success()["facets"];
+    assert_eq!(facets["visibility"], json!([{"value": "public", "count": 1}]));
+    post("search", json!({"similar_to": "2"})).expect_error(403, "forbidden");
+
     let path = format!("{TICKETS}/documents/2?tenant=acme");
     cluster.send(&key, Method::GET, &path.replace("/2", "/1"), "").expect_success();
     cluster.send(&key, Method::DELETE, &path, "").expect_error(403, "forbidden");

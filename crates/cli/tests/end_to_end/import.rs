@@ -113,3 +113,37 @@ fn import_rejects_bad_rows_resumes_and_keeps_the_order() {
     assert!(output.unwrap().starts_with("1 rows imported, 100 skipped, 0 rejected"));
     assert_eq!(collection.get("/documents/000").expect_success()["text"], "live edit");
 }
+
+#[test]
+fn export_round_trips_through_import() {
+    let cluster = TestCluster::get_shared();
+    let url = format!("--url={}", cluster.get_url(2));
+    for tenants in [json!([null]), json!(["acme", "a/b é"])] {
+        let settings = |shards| json!({"dimensions": 2, "shards": shards, "multi_tenant": !tenants[0].is_null()});
+        let [source, target] = [3, 1].map(|shards| cluster.create_collection(settings(shards)).remove(0));
+        let mut lines = Vec::new();
+        for tenant in tenants.as_array().unwrap() {
+            let create_line = |number| json!({"tenant": tenant, "id": format!("{number}"), "vector": [0.1, number]});
+            lines.extend((0..120).map(create_line));
+            lines.push(json!({"tenant": tenant, "id": " empty "}));
+            let metadata = json!({"Id": u64::MAX, "list": [null, 1.5]});
+            lines
+                .push(json!({"tenant": tenant, "id": "a\nb", "text": {"Subject": " \"x\"\r\n"}, "metadata": metadata}));
+        }
+        source.load(lines.clone());
+
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("documents.jsonl.gz").display().to_string();
+        run_command(&["export", source.get_name(), &file, &url]).unwrap();
+        run_command(&["import", target.get_name(), &file, &url]).unwrap();
+        let [original, copy] =
+            [&source, &target].map(|collection| run_command(&["export", collection.get_name(), &url]).unwrap());
+        assert_eq!((original.lines().count(), &original), (lines.len(), &copy));
+        let filtered = run_command(&["export", target.get_name(), r#"--filter={"list": 1.5}"#, &url]).unwrap();
+        let last_line: Value = filtered.lines().last().unwrap().parse().unwrap();
+        assert_eq!(
+            ["text", "metadata"].map(|field| &last_line[field]),
+            ["text", "metadata"].map(|field| &lines[121][field])
+        );
+    }
+}

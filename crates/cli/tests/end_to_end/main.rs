@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod bench;
 mod bulk;
+mod client;
 mod collections;
 mod commands;
 mod disks;

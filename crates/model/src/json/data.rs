@@ -101,6 +101,12 @@ pub fn encode_scroll_page(response: &SearchResponse, limit: usize) -> Vec<u8> {
     })
 }
 
+/// Decodes the response to a scroll into its documents and its cursor.
+pub fn decode_scroll_page(body: &[u8]) -> Result<(Vec<Document>, Option<String>)> {
+    let ScrollPageJson { documents, cursor } = decode(body)?;
+    Ok((documents.into_iter().map(DocumentJson::into_document).collect::<Result<_>>()?, cursor))
+}
+
 /// A request for several documents of one tenant.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -139,6 +145,12 @@ pub fn encode_multi_get_response(documents: &[Option<Document>]) -> Vec<u8> {
     encode(&MultiGetResponseJson { documents })
 }
 
+/// Decodes the response to an `mget`.
+pub fn decode_multi_get_response(body: &[u8]) -> Result<Vec<Option<Document>>> {
+    let documents = decode::<MultiGetResponseJson>(body)?.documents.into_iter();
+    documents.map(|document| document.map(DocumentJson::into_document).transpose()).collect()
+}
+
 /// The result of deleting many documents.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(as = Deletion)]
@@ -153,6 +165,12 @@ impl From<Deletion> for DeletionJson {
     fn from(deletion: Deletion) -> Self {
         Self { deleted: deletion.deleted_count, tokens: deletion.tokens.iter().map(ToString::to_string).collect() }
     }
+}
+
+/// Decodes the response to a deletion of many documents.
+pub fn decode_deletion(body: &[u8]) -> Result<Deletion> {
+    let DeletionJson { deleted, tokens } = decode(body)?;
+    Ok(Deletion { deleted_count: deleted, tokens: tokens.iter().map(|token| token.parse()).collect::<Result<_>>()? })
 }
 
 /// A tenant that has documents.

@@ -75,6 +75,12 @@ impl<'a> DocumentJson<'a> {
         let (id, tenant) = (document.key.id.as_str().into(), format_tenant(&document.key.tenant));
         Self { id, tenant, version: document.version, text, vector, metadata }
     }
+
+    pub(super) fn into_document(self) -> Result<Document> {
+        let Self { id, tenant, version, text, vector, metadata } = self;
+        let content = ContentJson { text, vector, metadata }.into_content()?;
+        Ok(Document { key: DocumentKey::new(tenant.unwrap_or_default(), id), version, content })
+    }
 }
 
 /// Decodes and normalizes the value of a `metadata` field.
@@ -99,7 +105,5 @@ pub fn encode_document(document: &Document) -> Vec<u8> {
 
 /// Decodes the response to a get.
 pub fn decode_document(body: &[u8]) -> Result<Document> {
-    let DocumentJson { id, tenant, version, text, vector, metadata } = decode(body)?;
-    let content = ContentJson { text, vector, metadata }.into_content()?;
-    Ok(Document { key: DocumentKey::new(tenant.unwrap_or_default(), id), version, content })
+    decode::<DocumentJson>(body)?.into_document()
 }

@@ -39,7 +39,8 @@ fn format_predicate(predicate: &Predicate) -> Value {
     }
 }
 
-pub(super) fn format_scalar(scalar: &Scalar) -> Value {
+/// Returns the JSON value of `scalar`.
+pub fn format_scalar(scalar: &Scalar) -> Value {
     match scalar {
         Scalar::Null => Value::Null,
         Scalar::Boolean(value) => (*value).into(),

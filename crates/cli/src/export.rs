@@ -1,0 +1,122 @@
+//! `raftsearch export`.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use indicatif::{ProgressBar, ProgressStyle};
+use raftsearch_client::{Client, Collection};
+use raftsearch_model::limits::MAX_RESULT_WINDOW;
+use raftsearch_model::{Change, Operation, SearchRequest, json};
+
+use crate::connection::ConnectionArguments;
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A tenant's first page is small, because the size of its documents is still unknown.
+const FIRST_PAGE_DOCUMENTS: usize = 50;
+const TARGET_PAGE_BYTES: usize = 16 << 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The collection's name.
+    collection: String,
+    /// The JSON Lines file, gzipped if its name ends in .gz, or - for the standard output.
+    #[arg(default_value = "-")]
+    file: PathBuf,
+    /// Export only these tenants. Can be repeated.
+    #[arg(long = "tenant", value_name = "TENANT")]
+    tenants: Vec<String>,
+    /// Export only the documents that match this metadata filter.
+    #[arg(long, value_name = "JSON")]
+    filter: Option<String>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+struct Export {
+    collection: Collection,
+    selection: SearchRequest,
+    /// The empty string stands for a collection without tenants.
+    tenants: Vec<String>,
+    progress_bar: ProgressBar,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let filter = arguments.filter.as_deref().map(json::decode_filter).transpose()?;
+    let tenants = list_tenants(&arguments.connection.create_client(Duration::ZERO)?, &arguments).await?;
+    let export = Export {
+        collection: arguments.connection.create_client(RETRY_TIMEOUT)?.open_collection(&arguments.collection),
+        selection: SearchRequest { filter, include_vector: true, timeout: PAGE_TIMEOUT, ..SearchRequest::default() },
+        tenants,
+        progress_bar: ProgressBar::no_length()
+            .with_style(ProgressStyle::with_template("{human_pos} documents, {per_sec}")?),
+    };
+    let path = &arguments.file;
+    if path == "-" {
+        export.write_documents(&mut io::stdout()).await?;
+    } else if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
+        // A pipe or a device must not be replaced by a file.
+        export
+            .write_documents(&mut File::create(path).with_context(|| format!("cannot open {}", path.display()))?)
+            .await?;
+    } else {
+        // The file appears only when it is complete, so a failed export neither passes for one nor destroys an older one.
+        let directory = std::path::absolute(path)?.with_file_name("");
+        let mut file = tempfile::Builder::new().prefix(".partial-export-").tempfile_in(directory)?;
+        if path.extension().is_some_and(|extension| extension == "gz") {
+            let mut encoder = GzEncoder::new(&mut file, Compression::fast());
+            export.write_documents(&mut encoder).await?;
+            encoder.finish()?;
+        } else {
+            export.write_documents(&mut file).await?;
+        }
+        file.as_file().sync_all()?;
+        file.persist(path).with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    export.progress_bar.finish_and_clear();
+    eprintln!("{} documents exported in {:.1?}", export.progress_bar.position(), export.progress_bar.elapsed());
+    Ok(())
+}
+
+async fn list_tenants(client: &Client, arguments: &Arguments) -> Result<Vec<String>> {
+    if !arguments.tenants.is_empty() {
+        return Ok(arguments.tenants.clone());
+    }
+    if !client.get_collection(&arguments.collection).await?.settings.multi_tenant {
+        return Ok(vec![String::new()]);
+    }
+    let tenants = client.open_collection(&arguments.collection).list_tenants().await?;
+    Ok(tenants.into_iter().map(|(tenant, _)| tenant).collect())
+}
+
+impl Export {
+    /// Writes one bulk line for each document, in order of tenant and id.
+    async fn write_documents(&self, output: &mut impl Write) -> Result<()> {
+        for tenant in &self.tenants {
+            let (mut limit, mut cursor) = (FIRST_PAGE_DOCUMENTS, None);
+            loop {
+                let selection = SearchRequest { tenant: tenant.clone(), ..self.selection.clone() };
+                let page = self.collection.scroll(selection, limit, cursor.as_deref()).await?;
+                self.progress_bar.inc(page.documents.len() as u64);
+                let mut lines = Vec::new();
+                for document in page.documents {
+                    let operation =
+                        Operation { key: document.key, change: Change::Put(document.content), if_version: None };
+                    json::encode_bulk_line(&operation, &mut lines);
+                }
+                output.write_all(&lines)?;
+                if page.cursor.is_none() {
+                    break;
+                }
+                (limit, cursor) =
+                    ((limit * TARGET_PAGE_BYTES / lines.len().max(1)).clamp(1, MAX_RESULT_WINDOW), page.cursor);
+            }
+        }
+        Ok(output.flush()?)
+    }
+}

@@ -1,0 +1,46 @@
+//! The Rust client against a real cluster.
+
+use raftsearch_client::{Client, ClientOptions};
+use raftsearch_model::*;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn session_writes_reads_and_deletes_while_a_node_dies() {
+    let mut cluster = TestCluster::start(3);
+    let options = ClientOptions { retry_timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = Client::with_options(cluster.list_urls(), options).unwrap();
+    let request = CollectionRequest { shards: Some(3), multi_tenant: true, ..CollectionRequest::new(2) };
+    client.create_collection("tickets-1", &request).await.unwrap();
+    client.set_alias("tickets", "tickets-1").await.unwrap();
+    assert_eq!(client.list_aliases().await.unwrap()["tickets"], "tickets-1");
+
+    let session = client.open_collection("tickets").start_session();
+    let content =
+        Content { text: Some(Text::Plain("ticket".into())), vector: Some(vec![0.1, 2.0]), ..Content::default() };
+    let selection = SearchRequest { tenant: "a&b".into(), text: Some("ticket".into()), ..SearchRequest::default() };
+    for (count, id) in (1..).zip(["..", "a/b", "c?d", "e f", "é"]) {
+        if count == 3 {
+            cluster.kill_node(1).unwrap();
+        }
+        let key = DocumentKey::new("a&b", id);
+        assert_eq!(session.put(key.clone(), content.clone()).await.unwrap().effect, WriteEffect::Created);
+        assert_eq!(session.get(&key).await.unwrap().unwrap().content, content);
+        assert_eq!(session.search(selection.clone()).await.unwrap().hits.len(), count);
+    }
+
+    assert_eq!(session.list_tenants().await.unwrap(), [("a&b".to_owned(), 5)]);
+    let documents = session.get_many("a&b", &["absent", "é"]).await.unwrap();
+    let first_page =
+        session.scroll(SearchRequest { include_vector: true, ..selection.clone() }, 4, None).await.unwrap();
+    let last_page = session
+        .scroll(SearchRequest { include_vector: true, ..selection.clone() }, 4, first_page.cursor.as_deref())
+        .await
+        .unwrap();
+    assert_eq!((documents, last_page.cursor), (vec![None, last_page.documents.first().cloned()], None));
+    assert_eq!(session.count(selection.clone()).await, Ok(5));
+    assert_eq!(session.delete_by_query(selection.clone()).await.unwrap().deleted_count, 5);
+    assert_eq!(session.delete_tenant("a&b").await.unwrap().deleted_count, 0);
+    client.remove_alias("tickets").await.unwrap();
+    assert_eq!(session.count(selection).await.unwrap_err().get_code(), Some(ErrorCode::CollectionNotFound));
+}

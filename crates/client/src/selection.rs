@@ -1,0 +1,106 @@
+//! Calls that read or delete many documents.
+//!
+//! A selection is a [`SearchRequest`] of which only `tenant`, `text`, `text_options`, `filter`, `tokens` and `timeout`
+//! are set. Its reads are linearizable. A `timeout` below the server's default for the call is raised to that default.
+
+use std::time::Duration;
+
+use hyper::Method;
+use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
+use raftsearch_model::{Deletion, Document, SearchRequest};
+use serde_json::{Value, json};
+
+use crate::client::escape;
+use crate::retry::send_idempotent;
+use crate::transport::{DecodeBody, Request};
+use crate::{Collection, Result};
+
+/// One page of a scroll.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ScrollPage {
+    /// The documents, in ascending order of id.
+    pub documents: Vec<Document>,
+    /// Where the next page starts, or `None` after the last page.
+    pub cursor: Option<String>,
+}
+
+impl Collection {
+    /// Returns the document of each of `ids`, in order. `tenant` is empty unless the collection is multi-tenant.
+    pub async fn get_many(&self, tenant: &str, ids: &[&str]) -> Result<Vec<Option<Document>>> {
+        let body = json::encode(&json!({"tenant": (!tenant.is_empty()).then_some(tenant), "ids": ids}));
+        self.call(Method::POST, "mget", body, DEFAULT_SCAN_TIMEOUT, json::decode_multi_get_response).await
+    }
+
+    /// Counts the documents of `selection`.
+    pub async fn count(&self, selection: SearchRequest) -> Result<u64> {
+        let decode_count = |body: &[u8]| Ok(json::decode::<CountJson>(body)?.count);
+        self.post_selection("count", selection, DEFAULT_SCAN_TIMEOUT, &[], decode_count).await
+    }
+
+    /// Returns up to `limit` documents of `selection` after `cursor`, with their vectors if it has `include_vector`.
+    pub async fn scroll(&self, selection: SearchRequest, limit: usize, cursor: Option<&str>) -> Result<ScrollPage> {
+        let fields = [("limit", limit.into()), ("search_after", cursor.into())];
+        let page = self.post_selection("scroll", selection, DEFAULT_SCAN_TIMEOUT, &fields, json::decode_scroll_page);
+        page.await.map(|(documents, cursor)| ScrollPage { documents, cursor })
+    }
+
+    /// Deletes the documents of `selection`. After a retry, the count is that of the last attempt.
+    pub async fn delete_by_query(&self, selection: SearchRequest) -> Result<Deletion> {
+        let deletion =
+            self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &[], json::decode_deletion);
+        deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
+    }
+
+    /// Deletes all documents of `tenant`.
+    pub async fn delete_tenant(&self, tenant: &str) -> Result<Deletion> {
+        let route = format!("tenants/{}", escape(tenant));
+        let deletion = self.call(Method::DELETE, &route, Vec::new(), DEFAULT_DELETION_TIMEOUT, json::decode_deletion);
+        deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
+    }
+
+    /// Returns each tenant that has documents, with their count, in ascending order of name.
+    pub async fn list_tenants(&self) -> Result<Vec<(String, u64)>> {
+        let (mut tenants, mut after) = (Vec::new(), Some(String::new()));
+        while let Some(name) = after {
+            let route = format!("tenants?after={}", escape(&name));
+            let page: TenantListJson =
+                self.call(Method::GET, &route, Vec::new(), DEFAULT_SCAN_TIMEOUT, |body| json::decode(body)).await?;
+            tenants.extend(page.tenants.into_iter().map(|tenant| (tenant.tenant, tenant.document_count)));
+            after = page.next;
+        }
+        Ok(tenants)
+    }
+
+    /// Removes deleted and replaced documents from the disks of all nodes.
+    pub async fn purge(&self) -> Result<()> {
+        self.call(Method::POST, "purge", Vec::new(), DEFAULT_DELETION_TIMEOUT, |_| Ok(())).await
+    }
+
+    async fn post_selection<T>(
+        &self,
+        route: &str,
+        mut selection: SearchRequest,
+        default_timeout: Duration,
+        fields: &[(&str, Value)],
+        decode_body: DecodeBody<T>,
+    ) -> Result<T> {
+        selection.tokens.extend(self.get_tokens());
+        selection.timeout = selection.timeout.max(default_timeout);
+        let mut body: Value =
+            json::decode(&json::encode_search_request(&selection)).map_err(crate::ClientError::Api)?;
+        fields.iter().for_each(|(name, value)| body[name] = value.clone());
+        self.call(Method::POST, route, json::encode(&body), selection.timeout, decode_body).await
+    }
+
+    async fn call<T>(
+        &self,
+        method: Method,
+        route: &str,
+        body: Vec<u8>,
+        timeout: Duration,
+        decode_body: DecodeBody<T>,
+    ) -> Result<T> {
+        let request = Request::new(method, format!("{}/{route}", self.path), body, timeout);
+        send_idempotent(&self.transport, &request, decode_body).await
+    }
+}
