@@ -20,7 +20,10 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have halted because their logs diverged."
       - alert: RaftsearchDamagedReplica
-        expr: increase(raftsearch_raft_damaged_replicas_total[1h]) > 0
+        # The counter appears with its first increment, which `increase` does not see.
+        expr: >-
+          increase(raftsearch_raft_damaged_replicas_total[1h]) > 0
+          or (raftsearch_raft_damaged_replicas_total unless raftsearch_raft_damaged_replicas_total offset 1h)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data and rebuilds it from its peers. Check its disk."
@@ -67,7 +70,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} applies its logs more slowly than it receives them."
       - alert: RaftsearchFailingIndexBuilds
-        expr: increase(raftsearch_index_build_failures_total[10m]) > 0
+        # The counter appears with its first increment, which `increase` does not see.
+        expr: >-
+          increase(raftsearch_index_build_failures_total[10m]) > 0
+          or (raftsearch_index_build_failures_total unless raftsearch_index_build_failures_total offset 10m)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot write segments. Check its disk space."
