@@ -124,7 +124,7 @@ def measure_raftsearch(directory: Path, arguments: argparse.Namespace) -> Json:
         with confine_process(arguments.driver_cpus):
             subprocess.run(list(map(str, command)), check=True)
         report = json.loads(report_path.read_text())
-        load, _warmup, *phases = report["phases"]
+        load, _settle, _warmup, *phases = report["phases"]
         recalls = report["checks"]["recall"]["vector"].values()
         result["documents_per_second"] = load["summary"]["operations_per_second"]
         result["recall"] = sum(recall["sum"] for recall in recalls) / sum(recall["count"] for recall in recalls)

@@ -142,6 +142,9 @@ pub(crate) struct CollectionOptions {
     /// The bulk requests in flight.
     #[arg(long, default_value_t = 12, value_parser = create_count_parser())]
     pub load_concurrency: usize,
+    /// How long to wait after loading until the nodes have finished their background work. It is reported as `settle`.
+    #[arg(long, default_value = "60", value_name = "SECONDS", value_parser = parse_seconds)]
+    pub settle_timeout: Duration,
 }
 
 #[derive(Debug, Args)]

@@ -17,6 +17,7 @@ use parking_lot::RwLock;
 use raftsearch_client::{Connector, create_connector};
 use raftsearch_model::json::{self, ErrorResponseJson};
 use raftsearch_model::{Error, ErrorCode};
+use thread_local::ThreadLocal;
 use tokio::sync::Semaphore;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,7 +75,9 @@ impl Failure {
 pub(crate) struct Endpoint {
     pub authority: Authority,
     scheme: Scheme,
-    client: Client<Connector, Full<Bytes>>,
+    connector: Connector,
+    /// Each thread has its own connections.
+    clients: ThreadLocal<Client<Connector, Full<Bytes>>>,
     authorization: Option<HeaderValue>,
     connections: Semaphore,
     /// False from a connection error or a timeout until `/ready` succeeds.
@@ -114,7 +117,8 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
-        let response = self.client.request(builder.body(Full::new(request.body.clone()))?).await?;
+        let client = self.clients.get_or(|| Client::builder(TokioExecutor::new()).build(self.connector.clone()));
+        let response = client.request(builder.body(Full::new(request.body.clone()))?).await?;
         Ok((response.status(), response.into_body().collect().await?.to_bytes()))
     }
 
@@ -166,7 +170,8 @@ impl Endpoints {
         let endpoint = Arc::new(Endpoint {
             authority: authority.with_context(|| format!("--urls has \"{url}\", which is not http[s]://HOST:PORT"))?,
             scheme,
-            client: Client::builder(TokioExecutor::new()).build(connector),
+            connector,
+            clients: ThreadLocal::new(),
             authorization: self.authorization.clone(),
             connections: Semaphore::new(self.connection_limit),
             is_healthy: AtomicBool::new(false),

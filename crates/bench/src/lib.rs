@@ -24,6 +24,7 @@ mod report;
 mod scenario;
 mod traffic;
 mod verification;
+mod workers;
 
 use std::path::Path;
 

@@ -16,6 +16,7 @@ use crate::recorder::{PhaseLength, PhasePlan, Recorder};
 use crate::report::{PhaseReport, Report, Setup};
 use crate::scenario::Scenario;
 use crate::traffic::{RateSearch, Rates, UNRESOLVED_WRITE};
+use crate::workers::Workers;
 
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The part of `--samples` that a warm-up or a trial of `max-rate` takes.
@@ -24,9 +25,10 @@ const TRIAL_SAMPLE_DIVISOR: u64 = 20;
 pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut LocalCluster>) -> Result<Report> {
     let thread_count =
         options.traffic.threads.unwrap_or(thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS));
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let (workers, runtimes) = Workers::start(thread_count)?;
+    let runtime = &runtimes[0];
     let _context = runtime.enter();
-    let driver = Arc::new(Driver::new(options)?);
+    let driver = Arc::new(Driver::new(options, workers)?);
     let mut runner =
         Runner { driver: &driver, runtime: runtime.handle(), cluster, reports: Vec::new(), max_rate: None };
 
@@ -91,8 +93,14 @@ impl Runner<'_> {
         let report = match phase {
             Phase::Load => {
                 let positions = driver.get_load_positions();
-                let plan = plan("load", PhaseLength::Documents(positions.end - positions.start));
-                Recorder::record_phase(driver, plan, |recorder| runtime.block_on(driver.load_corpus(recorder)))?
+                let load = plan("load", PhaseLength::Documents(positions.end - positions.start));
+                let report =
+                    Recorder::record_phase(driver, load, |recorder| runtime.block_on(driver.load_corpus(recorder)));
+                self.reports.push(report?);
+                Recorder::record_phase(driver, plan("settle", PhaseLength::Documents(0)), |recorder| {
+                    recorder.wait_until_nodes_idle(driver.options.collection.settle_timeout);
+                    Ok(())
+                })?
             }
             Phase::Writes => Recorder::record_phase(driver, plan("writes", PhaseLength::Time(duration)), |recorder| {
                 runtime.block_on(driver.saturate_writes(duration, recorder))

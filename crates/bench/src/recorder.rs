@@ -11,10 +11,14 @@ use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::administration::POLL_INTERVAL;
 use crate::driver::Driver;
 use crate::http::Failure;
 use crate::monitor::Monitor;
-use crate::report::{EventRecord, PhaseReport, RequestKind};
+use crate::report::{CPU_METRIC, EventRecord, PhaseReport, RequestKind, Second};
+
+/// A node that uses less than this fraction of a core has no background work.
+const IDLE_CORES: f64 = 0.2;
 
 /// What a phase is going to do.
 pub(crate) struct PhasePlan {
@@ -112,6 +116,16 @@ impl Recorder {
             if is_finished {
                 break;
             }
+        }
+    }
+
+    /// Blocks until a whole second has passed in which every node was nearly idle, or for `timeout`.
+    pub fn wait_until_nodes_idle(&self, timeout: Duration) {
+        let is_idle = |second: &Second| {
+            second.nodes.values().all(|metrics| metrics.get(CPU_METRIC).is_none_or(|&seconds| seconds < IDLE_CORES))
+        };
+        while self.start.elapsed() < timeout && !self.phase.lock().timeline.last().is_some_and(is_idle) {
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 

@@ -119,7 +119,9 @@ impl PhaseReport {
             Some((_, outcomes)) => outcomes.succeeded.get_count(),
         };
         summary.operations_per_second = operation_count as f64 / self.duration_seconds;
-        summary.server_cpu_us_per_operation = cpu_seconds * 1e6 / operation_count.max(1) as f64;
+        if operation_count > 0 {
+            summary.server_cpu_us_per_operation = cpu_seconds * 1e6 / operation_count as f64;
+        }
         summary.server_cores = cpu_seconds / self.duration_seconds;
         self.summary = summary;
     }

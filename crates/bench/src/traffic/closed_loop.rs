@@ -25,7 +25,7 @@ impl Driver {
     pub async fn saturate_writes(self: &Arc<Self>, duration: Duration, recorder: &Arc<Recorder>) -> Result<()> {
         let writers = (0..self.options.traffic.write_concurrency).map(|_| {
             let (driver, recorder) = (self.clone(), recorder.clone());
-            tokio::spawn(async move {
+            self.workers.spawn(async move {
                 while driver.should_continue(duration, &recorder) {
                     driver.send_write(&driver.take_write(), Instant::now(), &recorder).await;
                 }

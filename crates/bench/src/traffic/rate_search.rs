@@ -3,7 +3,7 @@
 const GROWTH_FACTOR: f64 = 1.5;
 /// The search ends when the failed rate is at most this multiple of the sustained one.
 const PRECISION: f64 = 1.06;
-const MAX_TRIALS: usize = 20;
+const MAX_TRIALS: usize = 24;
 const CONFIRMATION_COUNT: i32 = 5;
 const CONFIRMATION_FACTOR: f64 = 0.92;
 
@@ -12,12 +12,14 @@ pub(crate) struct RateSearch {
     first_rate: f64,
     sustained_rate: Option<f64>,
     failed_rate: Option<f64>,
+    /// A rate that has failed once. It is tried again, because one stall must not end the search far too low.
+    repeated_rate: Option<f64>,
     trial_count: usize,
 }
 
 impl RateSearch {
     pub fn new(first_rate: f64) -> Self {
-        Self { first_rate, sustained_rate: None, failed_rate: None, trial_count: 0 }
+        Self { first_rate, sustained_rate: None, failed_rate: None, repeated_rate: None, trial_count: 0 }
     }
 
     pub fn get_trial_rate(&self) -> Option<f64> {
@@ -34,7 +36,11 @@ impl RateSearch {
 
     pub fn record_trial(&mut self, rate: f64, is_sustained: bool) {
         self.trial_count += 1;
-        *(if is_sustained { &mut self.sustained_rate } else { &mut self.failed_rate }) = Some(rate);
+        if is_sustained {
+            self.sustained_rate = Some(rate);
+        } else if self.repeated_rate.replace(rate) == Some(rate) {
+            self.failed_rate = Some(rate);
+        }
     }
 
     /// Returns the rates to hold for the full duration, until one is sustained. A short trial can miss a merge.
@@ -62,5 +68,14 @@ mod tests {
             assert!((capacity / PRECISION..=capacity).contains(&search_capacity(capacity).unwrap()));
         }
         assert_eq!(search_capacity(0.0), None);
+    }
+
+    #[test]
+    fn a_rate_that_fails_once_is_tried_again() {
+        let mut search = RateSearch::new(2000.0);
+        search.record_trial(2000.0, false);
+        assert_eq!(search.get_trial_rate(), Some(2000.0));
+        search.record_trial(2000.0, true);
+        assert_eq!(search.get_trial_rate(), Some(3000.0));
     }
 }

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, generate_name, run_command};
 
-const SMALL_RUN: &str = "--documents 3000 --shards 4 --rate 100 --warmup 0 --step-duration 1 --threads 2";
+const SMALL_RUN: &str =
+    "--documents 3000 --shards 4 --rate 100 --settle-timeout 0 --warmup 0 --step-duration 1 --threads 2";
 
 /// Runs `bench` with `arguments`, and returns the JSON report or the standard error.
 fn run_bench(arguments: &str, report_path: &Path) -> Result<Value, String> {
@@ -31,7 +32,7 @@ fn a_run_with_a_killed_and_restarted_node_has_no_wrong_answer() {
     for name in ["responses", "samples", "read_backs"] {
         assert!(report["checks"]["counts"][name].as_u64() > Some(0), "{name}");
     }
-    assert_eq!(report["phases"][1]["events"].as_array().unwrap().len(), 3);
+    assert_eq!(report["phases"][2]["events"].as_array().unwrap().len(), 3);
 }
 
 #[test]
