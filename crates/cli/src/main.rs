@@ -82,13 +82,7 @@ fn run_command() -> Result<()> {
 
 /// Runs `command` on the main thread, which may block, with a multi-threaded Tokio runtime for its tasks.
 fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
-    // Searches occupy at most one worker per core. The extra one keeps reading requests, so that an excess is refused.
-    let worker_count = std::thread::available_parallelism()?.get() + 1;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(worker_count)
-        .thread_name("worker")
-        .enable_all()
-        .build();
+    let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("worker").enable_all().build();
     // The process exits right after the command. A shutdown would cancel tasks that other threads still wait for.
     let runtime = std::mem::ManuallyDrop::new(runtime.context("cannot start the worker threads")?);
     runtime.block_on(command)

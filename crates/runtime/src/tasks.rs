@@ -31,6 +31,11 @@ pub trait Tasks: Send + Sync {
     /// Runs `job` on a thread of `pool`.
     fn spawn_blocking(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
 
+    /// Completes after the calling thread has run its other ready tasks and looked for socket events.
+    fn yield_to_io(&self) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::task::yield_now())
+    }
+
     /// Returns the number of cores that the process may use.
     fn get_parallelism(&self) -> usize;
 

@@ -92,6 +92,8 @@ impl Service {
         deadline: Instant,
     ) -> Result<(PinnedViews, Omissions, Candidates), SearchError> {
         let slot = self.acquire_slot(&self.search_queues.inline, call, deadline).await?;
+        // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
+        self.runtime.tasks.yield_to_io().await;
         let (views, omissions) = match call.pin.as_ref().and_then(|pin| self.pins.get_views(pin)) {
             Some(views) => (views, Vec::new()),
             None => take_views(replicas, call).map_err(|DroppedError| SearchError::Dropped)?,
