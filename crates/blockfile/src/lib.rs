@@ -1,7 +1,7 @@
 //! Immutable files of named sections with lazily verified block checksums.
 //!
 //! ```text
-//! sections, each aligned to 64 bytes | one checksum per 4 KiB block of them | directory | trailer
+//! sections, each aligned to 64 bytes | one checksum per 4 KiB block of them | zeros | directory | trailer
 //! ```
 //!
 //! Opening a file verifies only its trailer and directory, so it takes constant time. A block is verified when it is

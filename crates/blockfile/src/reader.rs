@@ -13,6 +13,7 @@ use crate::{Corruption, Section};
 pub(crate) struct Blocks {
     pub file_name: String,
     pub data: Bytes,
+    /// The padding follows them.
     checksums: Bytes,
 }
 
@@ -58,7 +59,7 @@ impl BlockFile {
 
         let data_length = directory.data_length as usize;
         let block_count = data_length.div_ceil(BLOCK_BYTES);
-        if data_length.checked_add(block_count * size_of::<u64>()) != Some(directory_offset)
+        if data_length.saturating_add(block_count * size_of::<u64>()) > directory_offset
             || directory.sections.iter().any(|entry| entry.offset.saturating_add(entry.length) > directory.data_length)
         {
             return Err(create_error("the file's length does not match its directory"));
@@ -102,7 +103,11 @@ impl BlockFile {
     /// Verifies every block, including those that were verified before. Reads of the first damaged block fail from
     /// then on.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
-        for index in 0..self.blocks.data.len().div_ceil(BLOCK_BYTES) {
+        let block_count = self.blocks.data.len().div_ceil(BLOCK_BYTES);
+        if self.blocks.checksums[block_count * size_of::<u64>()..].iter().fold(0, |bits, byte| bits | byte) != 0 {
+            return Err(Corruption::new(format!("{}: the padding is not zero", self.blocks.file_name)));
+        }
+        for index in 0..block_count {
             let (word, bit) = (&self.verified_blocks[index / 64], 1 << (index % 64));
             let result = self.blocks.verify_block(index);
             if result.is_ok() != (word.load(Ordering::Relaxed) & bit != 0) {
