@@ -124,10 +124,11 @@ impl Section {
         self.read_value(index.saturating_mul(size_of::<T>()))
     }
 
-    /// Starts loading the cache line at `offset`, which may be out of bounds.
+    /// Starts loading the cache line at `offset`, which may be out of bounds, and its block's verification bit.
     #[inline]
     pub fn prefetch(&self, offset: usize) {
         prefetch(self.bytes.as_ptr().wrapping_add(offset));
+        prefetch(self.verified_blocks.as_ptr().wrapping_add(self.file_offset.wrapping_add(offset) / BLOCK_BYTES / 64));
     }
 
     /// Returns an error that names this section's file and offset, and `defect`.

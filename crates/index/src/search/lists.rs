@@ -10,7 +10,7 @@ use crate::hashing::HashedTenant;
 use crate::memtable::{PostingChains, get_posting_key};
 use crate::posting::{MAX_PARTITION_ROWS, Posting, SATURATED_FREQUENCY, find_posting};
 use crate::segment::Segment;
-use crate::segment::dictionary::TermEntry;
+use crate::segment::dictionary::Probe;
 use crate::segment::format::Partition;
 use crate::segment::list::{ImpactBound, PostingList};
 
@@ -140,11 +140,11 @@ impl<'a> TermLists<'a> {
         }
     }
 
-    /// Looks up every term in every partition of `batch`, in three passes that each prefetch for the next.
+    /// Looks up every term in every partition of `batch`, in passes that each prefetch for the next.
     fn find_segment_lists(
         &mut self,
         batch: &[(&'a Scope<'a>, &'a Segment, &'a Partition)],
-        entries: &mut Vec<(u32, u32, TermEntry)>,
+        entries: &mut Vec<(u32, u32, Probe)>,
     ) -> Result<(), Corruption> {
         for (_, segment, partition) in batch {
             let dictionary = segment.get_dictionary(partition);
@@ -154,17 +154,26 @@ impl<'a> TermLists<'a> {
         for (index, (_, segment, partition)) in (0..).zip(batch) {
             let dictionary = segment.get_dictionary(partition);
             for (term, &hash) in (0..).zip(self.term_hashes) {
-                if let Some(entry) = dictionary.find_entry(hash, |_| Ok(true))? {
-                    segment.vocabulary.prefetch_hash(entry.ordinal);
-                    segment.prefetch_list(partition, entry);
-                    entries.push((index, term, entry));
+                let probe = dictionary.probe_home_bucket(hash)?;
+                if let Probe::Likely(entry) = probe {
+                    segment.prefetch_entry(partition, entry);
+                }
+                if !matches!(probe, Probe::Absent) {
+                    entries.push((index, term, probe));
                 }
             }
+        }
+        for (index, term, probe) in entries.iter_mut().filter(|(.., probe)| matches!(probe, Probe::Unknown)) {
+            let (_, segment, partition) = batch[*index as usize];
+            let entry = segment.get_dictionary(partition).find_entry(self.term_hashes[*term as usize], |_| Ok(true))?;
+            *probe =
+                entry.inspect(|&entry| segment.prefetch_entry(partition, entry)).map_or(Probe::Absent, Probe::Likely);
         }
         for partition_entries in entries.chunk_by(|left, right| left.0 == right.0) {
             let (scope, segment, partition) = batch[partition_entries[0].0 as usize];
             let start = self.lists.len();
-            for &(_, term, entry) in partition_entries {
+            for &(_, term, probe) in partition_entries {
+                let Probe::Likely(entry) = probe else { continue };
                 let hash = self.term_hashes[term as usize];
                 let is_verified = segment.vocabulary.read_hash(entry.ordinal)? == hash;
                 if let Some(entry) = if is_verified { Some(entry) } else { segment.find_term(partition, hash)? } {

@@ -40,6 +40,16 @@ pub(crate) struct TermEntry {
     pub list: u32,
 }
 
+/// What a term's home bucket tells.
+#[derive(Clone, Copy)]
+pub(crate) enum Probe {
+    Absent,
+    /// This entry has the term's fingerprint.
+    Likely(TermEntry),
+    /// A later bucket may have the term.
+    Unknown,
+}
+
 /// How one segment's keys are divided.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyLayout {
@@ -110,6 +120,24 @@ impl<'a> Dictionary<'a> {
         self.section.prefetch(self.get_bucket_offset(get_home_slot(hash, self.bucket_count)));
     }
 
+    /// Searches only the home bucket of `hash`, and starts loading the next one if that may be needed.
+    #[inline]
+    pub fn probe_home_bucket(&self, hash: u64) -> Result<Probe, Corruption> {
+        if self.bucket_count == 0 {
+            return Ok(Probe::Absent);
+        }
+        let index = get_home_slot(hash, self.bucket_count);
+        let bucket = self.read_bucket(index)?;
+        Ok(match self.iterate_matches(bucket, hash).next() {
+            Some(entry) => Probe::Likely(entry),
+            None if bucket.has_overflow() => {
+                self.section.prefetch(self.get_bucket_offset(index + 1));
+                Probe::Unknown
+            }
+            None => Probe::Absent,
+        })
+    }
+
     /// Returns the first entry that has the fingerprint of `hash` and that `is_match` accepts by its ordinal.
     #[inline]
     pub fn find_entry(
@@ -117,28 +145,29 @@ impl<'a> Dictionary<'a> {
         hash: u64,
         is_match: impl Fn(u32) -> Result<bool, Corruption>,
     ) -> Result<Option<TermEntry>, Corruption> {
-        if self.bucket_count == 0 {
-            return Ok(None);
-        }
-        let mask = self.layout.get_fingerprint_mask();
         let mut index = get_home_slot(hash, self.bucket_count);
-        loop {
+        let mut has_bucket = self.bucket_count > 0;
+        while has_bucket {
             let bucket = self.read_bucket(index)?;
-            let mut matches = 0u32;
-            for (slot, key) in bucket.keys.iter().enumerate() {
-                matches |= u32::from((key ^ hash as u32) & mask == 0) << slot;
-            }
-            for slot in iterate_word(matches.into()) {
-                let entry = self.get_entry(bucket, slot as usize);
-                if entry.list != 0 && is_match(entry.ordinal)? {
+            for entry in self.iterate_matches(bucket, hash) {
+                if is_match(entry.ordinal)? {
                     return Ok(Some(entry));
                 }
             }
-            if !bucket.has_overflow() {
-                return Ok(None);
-            }
-            index += 1;
+            (index, has_bucket) = (index + 1, bucket.has_overflow());
         }
+        Ok(None)
+    }
+
+    /// Returns the entries of `bucket` that have the fingerprint of `hash`.
+    #[inline]
+    fn iterate_matches(&self, bucket: &Bucket, hash: u64) -> impl Iterator<Item = TermEntry> {
+        let mask = self.layout.get_fingerprint_mask();
+        let mut matches = 0u32;
+        for (slot, key) in bucket.keys.iter().enumerate() {
+            matches |= u32::from((key ^ hash as u32) & mask == 0) << slot;
+        }
+        iterate_word(matches.into()).map(|slot| self.get_entry(bucket, slot as usize)).filter(|entry| entry.list != 0)
     }
 
     /// Returns all entries in the order of their hashes.

@@ -192,8 +192,10 @@ impl Segment {
         self.get_dictionary(partition).find_entry(hash, |ordinal| Ok(self.vocabulary.read_hash(ordinal)? == hash))
     }
 
+    /// Starts loading the term's hash and the start of its list.
     #[inline]
-    pub fn prefetch_list(&self, partition: &Partition, entry: TermEntry) {
+    pub fn prefetch_entry(&self, partition: &Partition, entry: TermEntry) {
+        self.vocabulary.prefetch_hash(entry.ordinal);
         list::prefetch_list(&self.postings, partition, entry.list);
     }
 
