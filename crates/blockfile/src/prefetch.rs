@@ -1,6 +1,12 @@
 //! Cache prefetching.
 #![allow(unsafe_code)]
 
+/// Starts loading the first `line_count` cache lines of `value`.
+#[inline(always)]
+pub fn prefetch_lines<T>(value: &T, line_count: usize) {
+    (0..line_count).for_each(|line| prefetch(std::ptr::from_ref(value).wrapping_byte_add(line * 64)));
+}
+
 /// Starts loading the cache line at `address`. Any address is allowed, because a prefetch never faults.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(address: *const T) {

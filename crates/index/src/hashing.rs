@@ -3,6 +3,8 @@
 use raftsearch_model::DocumentKey;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::segment::format::InlineString;
+
 /// Returns the hash that identifies `term` in every dictionary.
 #[inline]
 pub(crate) fn hash_term(term: &str) -> u64 {
@@ -26,12 +28,13 @@ pub(crate) fn probe_slots(hash: u64, slot_count: usize) -> impl Iterator<Item = 
 #[derive(Clone, Copy)]
 pub(crate) struct HashedTenant<'a> {
     pub name: &'a str,
+    pub inline_name: InlineString<16>,
     pub hash: u64,
 }
 
 impl<'a> HashedTenant<'a> {
     pub fn new(name: &'a str) -> Self {
-        Self { name, hash: xxh3_64(name.as_bytes()) }
+        Self { name, inline_name: InlineString::new(name), hash: xxh3_64(name.as_bytes()) }
     }
 }
 

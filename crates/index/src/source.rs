@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_blockfile::{Corruption, prefetch};
+use raftsearch_blockfile::{Corruption, prefetch, prefetch_lines};
 use raftsearch_columns::ParsedRow;
 use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata};
 use serde::{Deserialize, Serialize};
@@ -102,7 +102,7 @@ impl Snapshot {
     pub fn prefetch_fields(&self) {
         match &self.source {
             Source::Memtable(memtable) => prefetch(Arc::as_ptr(memtable)),
-            Source::Segment(segment) => prefetch(Arc::as_ptr(segment)),
+            Source::Segment(segment) => prefetch_lines(&**segment, 2),
         }
     }
 
@@ -113,7 +113,7 @@ impl Snapshot {
             Source::Memtable(memtable) => memtable.rows.prefetch_fields(),
             Source::Segment(segment) => segment.rows.prefetch_fields(),
         }
-        prefetch(self.get_changes());
+        prefetch_lines(self.get_changes(), 2);
     }
 
     #[inline]

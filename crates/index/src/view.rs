@@ -64,10 +64,21 @@ impl View {
         read_live_row(&self.snapshots, key, |snapshot, row| snapshot.read_document(row, true))
     }
 
+    /// Starts loading what [`View::fetch_document`] reads. Calling it for all hits first overlaps their cache misses.
+    pub fn prefetch_document(&self, address: RowAddress) {
+        if let Some(snapshot) = self.get_snapshot(address) {
+            snapshot.prefetch_content(address.row);
+        }
+    }
+
+    fn get_snapshot(&self, address: RowAddress) -> Option<&Snapshot> {
+        self.snapshots.get(address.source as usize).filter(|snapshot| address.row < snapshot.counts.rows)
+    }
+
     /// Returns the document at an `address` that a search of this view returned.
     pub fn fetch_document(&self, address: RowAddress, include_vector: bool) -> Result<Document> {
-        let snapshot = (self.snapshots.get(address.source as usize))
-            .filter(|snapshot| address.row < snapshot.counts.rows)
+        let snapshot = self
+            .get_snapshot(address)
             .ok_or_else(|| IndexError::InvalidArgument(format!("{address:?} is not a row of the view")))?;
         Ok(snapshot.read_document(address.row, include_vector)?)
     }

@@ -279,6 +279,7 @@ fn run_search(
     let keyword_hits = candidates.keyword.iter().map(|hit| &hit.candidate);
     let hits = keyword_hits.clone().take(FETCHED_HIT_COUNT / 2).chain(&candidates.vector).take(FETCHED_HIT_COUNT);
     measure_time(fetch_time, || {
+        hits.clone().for_each(|hit| views[hit.view as usize].prefetch_document(hit.row));
         for hit in hits {
             black_box(views[hit.view as usize].fetch_document(hit.row, false)?);
         }

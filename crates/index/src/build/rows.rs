@@ -110,7 +110,7 @@ pub(super) fn write_partitions(
     writer.begin_section(section::TENANT_NAMES)?;
     for tenant_partitions in partitions.chunk_by(|left, right| left.0.name == right.0.name) {
         let (tenant, first) = tenant_partitions[0];
-        let mut tenant_name = InlineString::new(tenant.name);
+        let mut tenant_name = tenant.inline_name;
         if tenant_name.get_inline().is_none() {
             tenant_name = InlineString::from_location(writer.get_section_length(), tenant.name.len() as u32);
             writer.write_all(tenant.name.as_bytes())?;

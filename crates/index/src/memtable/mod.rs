@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use bytemuck::zeroed_slice_box;
 use compact_str::CompactString;
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_blockfile::prefetch;
+use raftsearch_blockfile::{prefetch, prefetch_lines};
 use raftsearch_columns::ParsedRow;
 use raftsearch_model::{Content, LogIndex, Metadata};
 use raftsearch_vector::{MemtableVectors, VectorSpace};
@@ -185,8 +185,8 @@ impl Memtable {
     /// Starts loading the fields that a search reads once it has found its tenant.
     #[inline]
     pub fn prefetch_fields(&self) {
-        prefetch(&self.postings);
-        prefetch(&self.vectors);
+        prefetch_lines(&self.postings, 2);
+        prefetch_lines(&self.vectors, 3);
     }
 
     #[inline]
@@ -204,7 +204,7 @@ impl Memtable {
     pub fn prefetch_tenant(&self, tenant: HashedTenant<'_>) -> bool {
         let Some(index) = find_slot(&self.tenant_slots, tenant.hash, |_| true).1 else { return false };
         prefetch(&self.tenant_names[index as usize]);
-        prefetch(self.get_tenant_words(index));
+        self.get_tenant_words(index).iter().step_by(7).take(4).for_each(|word| prefetch(word));
         true
     }
 
@@ -215,10 +215,7 @@ impl Memtable {
 
     #[inline]
     pub fn prefetch_row(&self, row: u32) {
-        let row = self.rows.get(row);
-        (0..size_of_val(row))
-            .step_by(64)
-            .for_each(|offset| prefetch(std::ptr::from_ref(row).wrapping_byte_add(offset)));
+        prefetch_lines(self.rows.get(row), size_of::<MemtableRow>().div_ceil(64) + 1);
     }
 
     /// Starts loading the first cache lines of the text and the metadata of `row`.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::{Corruption, prefetch};
+use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
 
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
@@ -74,10 +74,7 @@ impl<'a> Scopes<'a> {
     /// Finds the sources of `views` that have rows of `tenant`.
     pub fn locate(views: &[&'a View], tenant: &'a str) -> Result<Self, Corruption> {
         let tenant = HashedTenant::new(tenant);
-        for &view in views {
-            prefetch(view);
-            prefetch(std::ptr::from_ref(view).wrapping_byte_add(64));
-        }
+        views.iter().for_each(|&view| prefetch_lines(view, 2));
         let iterate_snapshots = || views.iter().flat_map(|view| &view.snapshots);
         let mut source_count = 0;
         for snapshot in iterate_snapshots() {

@@ -100,7 +100,7 @@ impl RowHeader {
 }
 
 /// A length byte and a string of fewer than `N` bytes, or a marker for a longer string.
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct InlineString<const N: usize>([u8; N]);
 

@@ -14,7 +14,7 @@ pub(crate) mod vocabulary;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch};
+use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch_lines};
 use raftsearch_columns::ColumnsReader;
 use raftsearch_model::Metadata;
 use raftsearch_vector::{SegmentVectors, VectorSpace};
@@ -51,10 +51,10 @@ pub(crate) struct Record<'a> {
 #[repr(C)]
 pub(crate) struct Segment {
     tenants: Section,
-    postings: Section,
     row_count: u32,
     partition_count: u32,
     key_layout: KeyLayout,
+    postings: Section,
     pub vocabulary: Vocabulary,
     rows: Section,
     pub vectors: SegmentVectors,
@@ -152,9 +152,8 @@ impl Segment {
     /// Starts loading the fields that a search reads once it has found its tenant.
     #[inline]
     pub fn prefetch_fields(&self) {
-        prefetch(&self.postings);
-        prefetch(&self.row_count);
-        prefetch(&self.vectors);
+        prefetch_lines(&self.vocabulary, 2);
+        prefetch_lines(&self.vectors, size_of::<SegmentVectors>().div_ceil(64));
     }
 
     #[inline]
@@ -171,7 +170,7 @@ impl Segment {
             if partition.row_count == 0 {
                 break;
             }
-            if partition.tenant_hash == tenant.hash && self.read_tenant_bytes(partition)? == tenant.name.as_bytes() {
+            if partition.tenant_hash == tenant.hash && self.has_tenant(partition, tenant)? {
                 return self.check_partition(partition).map(Some);
             }
         }
@@ -223,7 +222,7 @@ impl Segment {
             let Some(row) = tagged_slot::decode(slot, key.hash) else { continue };
             let header = self.read_row_header(row)?;
             if self.read_id(row, header)? == key.id
-                && self.read_tenant_bytes(self.read_partition(header.get_partition())?)? == key.tenant.name.as_bytes()
+                && self.has_tenant(self.read_partition(header.get_partition())?, key.tenant)?
             {
                 return Ok(Some((row, header)));
             }
@@ -262,13 +261,16 @@ impl Segment {
         Ok((start, end.wrapping_sub(start)))
     }
 
-    /// Starts loading the first cache lines of the record of `row`.
+    /// Starts loading the first cache lines of the record of `row`, and its partition.
     #[inline]
     pub fn prefetch_record(&self, row: u32) {
         const MAX_PREFETCHED_BYTES: usize = 1024;
         if let Ok((offset, length)) = self.read_record_range(row) {
             let lines = (0..length.min(MAX_PREFETCHED_BYTES) + offset % 64).step_by(64);
             lines.for_each(|line| self.records.prefetch(offset + line));
+        }
+        if let Ok(header) = self.read_row_header(row) {
+            self.partitions.prefetch(header.get_partition() as usize * size_of::<Partition>());
         }
     }
 
@@ -303,6 +305,14 @@ impl Segment {
         }
         let bytes = self.symbols.read_slice::<SymbolTable>(0, 2)?[part as usize].decompress(encoded);
         String::from_utf8(bytes).map(Cow::Owned).map_err(|error| self.records.create_error(error))
+    }
+
+    #[inline]
+    fn has_tenant(&self, partition: &Partition, tenant: HashedTenant<'_>) -> Result<bool, Corruption> {
+        Ok(match tenant.inline_name.get_inline() {
+            Some(_) => partition.tenant_name == tenant.inline_name,
+            None => self.read_tenant_bytes(partition)? == tenant.name.as_bytes(),
+        })
     }
 
     #[inline]
