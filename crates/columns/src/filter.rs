@@ -50,6 +50,11 @@ impl CompiledFilter {
         Self { required_signature: compute_required_signature(&root), root }
     }
 
+    /// Returns the bits that the [`crate::ParsedRow::get_signature`] of every matching row has.
+    pub fn get_required_signature(&self) -> u64 {
+        self.required_signature
+    }
+
     /// Returns false if no row whose [`crate::ParsedRow::get_signature`] is `signature` matches.
     #[inline]
     pub fn may_match(&self, signature: u64) -> bool {

@@ -11,27 +11,54 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use bytemuck::zeroed_slice_box;
+use bytemuck::{Zeroable, zeroed_slice_box};
 use raftsearch_blockfile::prefetch;
 use raftsearch_columns::ParsedRow;
 use raftsearch_model::{LogIndex, Metadata};
 
+use crate::bitmap::iterate_word;
 use crate::chunked_array::ChunkedArray;
 
-/// Which of a row's two bits to read.
-#[derive(Clone, Copy)]
-pub(crate) enum RowFlag {
-    Deleted = 0,
-    Patched = 1,
+/// The bitmaps of patched rows, one for each bit of a folded [`ParsedRow::get_signature`].
+const SIGNATURE_BITS: usize = 32;
+
+/// The deleted rows of a partition.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DeletionTotals {
+    pub row_count: u32,
+    /// Their tokens.
+    pub length: u64,
+}
+
+/// The state of a partition after one of its deletions.
+#[derive(Default, Zeroable)]
+struct PartitionState {
+    /// The link to that deletion.
+    link: AtomicU32,
+    row_count: AtomicU32,
+    length: AtomicU64,
+}
+
+impl PartitionState {
+    /// If the link is that of the state before some deletion, so are the totals.
+    #[inline]
+    fn load(&self) -> (u32, DeletionTotals) {
+        let totals = DeletionTotals { row_count: self.row_count.load(Acquire), length: self.length.load(Acquire) };
+        (self.link.load(Acquire), totals)
+    }
+
+    fn store(&self, link: u32, totals: DeletionTotals) {
+        self.link.store(link, Release);
+        self.row_count.store(totals.row_count, Release);
+        self.length.store(totals.length, Release);
+    }
 }
 
 #[derive(Default)]
 struct Deletion {
     row: AtomicU32,
-    /// The link to the partition's previous deletion.
-    previous: AtomicU32,
-    /// The tokens of the partition's deleted rows, up to and including this one.
-    total_length: AtomicU64,
+    /// The state of the partition before this deletion.
+    previous: PartitionState,
 }
 
 /// A row's version and whole metadata after a patch.
@@ -47,10 +74,10 @@ pub(crate) struct Patch {
 /// The changes of one memtable or segment. A memtable counts as one partition.
 #[repr(C)]
 pub(crate) struct Changes {
-    /// Indexed by `row / 64` and [`RowFlag`].
-    flags: Box<[[AtomicU64; 2]]>,
-    /// For each partition, the link to its latest deletion.
-    latest_deletions: Box<[AtomicU32]>,
+    deleted_rows: Box<[AtomicU64]>,
+    partitions: Box<[PartitionState]>,
+    /// The bitmap of all patched rows, then for each signature bit that of the rows which had it after any patch.
+    patched_rows: Box<[AtomicU64]>,
     /// For each row, the link to its latest patch.
     latest_patches: Box<[AtomicU32]>,
     deletions: ChunkedArray<Deletion, 7>,
@@ -59,10 +86,12 @@ pub(crate) struct Changes {
 
 impl Changes {
     pub fn new(row_capacity: u32, partition_count: u32) -> Self {
+        // One spare word lets readers shift pairs of words.
+        let word_count = row_capacity.div_ceil(64) as usize + 1;
         Self {
-            // One spare word lets `copy_flags` read pairs of words.
-            flags: zeroed_slice_box(row_capacity.div_ceil(64) as usize + 1),
-            latest_deletions: zeroed_slice_box(partition_count as usize),
+            deleted_rows: zeroed_slice_box(word_count),
+            partitions: zeroed_slice_box(partition_count as usize),
+            patched_rows: zeroed_slice_box(word_count * (1 + SIGNATURE_BITS)),
             latest_patches: zeroed_slice_box(row_capacity as usize),
             deletions: ChunkedArray::default(),
             patches: ChunkedArray::default(),
@@ -71,23 +100,26 @@ impl Changes {
 
     /// Logs the deletion of the live `row`, of `length` tokens, as entry `index`.
     pub fn append_deletion(&self, index: u32, row: u32, partition: u32, length: u32) {
-        let latest = &self.latest_deletions[partition as usize];
-        let previous = latest.load(Relaxed);
+        let state = &self.partitions[partition as usize];
+        let (link, totals) = state.load();
         let deletion = self.deletions.get(index);
         deletion.row.store(row, Relaxed);
-        deletion.previous.store(previous, Relaxed);
-        deletion.total_length.store(self.get_total_length(previous) + u64::from(length), Relaxed);
-        latest.store(index + 1, Release);
-        self.set_flag(RowFlag::Deleted, row);
+        deletion.previous.store(link, totals);
+        state.store(
+            index + 1,
+            DeletionTotals { row_count: totals.row_count + 1, length: totals.length + u64::from(length) },
+        );
+        set_bit(&self.deleted_rows, row);
     }
 
     /// Logs the new `metadata` and `version` of `row` as entry `index`.
     pub fn append_patch(&self, index: u32, row: u32, metadata: Metadata, version: LogIndex) {
         let latest = &self.latest_patches[row as usize];
         let parsed = ParsedRow::new(&metadata);
+        self.iterate_signature_bitmaps(parsed.get_signature()).for_each(|bitmap| set_bit(bitmap, row));
         self.patches.set_value(index, Patch { row, previous: latest.load(Relaxed), version, metadata, parsed });
         latest.store(index + 1, Release);
-        self.set_flag(RowFlag::Patched, row);
+        set_bit(&self.patched_rows, row);
     }
 
     /// Returns the rows of the deletions at `indexes`.
@@ -102,7 +134,7 @@ impl Changes {
 
     /// Returns whether one of the first `deletion_count` deletions is that of `row`.
     pub fn is_deleted(&self, row: u32, partition: u32, deletion_count: u32) -> bool {
-        let mut is_deleted = deletion_count > 0 && self.get_flag(RowFlag::Deleted, row);
+        let mut is_deleted = deletion_count > 0 && get_bit(&self.deleted_rows, row);
         if is_deleted {
             self.undo_deletions(partition, deletion_count, |later_row| is_deleted &= later_row != row);
         }
@@ -112,7 +144,7 @@ impl Changes {
     /// Returns the latest patch of `row` among the first `patch_count`.
     #[inline]
     pub fn get_patch(&self, row: u32, patch_count: u32) -> Option<&Patch> {
-        if patch_count == 0 || !self.get_flag(RowFlag::Patched, row) {
+        if patch_count == 0 || !get_bit(&self.patched_rows, row) {
             return None;
         }
         let mut link = self.latest_patches[row as usize].load(Acquire);
@@ -122,51 +154,105 @@ impl Changes {
         link.checked_sub(1).map(|index| self.patches.get_value(index))
     }
 
-    /// Calls `visit(mask_word, flags)` for each word of `mask`, whose bit 0 is `first_row`. The flags are the latest
-    /// ones, which include those of changes after the caller's view.
+    /// Returns false if none of the changes that the caller's view reflects is a deletion in `partition`.
     #[inline]
-    pub fn visit_flags(&self, flag: RowFlag, first_row: u32, mask: &mut [u64], mut visit: impl FnMut(&mut u64, u64)) {
-        let (flags, shift) = (&self.flags[first_row as usize / 64..], first_row % 64);
-        let mut low = flags[0][flag as usize].load(Acquire);
-        for (word, next) in mask.iter_mut().zip(&flags[1..]) {
-            let high = next[flag as usize].load(Acquire);
-            visit(word, ((u128::from(high) << 64 | u128::from(low)) >> shift) as u64);
-            low = high;
+    pub fn may_have_deletions(&self, partition: u32) -> bool {
+        self.partitions[partition as usize].link.load(Relaxed) != 0
+    }
+
+    /// Writes to `mask`, whose bit 0 is `first_row`, the rows that the first `deletion_count` deletions leave live.
+    /// `partitions` are those of the rows; bits beyond them are arbitrary. Returns the sum of their totals.
+    #[inline(always)]
+    pub fn copy_live_rows(
+        &self,
+        first_row: u32,
+        partitions: Range<u32>,
+        deletion_count: u32,
+        mask: &mut [u64],
+    ) -> DeletionTotals {
+        visit_words(&self.deleted_rows, first_row, mask, |word, deleted| *word = !deleted);
+        let mut sum = DeletionTotals::default();
+        for partition in partitions {
+            let totals = self.undo_deletions(partition, deletion_count, |row| {
+                let index = row.wrapping_sub(first_row);
+                mask.get_mut(index as usize / 64).into_iter().for_each(|word| *word |= 1 << (index % 64));
+            });
+            sum = DeletionTotals { row_count: sum.row_count + totals.row_count, length: sum.length + totals.length };
         }
+        sum
+    }
+
+    /// Clears the rows of `mask`, whose bit 0 is `first_row`, that never had every bit of `signature` after a patch.
+    /// Rows may remain because of patches after the caller's view.
+    #[inline(always)]
+    pub fn retain_patched_rows(&self, first_row: u32, signature: u64, mask: &mut [u64]) {
+        /// Three bits identify a value, and further bitmaps would cost more than they save.
+        const MAX_BITMAPS: usize = 3;
+        for bitmap in
+            [&*self.patched_rows].into_iter().chain(self.iterate_signature_bitmaps(signature).take(MAX_BITMAPS))
+        {
+            let mut remaining = 0;
+            visit_words(bitmap, first_row, mask, |word, rows| {
+                *word &= rows;
+                remaining |= *word;
+            });
+            if remaining == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Starts loading the deletion bit of `row` and the state of `partition`.
+    #[inline]
+    pub fn prefetch_deletions(&self, row: u32, partition: u32) {
+        prefetch(self.deleted_rows.as_ptr().wrapping_add(row as usize / 64));
+        prefetch(self.partitions.as_ptr().wrapping_add(partition as usize));
+    }
+
+    /// Starts loading the patch bit of `row`.
+    #[inline]
+    pub fn prefetch_patches(&self, row: u32) {
+        prefetch(self.patched_rows.as_ptr().wrapping_add(row as usize / 64));
     }
 
     /// Calls `restore(row)` for each deletion in `partition` after the first `deletion_count` of the log. Returns the
-    /// tokens of the partition's other deleted rows.
+    /// totals of the partition's other deletions.
     #[inline]
-    pub fn undo_deletions(&self, partition: u32, deletion_count: u32, mut restore: impl FnMut(u32)) -> u64 {
-        let mut link = self.latest_deletions[partition as usize].load(Acquire);
+    fn undo_deletions(&self, partition: u32, deletion_count: u32, mut restore: impl FnMut(u32)) -> DeletionTotals {
+        let (mut link, mut totals) = self.partitions[partition as usize].load();
         while link > deletion_count {
             let deletion = self.deletions.get(link - 1);
             restore(deletion.row.load(Relaxed));
-            link = deletion.previous.load(Relaxed);
+            (link, totals) = deletion.previous.load();
         }
-        self.get_total_length(link)
-    }
-
-    /// Starts loading the flags of `row` and the deletion link of `partition`.
-    #[inline]
-    pub fn prefetch(&self, row: u32, partition: u32) {
-        prefetch(self.flags.as_ptr().wrapping_add(row as usize / 64));
-        prefetch(self.latest_deletions.as_ptr().wrapping_add(partition as usize));
+        totals
     }
 
     #[inline]
-    fn get_total_length(&self, link: u32) -> u64 {
-        link.checked_sub(1).map_or(0, |index| self.deletions.get(index).total_length.load(Relaxed))
+    fn iterate_signature_bitmaps(&self, signature: u64) -> impl Iterator<Item = &[AtomicU64]> {
+        let folded_signature = (signature | signature >> SIGNATURE_BITS) % (1 << SIGNATURE_BITS);
+        iterate_word(folded_signature).map(|bit| &self.patched_rows[(1 + bit as usize) * self.deleted_rows.len()..])
     }
+}
 
-    #[inline]
-    fn get_flag(&self, flag: RowFlag, row: u32) -> bool {
-        self.flags[row as usize / 64][flag as usize].load(Acquire) >> (row % 64) & 1 != 0
+/// Calls `visit(word, bits)` for each word of `mask` with the corresponding bits of `bitmap`, from `first_row` on.
+#[inline(always)]
+fn visit_words(bitmap: &[AtomicU64], first_row: u32, mask: &mut [u64], mut visit: impl FnMut(&mut u64, u64)) {
+    let (words, shift) = (&bitmap[first_row as usize / 64..], first_row % 64);
+    let mut low = words[0].load(Acquire);
+    for (word, next) in mask.iter_mut().zip(&words[1..]) {
+        let high = next.load(Acquire);
+        visit(word, low >> shift | high << 1 << (63 - shift));
+        low = high;
     }
+}
 
-    fn set_flag(&self, flag: RowFlag, row: u32) {
-        let word = &self.flags[row as usize / 64][flag as usize];
-        word.store(word.load(Relaxed) | 1 << (row % 64), Release);
-    }
+#[inline]
+fn get_bit(bitmap: &[AtomicU64], row: u32) -> bool {
+    bitmap[row as usize / 64].load(Acquire) >> (row % 64) & 1 != 0
+}
+
+fn set_bit(bitmap: &[AtomicU64], row: u32) {
+    let word = &bitmap[row as usize / 64];
+    word.store(word.load(Relaxed) | 1 << (row % 64), Release);
 }

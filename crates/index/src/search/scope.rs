@@ -8,8 +8,7 @@ use std::ops::Range;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
 
-use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
-use crate::changes::RowFlag;
+use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::HashedTenant;
 use crate::memtable::Memtable;
 use crate::segment::Segment;
@@ -126,7 +125,7 @@ impl<'a> Scopes<'a> {
                 }
             };
             if scope.snapshot.counts.deletions > 0 {
-                scope.snapshot.get_changes().prefetch(scope.rows.start, partition);
+                scope.snapshot.get_changes().prefetch_deletions(scope.rows.start, partition);
             }
             true
         });
@@ -153,30 +152,22 @@ impl<'a> Scopes<'a> {
                         self.total_length = self.total_length.wrapping_add(partition?.total_length);
                     }
                     self.document_count += scope.rows.len() as u64;
-                    if deletion_count == 0 {
+                    let partitions = first.get_tenant_partitions();
+                    if deletion_count == 0 || !partitions.clone().any(|index| changes.may_have_deletions(index)) {
                         continue;
                     }
                     let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
-                    changes.visit_flags(RowFlag::Deleted, scope.rows.start, mask, |word, deleted| *word = !deleted);
+                    let deleted = changes.copy_live_rows(scope.rows.start, partitions, deletion_count, mask);
                     clear_trailing_bits(mask, scope.rows.len() as u32);
-                    if count_bits(mask) as usize == scope.rows.len() {
-                        self.words.truncate(id.0 as usize);
-                        continue;
-                    }
-                    for partition in first.get_tenant_partitions() {
-                        let restore = |row: u32| set_bit(mask, row.wrapping_sub(scope.rows.start));
-                        let deleted_length = changes.undo_deletions(partition, deletion_count, restore);
-                        self.total_length = self.total_length.wrapping_sub(deleted_length);
-                    }
-                    self.document_count -= (scope.rows.len() as u64).saturating_sub(count_bits(mask).into());
+                    self.document_count = self.document_count.saturating_sub(deleted.row_count.into());
+                    self.total_length = self.total_length.wrapping_sub(deleted.length);
                     scope.live_mask = Some(id);
                 }
                 TenantRows::Memtable(memtable, tenant) => {
                     let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
                     mask.fill(u64::MAX);
                     if deletion_count > 0 {
-                        changes.visit_flags(RowFlag::Deleted, 0, mask, |word, deleted| *word = !deleted);
-                        changes.undo_deletions(0, deletion_count, |row| set_bit(mask, row));
+                        changes.copy_live_rows(0, 0..1, deletion_count, mask);
                     }
                     memtable.retain_tenant_rows(tenant, mask);
                     clear_trailing_bits(mask, scope.rows.end);
@@ -197,13 +188,14 @@ impl<'a> Scopes<'a> {
         Ok(())
     }
 
-    /// Narrows each scope's candidate mask by `filter`. Patched rows stay in it, and memtable rows are tested only by
+    /// Narrows each scope's candidate mask by `filter`. Patched rows and memtable rows are tested only by
     /// their signatures, because a complete test of such a row costs several cache misses.
     pub fn apply_filter(&mut self, filter: CompiledFilter) -> Result<(), Corruption> {
         for scope in &self.scopes {
             if let TenantRows::Segment(segment, _) = scope.tenant_rows {
                 segment.columns.prefetch();
             }
+            scope.snapshot.get_changes().prefetch_patches(scope.rows.start);
         }
         for scope in &mut self.scopes {
             let word_count = scope.get_word_count();
@@ -221,13 +213,15 @@ impl<'a> Scopes<'a> {
             }
             if scope.snapshot.counts.patches > 0 {
                 scope.column_mask = Some(id);
-                self.words.extend_from_within(id.0 as usize..);
+                self.words.resize(self.words.len() + word_count, u64::MAX);
+                let (column_mask, mask) = self.words[id.0 as usize..].split_at_mut(word_count);
+                scope.snapshot.get_changes().retain_patched_rows(
+                    scope.rows.start,
+                    filter.get_required_signature(),
+                    mask,
+                );
+                mask.iter_mut().zip(column_mask).for_each(|(word, matching)| *word |= *matching);
                 id.0 += word_count as u32;
-                let mask = &mut self.words[id.0 as usize..];
-                scope
-                    .snapshot
-                    .get_changes()
-                    .visit_flags(RowFlag::Patched, scope.rows.start, mask, |word, patched| *word |= patched);
             }
             let (earlier_words, mask) = self.words.split_at_mut(id.0 as usize);
             if let Some(live) = scope.live_mask {
@@ -276,12 +270,4 @@ fn allocate_mask(words: &mut Vec<u64>, word_count: usize) -> (MaskId, &mut [u64]
     let start = words.len();
     words.resize(start + word_count, 0);
     (MaskId(start as u32), &mut words[start..])
-}
-
-/// Sets bit `index` unless it is out of bounds.
-#[inline]
-fn set_bit(words: &mut [u64], index: u32) {
-    if let Some(word) = words.get_mut(index as usize / 64) {
-        *word |= 1 << (index % 64);
-    }
 }

@@ -10,7 +10,6 @@ use super::matching::combine_masks;
 use super::selection::Selection;
 use super::{Extension, Neighbor, SortQuery};
 use crate::bitmap::{clear_trailing_bits, iterate_bits};
-use crate::changes::RowFlag;
 use crate::search::scope::{Scope, Scopes};
 use crate::{Candidate, RowAddress};
 
@@ -37,7 +36,7 @@ pub(super) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec
 fn find_parsed_rows(scope: &Scope<'_>, first_row: u32, mask: &[u64]) -> Vec<u64> {
     let mut rows = mask.to_vec();
     if scope.snapshot.as_segment().is_some() {
-        scope.snapshot.get_changes().visit_flags(RowFlag::Patched, first_row, &mut rows, |word, flags| *word &= flags);
+        scope.snapshot.get_changes().retain_patched_rows(first_row, 0, &mut rows);
     }
     rows
 }
