@@ -75,6 +75,16 @@ impl<'a> Column<'a> {
         self.descriptor.value_count
     }
 
+    /// Starts loading a small dictionary and the first ordinals of `rows` in a dense column.
+    pub(crate) fn prefetch(&self, rows: &Range<u32>) {
+        self.section.prefetch(self.layout.offsets_start);
+        self.section.prefetch(self.layout.rows_start.wrapping_sub(1));
+        let start = self.layout.ordinals_start.wrapping_add(rows.start as usize * self.layout.ordinal_width);
+        for offset in (0..rows.len() * self.layout.ordinal_width + 63).step_by(64).take(4) {
+            self.section.prefetch(start.wrapping_add(offset));
+        }
+    }
+
     /// Returns the encoded value of `ordinal`, which is not 0.
     pub(crate) fn read_value(&self, ordinal: u32) -> Result<&'a [u8], Corruption> {
         let width = self.layout.offset_width;

@@ -43,6 +43,32 @@ impl ColumnsReader {
         self.section.prefetch(64);
     }
 
+    /// Starts loading what an evaluation of the first conditions of `filter` on `rows` reads next. It reads what
+    /// [`ColumnsReader::prefetch`] loads.
+    pub fn prefetch_columns(&self, filter: &CompiledFilter, rows: &Range<u32>) {
+        self.prefetch_node(&filter.root, rows, &mut 4);
+    }
+
+    fn prefetch_node(&self, node: &Node, rows: &Range<u32>, remaining_conditions: &mut usize) {
+        match node {
+            Node::Condition { column, .. } => {
+                *remaining_conditions -= 1;
+                if let Ok(Some(column)) = self.find_column(*column) {
+                    column.prefetch(rows);
+                }
+            }
+            Node::Not(node) => self.prefetch_node(node, rows, remaining_conditions),
+            Node::And(nodes) | Node::Or(nodes) => {
+                for node in nodes {
+                    if *remaining_conditions == 0 {
+                        return;
+                    }
+                    self.prefetch_node(node, rows, remaining_conditions);
+                }
+            }
+        }
+    }
+
     /// Overwrites the first `rows.len().div_ceil(64)` words of `mask`, so that bit `i` tells whether row
     /// `rows.start + i` satisfies `filter`. The unused bits of the last word are 0.
     ///

@@ -197,6 +197,11 @@ impl<'a> Scopes<'a> {
             }
             scope.snapshot.get_changes().prefetch_patches(scope.rows.start);
         }
+        for scope in &self.scopes {
+            if let TenantRows::Segment(segment, _) = scope.tenant_rows {
+                segment.columns.prefetch_columns(&filter, &scope.rows);
+            }
+        }
         for scope in &mut self.scopes {
             let word_count = scope.get_word_count();
             let (mut id, mask) = allocate_mask(&mut self.words, word_count);

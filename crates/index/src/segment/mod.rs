@@ -153,7 +153,8 @@ impl Segment {
     #[inline]
     pub fn prefetch_fields(&self) {
         prefetch_lines(&self.vocabulary, 2);
-        prefetch_lines(&self.vectors, size_of::<SegmentVectors>().div_ceil(64));
+        // The reader of the columns follows.
+        prefetch_lines(&self.vectors, (size_of::<SegmentVectors>() + size_of::<ColumnsReader>()).div_ceil(64));
     }
 
     #[inline]
