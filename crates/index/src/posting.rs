@@ -54,8 +54,20 @@ impl Posting {
     }
 }
 
-/// Returns the posting of `row` among `postings`, which are sorted by row.
-#[inline]
-pub(crate) fn find_posting(postings: &[Posting], row: u32) -> Option<&Posting> {
-    postings.binary_search_by_key(&row, Posting::get_row).ok().map(|index| &postings[index])
+/// Returns the posting of `row` among `postings`, which are sorted by row. `bitmap` is empty or has their rows.
+#[inline(always)]
+pub(crate) fn find_posting<'a>(postings: &'a [Posting], bitmap: &[[u8; 8]], row: u32) -> Option<&'a Posting> {
+    let Some((earlier_words, [word, ..])) = bitmap.split_at_checked(row as usize / 64) else {
+        return postings.binary_search_by_key(&row, Posting::get_row).ok().map(|index| &postings[index]);
+    };
+    let rows_up_to = u64::from_le_bytes(*word) << (63 - row % 64);
+    if rows_up_to >> 63 == 0 {
+        return None;
+    }
+    // Counting bits reads fewer cache lines than a binary search, and none of them depends on another.
+    let mut count = u64::from(rows_up_to.count_ones());
+    for word in earlier_words {
+        count += u64::from(u64::from_le_bytes(*word).count_ones());
+    }
+    postings.get(count as usize - 1)
 }

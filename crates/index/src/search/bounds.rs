@@ -21,13 +21,16 @@ pub(super) struct ImpactTable {
 }
 
 impl ImpactTable {
+    #[inline(always)]
     pub fn new(bm25: &Bm25) -> Self {
         let base_norm = bm25.compute_norm(0.0);
         let (base_norm, norm_per_token) = (base_norm as f32, ((bm25.compute_norm(1e12) - base_norm) / 1e12) as f32);
         let norms = LENGTH_CLASS_MINIMA.map(|length| base_norm + norm_per_token * length as f32);
         let mut upper_bounds = [1.0; IMPACT_CODE_COUNT];
         for (frequency, bounds) in (0..SATURATED_FREQUENCY).zip(upper_bounds.as_chunks_mut::<CLASS_COUNT>().0) {
-            *bounds = norms.map(|norm| frequency as f32 / (frequency as f32 + norm));
+            for (bound, norm) in bounds.iter_mut().zip(&norms) {
+                *bound = frequency as f32 / (frequency as f32 + norm);
+            }
         }
         let mut lower_ratios = [0.0; CLASS_COUNT];
         for (ratio, norms) in lower_ratios.iter_mut().zip(norms.windows(2)) {

@@ -3,7 +3,8 @@
 //! Postings alone bound every score from both sides. Only the rows whose upper bound reaches the final threshold have
 //! their exact lengths and ids read.
 
-use std::cell::RefCell;
+use std::cell::Cell;
+use std::cmp::Reverse;
 
 use raftsearch_blockfile::Corruption;
 use smallvec::SmallVec;
@@ -18,11 +19,14 @@ use crate::posting::{MAX_PARTITION_ROWS, Posting, find_posting};
 /// More rows than this plus a multiple of the limit are scored exactly before the search continues.
 const MAX_PENDING_ROWS: usize = 4096;
 
+/// The least number of rows that are scored exactly together.
+const MIN_BATCH_ROWS: usize = 256;
+
 type Accumulators = [f32; MAX_PARTITION_ROWS as usize];
 
 thread_local! {
     /// The sum of each row's bounds. Every element is 0 between two units.
-    static ACCUMULATORS: RefCell<Box<Accumulators>> = RefCell::new(bytemuck::zeroed_box());
+    static ACCUMULATORS: Cell<Option<Box<Accumulators>>> = const { Cell::new(None) };
 }
 
 /// One term of the unit that is being scored.
@@ -53,10 +57,12 @@ struct Ranker<'a> {
     threshold: Threshold,
     limit: usize,
     pending_rows: Vec<PendingRow>,
+    /// The best rows that have been scored exactly, in order.
     candidates: Vec<KeywordCandidate>,
 }
 
 /// Returns the best `limit` documents by descending score and ascending id.
+#[inline(always)]
 pub(super) fn rank_documents(
     scopes: &Scopes<'_>,
     lists: &TermLists<'_>,
@@ -80,17 +86,16 @@ pub(super) fn rank_documents(
         candidates: Vec::new(),
     };
     ranker.seed_threshold();
-    ACCUMULATORS.with_borrow_mut(|accumulators| {
-        let mut scored_lists = Vec::new();
-        for (unit_index, unit) in (0..).zip(&lists.units) {
-            ranker.scan_unit(unit_index, unit, &mut scored_lists, accumulators);
-            if ranker.pending_rows.len() > MAX_PENDING_ROWS.saturating_add(limit.saturating_mul(4)) {
-                ranker.score_pending_rows()?;
-            }
+    let mut accumulators = ACCUMULATORS.take().unwrap_or_else(bytemuck::zeroed_box);
+    let mut scored_lists = Vec::new();
+    for (unit_index, unit) in (0..).zip(&lists.units) {
+        ranker.scan_unit(unit_index, unit, &mut scored_lists, &mut accumulators);
+        let is_last = unit_index as usize + 1 == lists.units.len();
+        if is_last || ranker.pending_rows.len() > MAX_PENDING_ROWS.saturating_add(limit.saturating_mul(4)) {
+            ranker.score_pending_rows()?;
         }
-        ranker.score_pending_rows()
-    })?;
-    ranker.candidates.sort_unstable_by(|left, right| left.candidate.compare_rank(&right.candidate));
+    }
+    ACCUMULATORS.set(Some(accumulators));
     Ok(ranker.candidates)
 }
 
@@ -124,6 +129,7 @@ impl<'a> Ranker<'a> {
     }
 
     /// Adds the rows of `unit` whose upper bounds reach the threshold to the pending rows.
+    #[inline(always)]
     fn scan_unit(
         &mut self,
         unit_index: u32,
@@ -189,7 +195,7 @@ impl<'a> Ranker<'a> {
 
     /// Completes the `bound` of the row of `posting` with the `optional` lists, and keeps the row if it may be among
     /// the best.
-    #[inline]
+    #[inline(always)]
     fn consider_row(
         &mut self,
         unit_index: u32,
@@ -207,9 +213,7 @@ impl<'a> Ranker<'a> {
             if bound + list.cumulative_bound < self.threshold.value {
                 return;
             }
-            let is_absent =
-                list.bitmap.get(row as usize / 64).is_some_and(|&word| u64::from_le_bytes(word) >> (row % 64) & 1 == 0);
-            if !is_absent && let Some(posting) = find_posting(list.postings, row) {
+            if let Some(posting) = find_posting(list.postings, list.bitmap, row) {
                 bound += list.idf * self.impacts.get_upper_bound(posting);
             }
         }
@@ -220,48 +224,64 @@ impl<'a> Ranker<'a> {
     }
 
     /// Scores the pending rows exactly, and keeps the best `limit` candidates.
+    #[inline(always)]
     fn score_pending_rows(&mut self) -> Result<(), Corruption> {
-        self.pending_rows.retain(|pending| pending.upper_bound >= self.threshold.value);
-        for pending in &self.pending_rows {
-            let unit = &self.lists.units[pending.unit as usize];
-            unit.scope.snapshot.prefetch_id(unit.first_row + pending.row);
+        let mut pending_rows = std::mem::take(&mut self.pending_rows);
+        pending_rows.retain(|pending| pending.upper_bound >= self.threshold.value);
+        for batch in pending_rows.chunks(self.limit.saturating_mul(3).max(MIN_BATCH_ROWS)) {
+            self.score_batch(batch)?;
         }
-        self.candidates.reserve(self.pending_rows.len().min(MAX_PENDING_ROWS));
-        for index in 0..self.pending_rows.len() {
-            let pending = &self.pending_rows[index];
-            if pending.upper_bound >= self.threshold.value {
-                self.candidates.push(self.score_row(&self.lists.units[pending.unit as usize], pending.row)?);
-            }
-            if self.candidates.len() > self.limit.saturating_mul(2).max(256) {
-                self.truncate_candidates();
-            }
-        }
-        self.pending_rows.clear();
-        self.truncate_candidates();
         Ok(())
     }
 
-    fn score_row(&self, unit: &Unit<'_>, row: u32) -> Result<KeywordCandidate, Corruption> {
-        let mut term_frequencies = SmallVec::from_elem(0, self.idfs.len());
-        for list in self.lists.get_lists(unit) {
-            term_frequencies[list.term as usize] = self.lists.read_frequency(unit, list, row)?;
-        }
-        let (id, length) = unit.scope.snapshot.read_id_and_length(unit.first_row + row)?;
-        let candidate = Candidate {
-            view: unit.scope.view,
-            row: unit.scope.get_address(unit.first_row + row),
-            id: id.into(),
-            score: self.bm25.score(&term_frequencies, length),
+    #[inline(always)]
+    fn score_batch(&mut self, batch: &[PendingRow]) -> Result<(), Corruption> {
+        let locate_row = |pending: &PendingRow| {
+            let unit = &self.lists.units[pending.unit as usize];
+            (unit, unit.first_row + pending.row)
         };
-        Ok(KeywordCandidate { candidate, length, term_frequencies })
-    }
-
-    fn truncate_candidates(&mut self) {
-        if self.candidates.len() >= self.limit {
-            let (_, last, _) = (self.candidates)
-                .select_nth_unstable_by(self.limit - 1, |left, right| left.candidate.compare_rank(&right.candidate));
-            self.threshold.raise_to(last.candidate.score as f32);
-            self.candidates.truncate(self.limit);
+        batch.iter().map(locate_row).for_each(|(unit, row)| unit.scope.snapshot.prefetch_id(row));
+        let term_count = self.idfs.len();
+        let mut frequencies = vec![0; batch.len() * term_count];
+        for (pending, frequencies) in batch.iter().zip(frequencies.chunks_mut(term_count)) {
+            let unit = locate_row(pending).0;
+            for list in self.lists.get_lists(unit) {
+                frequencies[list.term as usize] = self.lists.read_frequency(unit, list, pending.row)?;
+            }
         }
+        // The bits of positive scores have the order of the scores.
+        let mut scores = Vec::with_capacity(batch.len());
+        for (index, (pending, frequencies)) in batch.iter().zip(frequencies.chunks(term_count)).enumerate() {
+            let (unit, row) = locate_row(pending);
+            scores.push((self.bm25.score(frequencies, unit.scope.snapshot.read_length(row)?).to_bits(), index));
+        }
+        scores.sort_unstable_by_key(|&(score, _)| Reverse(score));
+        let batch_cutoff = scores.get(self.limit - 1).map_or(0, |&(score, _)| score);
+        let cutoff =
+            batch_cutoff.max(self.candidates.get(self.limit - 1).map_or(0, |last| last.candidate.score.to_bits()));
+        let best_scores = &scores[..scores.partition_point(|&(score, _)| score >= cutoff)];
+
+        let earlier_count = self.candidates.len();
+        self.candidates.reserve(best_scores.len());
+        for &(score, index) in best_scores {
+            let (unit, row) = locate_row(&batch[index]);
+            let (id, length) = unit.scope.snapshot.read_id_and_length(row)?;
+            let (view, row) = (unit.scope.view, unit.scope.get_address(row));
+            let candidate = Candidate { view, row, id: id.into(), score: f64::from_bits(score) };
+            let term_frequencies = SmallVec::from_slice(&frequencies[index * term_count..][..term_count]);
+            self.candidates.push(KeywordCandidate { candidate, length, term_frequencies });
+        }
+        let compare = |left: &KeywordCandidate, right: &KeywordCandidate| left.candidate.compare_rank(&right.candidate);
+        if earlier_count == 0 {
+            let ties = self.candidates.chunk_by_mut(|left, right| left.candidate.score == right.candidate.score);
+            ties.for_each(|ties| ties.sort_unstable_by(compare));
+        } else {
+            self.candidates.sort_by(compare);
+        }
+        self.candidates.truncate(self.limit);
+        if let Some(last) = self.candidates.get(self.limit - 1) {
+            self.threshold.raise_to(last.candidate.score as f32);
+        }
+        Ok(())
     }
 }

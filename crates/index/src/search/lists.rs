@@ -111,6 +111,7 @@ impl<'a> TermLists<'a> {
     }
 
     /// Returns for each term the live documents that contain it.
+    #[inline(always)]
     pub fn count_documents(&self, scopes: &Scopes<'_>) -> Vec<u64> {
         let mut frequencies = vec![0; self.term_hashes.len()];
         for unit in &self.units {
@@ -126,9 +127,9 @@ impl<'a> TermLists<'a> {
     }
 
     /// Returns the occurrences of the term of `list` in `row`, which counts from the unit's first row.
-    #[inline]
+    #[inline(always)]
     pub fn read_frequency(&self, unit: &Unit<'_>, list: &TermList<'_>, row: u32) -> Result<u32, Corruption> {
-        let Some(posting) = find_posting(self.get_postings(list), row) else { return Ok(0) };
+        let Some(posting) = find_posting(self.get_postings(list), list.get_bitmap(), row) else { return Ok(0) };
         match (&list.location, unit.scope.tenant_rows) {
             (ListLocation::Segment(list), _) => list.read_frequency(posting),
             (_, TenantRows::Memtable(memtable, _)) if posting.get_frequency() == SATURATED_FREQUENCY => {
@@ -271,12 +272,20 @@ impl ChainCursor<'_> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn count_live_postings(list: &PostingList<'_>, live_mask: &[u64]) -> usize {
     let bitmap = list.get_bitmap();
     if bitmap.is_empty() {
-        return list.get_postings().iter().filter(|posting| get_bit(live_mask, posting.get_row())).count();
+        let mut count = 0;
+        for posting in list.get_postings() {
+            count += usize::from(get_bit(live_mask, posting.get_row()));
+        }
+        return count;
     }
     const _: () = assert!(MAX_PARTITION_ROWS.is_multiple_of(64), "partitions start at word boundaries of a mask");
-    bitmap.iter().zip(live_mask).map(|(&rows, live)| (u64::from_le_bytes(rows) & live).count_ones() as usize).sum()
+    let mut count = 0;
+    for (&rows, live) in bitmap.iter().zip(live_mask) {
+        count += (u64::from_le_bytes(rows) & live).count_ones() as usize;
+    }
+    count
 }

@@ -9,8 +9,10 @@ mod nearest;
 mod query;
 mod scope;
 
+use std::sync::LazyLock;
+
 use raftsearch_columns::CompiledFilter;
-use raftsearch_vector::VectorSpace;
+use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
 
 pub use bm25::Bm25;
@@ -59,6 +61,16 @@ impl<'a> SearchPlan<'a> {
 
     /// Computes the requested rankings.
     pub fn execute(self) -> Result<Candidates> {
+        static INSTRUCTION_SET: LazyLock<InstructionSet> = LazyLock::new(InstructionSet::detect);
+        INSTRUCTION_SET.vectorize(
+            #[inline(always)]
+            || self.compute_candidates(),
+        )
+    }
+
+    /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
+    #[inline(always)]
+    fn compute_candidates(self) -> Result<Candidates> {
         let Self { query, space, extended_views, mut scopes } = self;
         scopes.compute_live_masks()?;
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {

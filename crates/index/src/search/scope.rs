@@ -142,6 +142,7 @@ impl<'a> Scopes<'a> {
     }
 
     /// Sets each scope's live mask and the tenant's statistics.
+    #[inline(always)]
     pub fn compute_live_masks(&mut self) -> Result<(), Corruption> {
         self.words.reserve(self.scopes.iter().map(Scope::get_word_count).sum());
         for scope in &mut self.scopes {
@@ -190,6 +191,7 @@ impl<'a> Scopes<'a> {
 
     /// Narrows each scope's candidate mask by `filter`. Patched rows and memtable rows are tested only by
     /// their signatures, because a complete test of such a row costs several cache misses.
+    #[inline(always)]
     pub fn apply_filter(&mut self, filter: CompiledFilter) -> Result<(), Corruption> {
         for scope in &self.scopes {
             if let TenantRows::Segment(segment, _) = scope.tenant_rows {

@@ -16,14 +16,15 @@ pub(super) fn is_supported() -> bool {
         && is_x86_feature_detected!("avx512vl")
         && is_x86_feature_detected!("avx512vbmi")
         && is_x86_feature_detected!("avx512vnni")
+        && is_x86_feature_detected!("avx512vpopcntdq")
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,bmi1,bmi2,popcnt")]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,bmi1,bmi2,popcnt")]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
 pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
     if BITS == 1 {
         let tables: SmallVec<[SliceTables; 12]> = scan.query.iter().map(|slice| build_tables(slice)).collect();
@@ -44,7 +45,7 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
     }
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,bmi1,bmi2,popcnt")]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Avx512>(input, minimum, limit, output) }
@@ -54,7 +55,7 @@ struct Avx512;
 
 impl BlockOperations for Avx512 {
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,bmi1,bmi2,popcnt")]
+    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
     unsafe fn compute_scores(products: Products, norms: &Scores, formula: &ScoreFormula) -> Scores {
         let norms = cast(*norms);
         let mut scores = _mm512_mul_ps(_mm512_cvtepi32_ps(cast(products)), _mm512_set1_ps(formula.product_weight));
@@ -64,13 +65,13 @@ impl BlockOperations for Avx512 {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,bmi1,bmi2,popcnt")]
+    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
     unsafe fn compare_scores(scores: &Scores, minimum: f32) -> u16 {
         _mm512_cmp_ps_mask::<_CMP_GE_OQ>(cast(*scores), _mm512_set1_ps(minimum))
     }
 
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,bmi1,bmi2,popcnt")]
+    #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
     unsafe fn append_masked(appender: &mut Appender<'_>, mask: u16, scores: &Scores, positions: &Positions) {
         let scores = _mm512_maskz_compress_ps(mask, cast(*scores));
         let positions = _mm512_maskz_compress_epi32(mask, cast(*positions));

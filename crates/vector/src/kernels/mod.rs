@@ -198,7 +198,7 @@ impl InstructionSet {
 
     /// Calls `function`, compiled for this instruction set as far as it is inlined.
     #[inline(always)]
-    pub(crate) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
+    pub fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
         dispatch!(self, vectorize(function))
     }
 
