@@ -22,6 +22,9 @@ impl Service {
 
     fn fetch_documents(&self, replicas: &LocalReplicas, fetch: &Fetch, include_vector: bool) -> Option<Vec<Document>> {
         let views = self.pins.get_views(&fetch.pin)?;
+        for &(_, view_index, row) in &fetch.rows {
+            views.get(view_index as usize)?.prefetch_document(row);
+        }
         let documents = fetch.rows.iter().map(|&(shard, view_index, row)| {
             let document = views.get(view_index as usize)?.fetch_document(row, include_vector);
             if let (Err(error), Some(replica)) = (&document, find_replica(replicas, shard)) {
