@@ -48,6 +48,8 @@ enum Command {
     Search(search::Arguments),
     /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
     Bench(Box<raftsearch_bench::Arguments>),
+    /// Record requests while nodes fail, and check the record against every guarantee.
+    Verify(raftsearch_verify::Arguments),
     /// Load a JSON Lines or CSV file, which may be gzipped, into a collection.
     Import(import::Arguments),
     /// Write a collection's documents as JSON Lines, which `import` reads.
@@ -70,6 +72,7 @@ fn run_command() -> Result<()> {
         Command::Node(arguments) => run_async(node::run(arguments)),
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
         Command::Bench(arguments) => raftsearch_bench::run(*arguments),
+        Command::Verify(arguments) => raftsearch_verify::run(&arguments),
         Command::Demo => run_async(demo::run()),
         Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::Status(arguments) => run_async(status::run(arguments)),

@@ -1,5 +1,6 @@
 //! The nodes of a local cluster and their life cycle.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
@@ -65,6 +66,8 @@ impl ClusterConfig {
 struct Node {
     http_address: SocketAddr,
     peer_address: SocketAddr,
+    /// The addresses at which this founder dials other founders, where they are not their peer addresses.
+    dial_addresses: BTreeMap<NodeId, SocketAddr>,
     /// The process, until it has been waited for.
     child: Option<Child>,
 }
@@ -79,6 +82,13 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts the founding nodes and waits until all are ready.
     pub fn start(config: ClusterConfig) -> Result<Self> {
+        let mut cluster = Self::create(config)?;
+        cluster.start_all()?;
+        Ok(cluster)
+    }
+
+    /// Chooses the addresses of the founding nodes, and starts none.
+    pub fn create(config: ClusterConfig) -> Result<Self> {
         ensure!(config.node_count > 0, "the node count is 0, but a cluster needs a node");
         fs::create_dir_all(&config.data_directory)
             .with_context(|| format!("cannot create {}", config.data_directory.display()))?;
@@ -86,8 +96,17 @@ impl LocalCluster {
         for _ in 0..cluster.config.node_count {
             cluster.allocate_node()?;
         }
-        cluster.start_all()?;
         Ok(cluster)
+    }
+
+    /// Makes founder `id` dial founder `peer` at `address`, such as that of a proxy, from its next start on.
+    pub fn set_dial_address(&mut self, id: NodeId, peer: NodeId, address: SocketAddr) {
+        self.get_node_mut(id).dial_addresses.insert(peer, address);
+    }
+
+    /// Returns the address on which node `id` listens for peers.
+    pub fn get_peer_address(&self, id: NodeId) -> SocketAddr {
+        self.get_node(id).peer_address
     }
 
     /// Returns the ids of all nodes, running or not.
@@ -279,7 +298,7 @@ impl LocalCluster {
                 (http_address, find_free_address(&reserved)?)
             }
         };
-        self.nodes.push(Node { http_address, peer_address, child: None });
+        self.nodes.push(Node { http_address, peer_address, dial_addresses: BTreeMap::new(), child: None });
         Ok(self.nodes.len() as NodeId)
     }
 
@@ -290,7 +309,9 @@ impl LocalCluster {
         command.args(["--http-addr", &node.http_address.to_string(), "--peer-addr", &node.peer_address.to_string()]);
         if id as usize <= self.config.node_count {
             let founders = (1..).zip(&self.nodes[..self.config.node_count]);
-            let members: Vec<_> = founders.map(|(id, node)| format!("{id}={}", node.peer_address)).collect();
+            let members: Vec<_> = founders
+                .map(|(id, peer)| format!("{id}={}", node.dial_addresses.get(&id).unwrap_or(&peer.peer_address)))
+                .collect();
             command.args(["--initial-cluster", &members.join(",")]);
         } else {
             let seeds: Vec<_> =

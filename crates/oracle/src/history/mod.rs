@@ -59,6 +59,7 @@ pub struct Event {
 
 /// A request and its response. A `result` is `None` if no response arrived.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "searches are the most common calls")]
 pub enum Call {
     /// One attempt of a single or bulk write.
     Write {

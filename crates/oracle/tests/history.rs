@@ -1,0 +1,355 @@
+//! Each check of the history checker accepts a right history and rejects a wrong one.
+
+use std::time::Duration;
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_model::WriteEffect::{Created, Deleted, Updated};
+use raftsearch_model::{
+    Change, CollectionSettings, Consistency, Content, Document, DocumentKey, Error, ErrorCode, Hit, LogIndex, Metadata,
+    Metric, Operation, Result, SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult,
+};
+use raftsearch_oracle::{Call, Event, History, Oracle, ViolationKind, check_history};
+
+const TENANT: &str = "acme";
+
+fn create_key(id: &str) -> DocumentKey {
+    DocumentKey::new(TENANT, id)
+}
+
+fn create_content(number: usize) -> Content {
+    Content {
+        text: Some(Text::Plain("refund ".repeat(number))),
+        vector: Some(vec![1.0, number as f32]),
+        metadata: Metadata::from_stored_json(format!(r#"{{"write":{number}}}"#)),
+    }
+}
+
+fn create_document(id: &str, number: usize, version: LogIndex) -> Document {
+    Document { key: create_key(id), version, content: create_content(number) }
+}
+
+fn create_operation(id: &str, change: Change) -> Operation {
+    Operation { key: create_key(id), change, if_version: None }
+}
+
+fn create_put(id: &str, number: usize) -> Operation {
+    create_operation(id, Change::Put(create_content(number)))
+}
+
+fn create_patch(id: &str, number: usize) -> Operation {
+    create_operation(id, Change::Patch(Content { metadata: create_content(number).metadata, ..Content::default() }))
+}
+
+fn create_delete(id: &str) -> Operation {
+    create_operation(id, Change::Delete)
+}
+
+fn create_token(index: LogIndex) -> Token {
+    Token { collection: 1, shard: 0, index }
+}
+
+fn succeed(index: LogIndex, effect: WriteEffect) -> Result<WriteResult> {
+    Ok(WriteResult { token: create_token(index), effect })
+}
+
+fn fail<T>(code: ErrorCode) -> Result<T> {
+    Err(Error::new(code, ""))
+}
+
+/// Builds a history of one shard, in which each request ends before the next one starts.
+#[derive(Clone)]
+struct Builder(History);
+
+impl Builder {
+    /// Starts with document `a`, which write 1 created as version 1.
+    fn new() -> Self {
+        let settings = CollectionSettings {
+            dimensions: 2,
+            metric: Metric::Cosine,
+            shards: 1,
+            replicas: 3,
+            multi_tenant: true,
+            analyzer: "standard".to_owned(),
+            analyzer_version: Analyzer::CURRENT_VERSION,
+            field_weights: Default::default(),
+        };
+        Self(History::new(settings)).write(create_put("a", 1), succeed(1, Created))
+    }
+
+    fn push(mut self, call: Call) -> Self {
+        let start = Duration::from_secs(2 * self.0.events.len() as u64);
+        self.0.push(Event { start, end: start + Duration::from_secs(1), call });
+        self
+    }
+
+    /// Makes the last request concurrent with the one before it.
+    fn overlap(mut self) -> Self {
+        let [.., earlier, later] = &mut self.0.events[..] else { panic!("there is only one event") };
+        (later.start, earlier.end) = (earlier.start, later.end);
+        self
+    }
+
+    fn send(self, key: Option<&str>, lines: Vec<(Operation, Result<WriteResult>)>) -> Self {
+        let (is_bulk, idempotency_key) = (lines.len() > 1, key.map(str::to_owned));
+        let (operations, results) = lines.into_iter().unzip();
+        self.push(Call::Write { operations, is_bulk, idempotency_key, result: Some(Ok(results)) })
+    }
+
+    fn write(self, operation: Operation, result: Result<WriteResult>) -> Self {
+        self.send(None, vec![(operation, result)])
+    }
+
+    fn write_with_key(self, operation: Operation, result: Result<WriteResult>) -> Self {
+        self.send(Some("key"), vec![(operation, result)])
+    }
+
+    fn write_unknown(self, operation: Operation) -> Self {
+        self.write(operation, fail(ErrorCode::OutcomeUnknown))
+    }
+
+    fn get(self, document: Document) -> Self {
+        self.push(Call::Get { key: document.key.clone(), result: Some(Ok(document)) })
+    }
+
+    fn get_absent(self, id: &str) -> Self {
+        self.push(Call::Get { key: create_key(id), result: Some(fail(ErrorCode::NotFound)) })
+    }
+
+    /// Adds a keyword search that ranked `documents` correctly at `position`.
+    fn search(self, consistency: Consistency, position: LogIndex, documents: &[Document]) -> Self {
+        let text = Some("refund".to_owned());
+        let request =
+            SearchRequest { tenant: TENANT.to_owned(), text, consistency, include_vector: true, ..Default::default() };
+        let ranked = Oracle::new(&self.0.settings).unwrap().rank(&request, documents).into_iter();
+        let hits = ranked.map(|hit| {
+            let document = documents.iter().find(|document| document.key.id == hit.id).unwrap().clone();
+            Hit::new(document, hit.score, hit.keyword_score, None)
+        });
+        let positions = Some(vec![(0, position)]);
+        let response = SearchResponse {
+            hits: hits.collect(),
+            total_shards: 1,
+            unreachable_shards: vec![],
+            positions,
+            total_hits: None,
+            facets: vec![],
+        };
+        self.push(Call::Search { request, result: Some(Ok(response)) })
+    }
+
+    fn edit_search(mut self, edit: impl FnOnce(&mut SearchRequest, &mut SearchResponse)) -> Self {
+        match &mut self.0.events.last_mut().unwrap().call {
+            Call::Search { request, result: Some(Ok(response)) } => edit(request, response),
+            call => panic!("{call:?} is not a search"),
+        }
+        self
+    }
+
+    #[track_caller]
+    fn assert_accepted(&self) {
+        let verdict = check_history(&self.0);
+        assert_eq!((verdict.violations, verdict.undecided_events), (vec![], vec![]));
+    }
+
+    #[track_caller]
+    fn assert_rejected(&self, kind: ViolationKind) {
+        let violations = check_history(&self.0).violations;
+        assert!(violations.iter().any(|violation| violation.kind == kind), "expected {kind:?} in {violations:#?}");
+    }
+}
+
+#[test]
+fn a_read_must_see_every_acknowledged_write() {
+    let history = Builder::new().write(create_put("a", 2), succeed(2, Updated));
+    history.clone().get(create_document("a", 2, 2)).assert_accepted();
+    history.clone().get(create_document("a", 1, 1)).overlap().assert_accepted();
+    history.clone().get(create_document("a", 1, 1)).assert_rejected(ViolationKind::StaleRead);
+    history.get_absent("a").assert_rejected(ViolationKind::StaleRead);
+}
+
+#[test]
+fn a_read_must_not_see_a_later_write() {
+    let history = Builder::new().get(create_document("a", 2, 2)).write(create_put("a", 2), succeed(2, Updated));
+    history.assert_rejected(ViolationKind::WriteOrder);
+    history.overlap().assert_accepted();
+    let history = Builder::new().get_absent("a").write(create_delete("a"), succeed(2, Deleted));
+    history.assert_rejected(ViolationKind::StaleRead);
+    history.overlap().assert_accepted();
+}
+
+#[test]
+fn versions_follow_real_time_and_are_distinct() {
+    let history = Builder::new().write(create_put("b", 2), succeed(5, Created));
+    history.clone().write(create_put("c", 3), succeed(4, Created)).overlap().assert_accepted();
+    history.clone().write(create_put("c", 3), succeed(4, Created)).assert_rejected(ViolationKind::WriteOrder);
+    history.write(create_put("c", 3), succeed(5, Created)).overlap().assert_rejected(ViolationKind::WriteOrder);
+}
+
+#[test]
+fn an_unknown_outcome_may_take_effect_late_but_is_not_reverted() {
+    let (old, new) = (create_document("a", 1, 1), create_document("a", 2, 7));
+    let history = Builder::new().write_unknown(create_put("a", 2)).get(old.clone()).get(new);
+    history.assert_accepted();
+    history.clone().get(old.clone()).assert_rejected(ViolationKind::StaleRead);
+    history.get(create_document("a", 2, 9)).assert_rejected(ViolationKind::Idempotency);
+    let history = Builder::new().write_unknown(create_delete("a")).get(old.clone()).get_absent("a");
+    history.assert_accepted();
+    history.get(old).assert_rejected(ViolationKind::StaleRead);
+}
+
+#[test]
+fn an_unknown_outcome_needs_an_unused_index() {
+    let history = Builder::new().write_unknown(create_delete("a"));
+    history.clone().write(create_put("a", 2), succeed(3, Created)).assert_accepted();
+    history.write(create_put("a", 2), succeed(2, Created)).assert_rejected(ViolationKind::WriteResult);
+}
+
+#[test]
+fn a_refused_write_must_not_take_effect() {
+    for code in [ErrorCode::NoQuorum, ErrorCode::Overloaded, ErrorCode::DiskFull] {
+        let history = Builder::new().write(create_put("a", 2), fail(code));
+        history.clone().get(create_document("a", 1, 1)).assert_accepted();
+        history.get(create_document("a", 2, 2)).assert_rejected(ViolationKind::RefusedWriteApplied);
+        Builder::new().write(create_delete("a"), fail(code)).get_absent("a").assert_rejected(ViolationKind::StaleRead);
+    }
+}
+
+#[test]
+fn exactly_one_compare_and_set_succeeds() {
+    let create_update = |number| Operation { if_version: Some(1), ..create_put("a", number) };
+    let history = Builder::new().write(create_update(2), succeed(2, Updated));
+    history.clone().write(create_update(3), fail(ErrorCode::VersionConflict)).overlap().assert_accepted();
+    history.write(create_update(3), succeed(3, Updated)).overlap().assert_rejected(ViolationKind::WriteResult);
+    let history = Builder::new().write(create_update(2), fail(ErrorCode::VersionConflict));
+    history.assert_rejected(ViolationKind::WriteResult);
+}
+
+#[test]
+fn a_retry_returns_the_first_result_and_applies_nothing() {
+    let history = Builder::new().write_with_key(create_put("a", 2), succeed(2, Updated));
+    let history = history.write(create_delete("a"), succeed(3, Deleted));
+    history.clone().write_with_key(create_put("a", 2), succeed(2, Updated)).get_absent("a").assert_accepted();
+    history.clone().write_with_key(create_put("a", 3), fail(ErrorCode::IdempotencyConflict)).assert_accepted();
+    for number in [2, 3] {
+        let retried = history.clone().write_with_key(create_put("a", number), succeed(4, Created));
+        retried.assert_rejected(ViolationKind::Idempotency);
+    }
+    history.get(create_document("a", 2, 4)).assert_rejected(ViolationKind::Idempotency);
+}
+
+#[test]
+fn a_refusal_speaks_of_its_own_attempt() {
+    let history = Builder::new().write_with_key(create_put("a", 2), fail(ErrorCode::OutcomeUnknown));
+    let history = history.write_with_key(create_put("a", 2), fail(ErrorCode::NoQuorum));
+    history.get(create_document("a", 2, 2)).assert_accepted();
+    let history = Builder::new().write_with_key(create_put("a", 2), fail(ErrorCode::NoQuorum));
+    let history = history.write(create_put("b", 3), succeed(3, Created));
+    history.write_with_key(create_put("a", 2), succeed(2, Updated)).assert_rejected(ViolationKind::WriteOrder);
+}
+
+#[test]
+fn bulk_lines_apply_in_order() {
+    let lines = vec![
+        (create_delete("a"), succeed(2, Deleted)),
+        (create_patch("a", 2), fail(ErrorCode::NotFound)),
+        (create_put("a", 3), succeed(2, Created)),
+        (create_put("a", 4), succeed(2, Updated)),
+    ];
+    let history = Builder::new().send(None, lines);
+    history.clone().get(create_document("a", 4, 2)).assert_accepted();
+    history.get(create_document("a", 3, 2)).assert_rejected(ViolationKind::MixedContent);
+    let lines = vec![(create_put("a", 2), fail(ErrorCode::Overloaded)), (create_put("a", 3), succeed(2, Updated))];
+    Builder::new().send(None, lines).assert_rejected(ViolationKind::UnexpectedResponse);
+}
+
+#[test]
+fn text_vector_and_metadata_are_of_one_version() {
+    let mut mixed = create_document("a", 2, 2);
+    mixed.content.vector = create_content(1).vector;
+    let history = Builder::new().write(create_put("a", 2), succeed(2, Updated));
+    history.clone().get(mixed.clone()).assert_rejected(ViolationKind::MixedContent);
+    history.search(Consistency::Local, 2, &[mixed]).assert_rejected(ViolationKind::MixedContent);
+    Builder::new().get(create_document("a", 9, 2)).assert_rejected(ViolationKind::MixedContent);
+}
+
+#[test]
+fn a_patch_may_follow_an_unknown_put_that_nobody_saw() {
+    let create_patched = |number| {
+        let content = Content { metadata: create_content(3).metadata, ..create_content(number) };
+        Document { content, ..create_document("a", 3, 3) }
+    };
+    let history = Builder::new().write_unknown(create_put("a", 2)).write(create_patch("a", 3), succeed(3, Updated));
+    history.clone().get(create_patched(1)).assert_accepted();
+    history.clone().get(create_patched(2)).assert_accepted();
+    history.clone().get(create_patched(4)).assert_rejected(ViolationKind::MixedContent);
+    history.get(create_patched(1)).get(create_patched(2)).assert_rejected(ViolationKind::MixedContent);
+}
+
+#[test]
+fn only_a_local_search_may_return_a_deleted_or_superseded_hit() {
+    let old = [create_document("a", 1, 1)];
+    for (operation, effect) in [(create_delete("a"), Deleted), (create_put("a", 2), Updated)] {
+        let history = Builder::new().write(operation, succeed(2, effect));
+        history.clone().search(Consistency::Local, 1, &old).assert_accepted();
+        history.clone().search(Consistency::Validated, 1, &old).overlap().assert_accepted();
+        history.clone().search(Consistency::Validated, 1, &old).assert_rejected(ViolationKind::StaleHit);
+        history.search(Consistency::Local, 2, &old).assert_rejected(ViolationKind::NotAPrefix);
+    }
+    Builder::new().search(Consistency::Local, 0, &old).assert_rejected(ViolationKind::NotAPrefix);
+}
+
+#[test]
+fn tokens_and_linearizable_searches_reach_their_writes() {
+    let (history, old) = (Builder::new().write(create_put("b", 2), succeed(2, Created)), [create_document("a", 1, 1)]);
+    history.clone().search(Consistency::Linearizable, 1, &old).assert_rejected(ViolationKind::StaleSearch);
+    let history = history.search(Consistency::Validated, 1, &old);
+    history.clone().edit_search(|request, _| request.tokens.push(create_token(1))).assert_accepted();
+    let history = history.edit_search(|request, _| request.tokens.push(create_token(2)));
+    history.assert_rejected(ViolationKind::TokenIgnored);
+}
+
+#[test]
+fn a_shard_is_covered_or_named() {
+    let history = Builder::new().search(Consistency::Validated, 1, &[]);
+    let history = history.edit_search(|_, response| response.positions = Some(Vec::new()));
+    history.assert_rejected(ViolationKind::ShardDropped);
+    let history = history.edit_search(|_, response| response.unreachable_shards.push(0));
+    history.assert_rejected(ViolationKind::ShardDropped);
+    let history = history.edit_search(|request, _| request.allow_partial = true);
+    history.assert_accepted();
+    history.edit_search(|request, _| request.tokens.push(create_token(1))).assert_rejected(ViolationKind::TokenIgnored);
+}
+
+#[test]
+fn a_search_never_sees_another_tenant() {
+    let history = Builder::new().search(Consistency::Validated, 1, &[create_document("a", 1, 1)]);
+    let history = history.edit_search(|request, _| request.tenant = "globex".to_owned());
+    history.assert_rejected(ViolationKind::ForeignDocument);
+}
+
+#[test]
+fn hits_equal_the_ranking_at_the_position() {
+    let documents = [create_document("a", 1, 1), create_document("b", 2, 2)];
+    let history = Builder::new().write(create_put("b", 2), succeed(2, Created));
+    history.clone().search(Consistency::Local, 2, &documents[..1]).assert_rejected(ViolationKind::WrongRanking);
+    let history = history.search(Consistency::Local, 2, &documents);
+    history.assert_accepted();
+    history.clone().edit_search(|_, response| response.hits.reverse()).assert_rejected(ViolationKind::WrongRanking);
+    let history = history.edit_search(|_, response| response.hits[0].keyword_score = Some(0.5));
+    history.assert_rejected(ViolationKind::WrongRanking);
+}
+
+#[test]
+fn unknown_outcomes_may_show_only_in_the_statistics() {
+    let mut history = Builder::new();
+    let mut documents = vec![create_document("a", 1, 1)];
+    for (id, number) in [("b", 2), ("c", 3)] {
+        let content = Content { text: None, ..create_content(number) };
+        history = history.write_unknown(create_operation(id, Change::Put(content.clone())));
+        documents.push(Document { content, ..create_document(id, number, 0) });
+    }
+    for count in 1..=3 {
+        history.clone().search(Consistency::Local, 3, &documents[..count]).assert_accepted();
+    }
+    history.search(Consistency::Local, 1, &documents).assert_rejected(ViolationKind::WrongRanking);
+}

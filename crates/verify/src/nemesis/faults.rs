@@ -1,0 +1,208 @@
+//! The kinds of faults, and how each begins.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use hyper::Method;
+use raftsearch_launcher::NodeId;
+use raftsearch_model::json::SuccessJson;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::proxy::{Condition, Direction};
+use super::{Nemesis, Repair, files};
+use crate::http::Request;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// SIGKILL of one node.
+    Kill,
+    /// SIGKILL of one node, and again while it starts.
+    KillDuringStart,
+    /// SIGKILL of all nodes.
+    KillAll,
+    /// SIGTERM of one node, which must exit with status 0.
+    Terminate,
+    /// SIGSTOP of one node.
+    Pause,
+    /// One node neither sends nor receives.
+    Isolate,
+    /// The nodes form two sides.
+    Split,
+    /// One node only sends, or only receives.
+    OneWayPartition,
+    /// Two nodes cannot reach each other, but reach all others.
+    PartialPartition,
+    /// The connections of one node are closed, and new ones too.
+    Reset,
+    /// One node receives everything late.
+    Delay,
+    /// One node restarts on an empty directory.
+    Wipe,
+    /// One node restarts on an old copy of its directory.
+    RestoreCopy,
+    /// One node restarts on old content in the same inodes, as after the restore of a disk snapshot.
+    RestoreSnapshot,
+    /// The end of one node's log is overwritten.
+    TearWal,
+    /// A bit of one node's log is flipped.
+    CorruptWal,
+    /// Bits of one node's segment and checkpoint files are flipped.
+    CorruptSegments,
+    /// A bit of one of a node's identity files is flipped.
+    CorruptIdentity,
+    /// A new node joins.
+    Join,
+    /// A node is drained, and must exit with status 0. If the cluster is at its initial size, a node joins first.
+    Drain,
+}
+
+impl Fault {
+    /// Returns whether the fault changes disks or members, so that it must begin in a healthy cluster.
+    pub(super) fn is_lasting(self) -> bool {
+        self as u8 >= Self::Wipe as u8
+    }
+
+    pub(super) fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is skipped").get_name().to_owned()
+    }
+}
+
+impl Nemesis<'_> {
+    /// Begins a fault that is not lasting, and returns what ends it. Does nothing if no node can be its target.
+    pub(super) fn begin_transient_fault(&mut self, fault: Fault) -> Result<Option<Repair>> {
+        let running = self.list_running_nodes();
+        if running.is_empty() {
+            return Ok(None);
+        }
+        let node = self.generator.choose(&running);
+        let repair = match fault {
+            Fault::Kill | Fault::KillDuringStart | Fault::Terminate => Repair::Start(vec![node]),
+            Fault::KillAll => Repair::Start(running),
+            Fault::Pause => Repair::Resume(node),
+            _ => return Ok(Some(self.begin_network_fault(fault))),
+        };
+        self.record_fault(fault, &repair);
+        match (fault, &repair) {
+            (Fault::Pause, _) => {
+                self.nodes.pause_node(node)?;
+                self.paused_nodes.push(node);
+            }
+            (Fault::Terminate, _) => {
+                // Until the node answers, it may not have installed its signal handler.
+                self.wait_until_responsive(node, "/health")?;
+                self.nodes.stop_node(node)?;
+            }
+            (Fault::KillDuringStart, _) => {
+                self.nodes.kill_node(node)?;
+                self.nodes.start_node(node)?;
+                self.sleep_millis(0..400);
+                self.check_processes()?;
+                self.nodes.kill_node(node)?;
+            }
+            (_, Repair::Start(nodes)) => {
+                // Stopping them first leaves no node the time to react to the death of another.
+                nodes.iter().try_for_each(|&node| self.nodes.pause_node(node))?;
+                nodes.iter().try_for_each(|&node| self.nodes.kill_node(node))?;
+            }
+            _ => {}
+        }
+        Ok(Some(repair))
+    }
+
+    fn begin_network_fault(&mut self, fault: Fault) -> Repair {
+        let mut founders: Vec<_> = (1..=self.founder_count).collect();
+        founders.shuffle(&mut self.generator.0);
+        let (one, others) = founders.split_at(if fault == Fault::Split { founders.len() / 2 } else { 1 });
+        let others = if fault == Fault::PartialPartition { &others[..1] } else { others };
+        let list_directions = |senders: &[NodeId], receivers: &[NodeId]| -> Vec<Direction> {
+            senders.iter().flat_map(|&sender| receivers.iter().map(move |&receiver| (sender, receiver))).collect()
+        };
+        let (outgoing, incoming) = (list_directions(one, others), list_directions(others, one));
+        let delay = Duration::from_millis(self.generator.choose(&[10, 50, 200]));
+        let (directions, condition) = match fault {
+            Fault::OneWayPartition => (self.generator.choose(&[outgoing, incoming]), Condition::Stalled),
+            Fault::Delay => (incoming, Condition::Delayed(delay)),
+            Fault::Reset => ([outgoing, incoming].concat(), Condition::Reset),
+            _ => ([outgoing, incoming].concat(), Condition::Stalled),
+        };
+        self.record_fault(fault, (condition, &directions));
+        self.network.set_condition(&directions, Some(condition));
+        Repair::Reconnect(directions)
+    }
+
+    /// Begins a lasting fault in a healthy cluster. The cluster repairs it by itself.
+    pub(super) fn begin_lasting_fault(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::Join if self.members.len() as u64 <= self.founder_count => self.join_node(),
+            Fault::Join | Fault::Drain => self.drain_node(),
+            _ => self.damage_disk(fault),
+        }
+    }
+
+    fn join_node(&mut self) -> Result<()> {
+        let node = self.nodes.add_node()?;
+        self.record_fault(Fault::Join, node);
+        self.members.push(node);
+        self.publish_members();
+        Ok(())
+    }
+
+    fn drain_node(&mut self) -> Result<()> {
+        if self.members.len() as u64 <= self.founder_count {
+            self.join_node()?;
+            self.wait_until_healthy()?;
+        }
+        // Only the links between founders have proxies, so most drains are of the newest node.
+        let newest = self.members[self.members.len() - 1];
+        let node = if self.generator.0.random_bool(0.7) { newest } else { self.generator.choose(&self.members) };
+        self.record_fault(Fault::Drain, node);
+        self.draining_node = Some(node);
+        let others: Vec<_> = self.members.iter().copied().filter(|&member| member != node).collect();
+        let url = self.nodes.get_url(self.generator.choose(&others));
+        let request = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{node}"), "");
+        let drain = async || self.cluster.http.call::<SuccessJson>(&url, &request).await.map(drop);
+        self.runtime.block_on(self.cluster.wait_until(drain))
+    }
+
+    fn damage_disk(&mut self, fault: Fault) -> Result<()> {
+        let node = self.generator.choose(&self.members);
+        let directory = self.nodes.get_data_directory(node);
+        let backup = directory.with_extension("backup");
+        if matches!(fault, Fault::RestoreCopy | Fault::RestoreSnapshot) {
+            self.nodes.pause_node(node)?;
+            self.sleep_millis(100..101);
+            files::copy_directory(&directory, &backup)?;
+            self.nodes.resume_node(node)?;
+            self.sleep_millis(0..2000);
+        }
+        self.check_processes()?;
+        self.nodes.kill_node(node)?;
+        // The number of random values that the damage needs depends on the files, so it has its own generator.
+        let generator = &mut crate::generator::Generator::new(self.generator.0.random(), 0);
+        let mut description = String::new();
+        match fault {
+            Fault::Wipe => self.nodes.wipe_node(node)?,
+            Fault::RestoreCopy => {
+                self.nodes.wipe_node(node)?;
+                fs::rename(&backup, &directory)?;
+            }
+            Fault::RestoreSnapshot => {
+                files::remove_subdirectories(&directory, "")?;
+                files::copy_directory(&backup, &directory)?;
+                fs::remove_dir_all(&backup)?;
+            }
+            Fault::TearWal => description = files::tear_wal_tail(&directory, generator)?,
+            Fault::CorruptWal => description = files::corrupt_wal(&directory, generator)?,
+            Fault::CorruptSegments => description = files::corrupt_files(&directory, "data/groups", 4, generator)?,
+            _ => description = files::corrupt_files(&directory, "identity", 1, generator)?,
+        }
+        self.record_fault(fault, (node, description));
+        self.sleep_millis(0..1000);
+        self.nodes.start_node(node)?;
+        // A rollback is detected only while the peers that saw later state are reachable.
+        if fault != Fault::Wipe { self.wait_until_responsive(node, "/ready") } else { Ok(()) }
+    }
+}

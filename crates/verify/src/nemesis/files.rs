@@ -1,0 +1,127 @@
+//! Copies and damages the data directory of a node that is not running.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rand::Rng;
+
+use crate::generator::Generator;
+
+const SECTOR_BYTES: u64 = 512;
+const BATCH_HEADER_BYTES: u64 = 24;
+
+/// Returns the paths, relative to `root`, of all files below `root/directory`, in order.
+fn list_files(root: &Path, directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(root.join(directory))? {
+        let entry = entry?;
+        let path = directory.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            files.extend(list_files(root, &path)?);
+        } else {
+            files.push(path);
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+/// Copies every file of `source` to `target`. A file that exists there keeps its inode.
+pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
+    fs::create_dir_all(target)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), target.join(entry.file_name()));
+        match if entry.file_type()?.is_dir() { copy_directory(&from, &to) } else { fs::copy(from, to).map(drop) } {
+            // A process that is being paused may finish a removal.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the subdirectories of `directory` whose names start with `prefix`.
+pub fn remove_subdirectories(directory: &Path, prefix: &str) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() && entry.file_name().to_string_lossy().starts_with(prefix) {
+            fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the WAL segments of the node in `directory`, oldest first.
+fn list_wal_segments(directory: &Path) -> Result<Vec<PathBuf>> {
+    let files = list_files(directory, Path::new("data/wal"))?.into_iter();
+    Ok(files
+        .filter(|path| path.extension().is_some_and(|suffix| suffix == "wal"))
+        .map(|path| directory.join(path))
+        .collect())
+}
+
+/// Returns the offset of a WAL segment's last batch, and that of its end. A segment is a header sector followed by
+/// sector-aligned batches, which start with an ascending sequence number and their length.
+fn locate_last_batch(file: &File) -> (u64, u64) {
+    let read_number = |offset| {
+        let mut bytes = [0; 8];
+        file.read_exact_at(&mut bytes, offset).map_or(0, |()| u64::from_le_bytes(bytes))
+    };
+    let (mut start, mut end, mut min_sequence) = (SECTOR_BYTES, SECTOR_BYTES, read_number(12));
+    loop {
+        let (sequence, length) = (read_number(end), read_number(end + 8));
+        if sequence.wrapping_sub(min_sequence) > 1 << 20 || length == 0 || length > 1 << 30 {
+            return (start, end);
+        }
+        (start, min_sequence) = (end, sequence + 1);
+        end = (end + BATCH_HEADER_BYTES + length).next_multiple_of(SECTOR_BYTES);
+    }
+}
+
+fn open_for_damage(path: &Path) -> Result<File> {
+    File::options().read(true).write(true).open(path).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Overwrites the log from a point in or just after its last batch with zeros or noise. Returns a description.
+pub fn tear_wal_tail(directory: &Path, generator: &mut Generator) -> Result<String> {
+    let path = list_wal_segments(directory)?.pop().context("the node has no WAL segment")?;
+    let file = open_for_damage(&path)?;
+    let (start, end) = locate_last_batch(&file);
+    let offset = if generator.0.random() { end } else { generator.0.random_range(start..=end) };
+    let mut bytes = vec![0; (end - offset + 4 * SECTOR_BYTES) as usize];
+    if generator.0.random() {
+        Generator::new(offset, 0).0.fill(&mut bytes[..]);
+    }
+    file.write_all_at(&bytes, offset)?;
+    Ok(format!("{} from {offset}, with the last batch at {start}..{end}", path.display()))
+}
+
+/// Flips a bit in the used part of a WAL segment. Returns a description.
+pub fn corrupt_wal(directory: &Path, generator: &mut Generator) -> Result<String> {
+    let path = generator.choose(&list_wal_segments(directory)?);
+    let (_, end) = locate_last_batch(&open_for_damage(&path)?);
+    flip_bit(&path, end, generator)
+}
+
+/// Flips a bit in each of up to `count` files whose path in `directory` starts with `prefix`. Returns a description.
+pub fn corrupt_files(directory: &Path, prefix: &str, count: usize, generator: &mut Generator) -> Result<String> {
+    let mut files = list_files(directory, Path::new(""))?;
+    files.retain(|path| path.to_string_lossy().starts_with(prefix));
+    let mut descriptions = Vec::new();
+    for _ in 0..count.min(files.len()) {
+        let path = directory.join(generator.choose(&files));
+        descriptions.push(flip_bit(&path, fs::metadata(&path)?.len(), generator)?);
+    }
+    Ok(descriptions.join(", "))
+}
+
+fn flip_bit(path: &Path, length: u64, generator: &mut Generator) -> Result<String> {
+    let (file, offset, mut byte) = (open_for_damage(path)?, generator.0.random_range(0..length.max(1)), [0]);
+    file.read_at(&mut byte, offset)?;
+    file.write_all_at(&[byte[0] ^ 1 << generator.0.random_range(0..8)], offset)?;
+    Ok(format!("{} at {offset}", path.display()))
+}

@@ -1,0 +1,160 @@
+//! Sends the requests of the checked collection, and records each attempt.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use hyper::Method;
+use parking_lot::Mutex;
+use raftsearch_model::{
+    Change, CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
+    WriteResult, json,
+};
+use raftsearch_oracle::{Call, Event, History, check_history};
+use serde_json::json;
+
+use crate::health::Cluster;
+use crate::http::{Reply, Request};
+
+/// How long after a request's own timeout the client closes the connection.
+const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
+
+/// The results of a write's operations.
+pub type WriteResults = Result<Vec<Result<WriteResult>>>;
+
+/// The history, and its file, in which line `i` is event `i`.
+struct Record {
+    history: History,
+    file: BufWriter<File>,
+    write_result: std::io::Result<()>,
+}
+
+pub struct Recorder {
+    pub cluster: Arc<Cluster>,
+    /// The collection's URL path.
+    pub path: String,
+    record: Mutex<Record>,
+}
+
+impl Recorder {
+    pub fn new(cluster: Arc<Cluster>, path: String, settings: CollectionSettings, file: &Path) -> anyhow::Result<Self> {
+        let file = BufWriter::new(File::create(file).with_context(|| format!("cannot create {}", file.display()))?);
+        let record = Mutex::new(Record { history: History::new(settings), file, write_result: Ok(()) });
+        Ok(Self { cluster, path, record })
+    }
+
+    /// Writes `operations`, of which there is one unless `is_bulk`. With `cancel_after`, the client disconnects early.
+    pub async fn write(
+        &self,
+        url: &str,
+        operations: &[Operation],
+        is_bulk: bool,
+        options: &WriteOptions,
+        cancel_after: Option<Duration>,
+    ) -> Option<WriteResults> {
+        let mut request = match is_bulk {
+            true => self.create_bulk_request(operations, options.timeout),
+            false => self.create_write_request(&operations[0], options.timeout),
+        };
+        request.idempotency_key.clone_from(&options.idempotency_key);
+        request.timeout = cancel_after.unwrap_or(options.timeout + RESPONSE_MARGIN);
+        let (name, decode): (_, fn(&[u8]) -> WriteResults) = match is_bulk {
+            true => ("bulk", json::decode_bulk_response),
+            false => ("write", |body| Ok(vec![Ok(json::decode_write_result(body)?)])),
+        };
+        let (operations, idempotency_key) = (operations.to_vec(), options.idempotency_key.clone());
+        self.send(url, name, &request, decode, |result| Call::Write { operations, is_bulk, idempotency_key, result })
+            .await
+    }
+
+    pub async fn get(&self, url: &str, key: &DocumentKey, timeout: Duration) -> Option<Result<Document>> {
+        let mut request = Request::new(Method::GET, self.format_document_target(key, timeout), "");
+        request.timeout = timeout + RESPONSE_MARGIN;
+        self.send(url, "get", &request, json::decode_document, |result| Call::Get { key: key.clone(), result }).await
+    }
+
+    pub async fn search(&self, url: &str, search: SearchRequest) -> Option<Result<SearchResponse>> {
+        let search = SearchRequest { include_positions: true, include_vector: true, ..search };
+        let body = json::encode_search_request(&search);
+        let mut request = Request::new(Method::POST, format!("{}/search", self.path), body);
+        request.timeout = search.timeout + RESPONSE_MARGIN;
+        let create_call = |result| Call::Search { request: search, result };
+        self.send(url, "search", &request, json::decode_search_response, create_call).await
+    }
+
+    /// Checks the record, and adds the verdict to the cluster's findings.
+    pub fn check_record(&self) -> anyhow::Result<()> {
+        let Record { history, file, write_result } = &mut *self.record.lock();
+        let verdict = check_history(history);
+        verdict.violations.iter().for_each(|violation| self.cluster.report_violation(violation));
+        let mut findings = self.cluster.findings.lock();
+        findings.add_count("checks", "events", history.events.len() as u64);
+        findings.add_count("checks", "searches equal to the oracle", verdict.ranked_search_count as u64);
+        findings.add_count("checks", "undecided events", verdict.undecided_events.len() as u64);
+        std::mem::replace(write_result, Ok(())).and_then(|()| file.flush()).context("cannot write the history")
+    }
+
+    fn format_document_target(&self, key: &DocumentKey, timeout: Duration) -> String {
+        format!("{}/documents/{}?tenant={}&timeout_ms={}", self.path, key.id, key.tenant, timeout.as_millis())
+    }
+
+    fn create_write_request(&self, operation: &Operation, timeout: Duration) -> Request {
+        let mut target = self.format_document_target(&operation.key, timeout);
+        target.extend(operation.if_version.map(|version| format!("&if_version={version}")));
+        match &operation.change {
+            Change::Put(content) => Request::new(Method::PUT, target, json::encode_content(content)),
+            Change::Patch(content) => Request::new(Method::PATCH, target, json::encode_content(content)),
+            Change::Delete => Request::new(Method::DELETE, target, ""),
+        }
+    }
+
+    fn create_bulk_request(&self, operations: &[Operation], timeout: Duration) -> Request {
+        let mut body = Vec::new();
+        operations.iter().for_each(|operation| json::encode_bulk_line(operation, &mut body));
+        Request::new(Method::POST, format!("{}/bulk?timeout_ms={}", self.path, timeout.as_millis()), body)
+    }
+
+    async fn send<T: Clone>(
+        &self,
+        url: &str,
+        name: &str,
+        request: &Request,
+        decode_body: fn(&[u8]) -> Result<T>,
+        create_call: impl FnOnce(Option<Result<T>>) -> Call,
+    ) -> Option<Result<T>> {
+        let start = Instant::now();
+        let reply = self.cluster.http.send(url, request).await;
+        let (start, end) = (start - self.cluster.start, self.cluster.start.elapsed());
+        let result = reply.decode(decode_body).unwrap_or_else(|error| {
+            self.cluster.report_violation(format!("{url}{} returned a malformed response: {error}", request.target));
+            None
+        });
+        let (outcome, response) = match (&reply, &result) {
+            (Reply::NotSent, _) => return None,
+            (Reply::Received { body, .. }, Some(Ok(_))) => ("ok".to_owned(), &body[..]),
+            (Reply::Received { body, .. }, Some(Err(error))) => (error.code.to_string(), &body[..]),
+            _ => ("no response".to_owned(), &[][..]),
+        };
+        self.cluster.findings.lock().add_count("requests", format!("{name}: {outcome}"), 1);
+        let line = json!({
+            "start": start.as_secs_f64(),
+            "end": end.as_secs_f64(),
+            "method": request.method.as_str(),
+            "url": format!("{url}{}", request.target),
+            "idempotency_key": request.idempotency_key,
+            "request": String::from_utf8_lossy(&request.body),
+            "outcome": outcome,
+            "response": String::from_utf8_lossy(response),
+        });
+        let (line, event) = (line.to_string(), Event { start, end, call: create_call(result.clone()) });
+        let record = &mut *self.record.lock();
+        record.history.push(event);
+        if record.write_result.is_ok() {
+            record.write_result = writeln!(record.file, "{line}");
+        }
+        result
+    }
+}

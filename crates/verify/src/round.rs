@@ -1,0 +1,139 @@
+//! One round: a cluster, requests under faults, and the final checks.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use hyper::Method;
+use raftsearch_model::{CollectionRequest, Metric};
+use rand::Rng;
+use tokio::runtime::Runtime;
+
+use crate::Arguments;
+use crate::background::{churn_collections, purge_periodically, write_filler};
+use crate::findings::Findings;
+use crate::generator::{DIMENSIONS, Generator};
+use crate::health::{Cluster, format_collection_path};
+use crate::http::Request;
+use crate::nemesis::Nemesis;
+use crate::recorder::Recorder;
+use crate::workload::Workload;
+
+const WORKER_COUNT: usize = 3;
+
+/// Runs the round of `seed` in the new `directory`. A local round without violations leaves only its verdict there.
+pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<Findings> {
+    ensure!(!directory.exists(), "the directory exists; delete it or pass another --output-dir");
+    fs::create_dir_all(directory)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_COUNT).enable_all().build()?;
+    let urls = arguments.urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect::<Vec<_>>();
+    let cluster = Arc::new(Cluster::new(urls.clone(), seed, Duration::from_secs(arguments.recovery_timeout)));
+    let mut nemesis = None;
+    if urls.is_empty() {
+        nemesis = Some(Nemesis::start(arguments, seed, directory, &runtime, &cluster)?);
+    }
+    let round = Round { arguments, seed, runtime: &runtime, cluster: &cluster };
+    let workload = round.run(nemesis.as_mut(), &directory.join("history.jsonl"))?;
+    drop(nemesis);
+    workload.recorder.check_record()?;
+
+    let findings = std::mem::take(&mut *cluster.findings.lock());
+    if findings.violations.is_empty() && urls.is_empty() {
+        fs::remove_dir_all(directory)?;
+        fs::create_dir(directory)?;
+    } else if findings.violations.is_empty() {
+        runtime.block_on(round.drop_collections(&urls[0]));
+    }
+    findings.write_json(&directory.join("verdict.json"))?;
+    Ok(findings)
+}
+
+struct Round<'a> {
+    arguments: &'a Arguments,
+    seed: u64,
+    runtime: &'a Runtime,
+    cluster: &'a Arc<Cluster>,
+}
+
+impl Round<'_> {
+    /// Fails only if the round cannot begin. Later failures are violations.
+    fn run(&self, mut nemesis: Option<&mut Nemesis>, history_path: &Path) -> Result<Workload> {
+        let (cluster, mut generator) = (self.cluster, Generator::new(self.seed, 0));
+        let has_five_replicas = cluster.list_urls().len() >= 5 && generator.0.random_bool(0.3);
+        let request = CollectionRequest {
+            metric: generator.choose(&[Metric::Cosine, Metric::Dot, Metric::L2]),
+            shards: Some(self.arguments.shards.unwrap_or(generator.choose(&[2, 6, 16, 64]))),
+            replicas: has_five_replicas.then_some(5),
+            multi_tenant: true,
+            ..CollectionRequest::new(DIMENSIONS)
+        };
+        let filler_request = CollectionRequest { shards: Some(3), ..CollectionRequest::new(1) };
+        let [name, filler_name] = self.list_collection_names();
+        let create = async || {
+            let url = generator.choose(&cluster.list_urls());
+            cluster.create_collection(&url, &filler_name, &filler_request).await?;
+            cluster.create_collection(&url, &name, &request).await
+        };
+        let settings = self.runtime.block_on(cluster.wait_until(create)).context("cannot create the collections")?;
+        let shard_count = settings.shards;
+        eprintln!("seed {}: {name} has {shard_count} shards of {} replicas", self.seed, settings.replicas);
+        let recorder = Recorder::new(cluster.clone(), format_collection_path(&name), settings, history_path)?;
+        let workload = Workload::new(recorder);
+
+        let has_purges = generator.0.random();
+        let result = thread::scope(|scope| {
+            scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
+            for first in 0..WORKER_COUNT {
+                let (workload, seed) = (&workload, self.seed);
+                let run_client = move |number| workload.run_client(number, Generator::new(seed, 100 + number as u64));
+                let numbers = (first..self.arguments.clients).step_by(WORKER_COUNT);
+                scope.spawn(move || self.runtime.block_on(join_all(numbers.map(run_client))));
+            }
+            let result = nemesis.as_mut().map(|nemesis| nemesis.inject_faults()).unwrap_or_else(|| {
+                thread::sleep(Duration::from_secs(self.arguments.duration));
+                Ok(())
+            });
+            cluster.stop_clients();
+            result
+        });
+        let result = result.and_then(|()| {
+            self.runtime.block_on(async {
+                cluster.wait_until(async || cluster.check_health(true).await).await?;
+                workload.read_back(generator, shard_count).await
+            })
+        });
+        // A crashed node explains other failures, so it is reported first.
+        let exit_result = nemesis.map_or(Ok(()), Nemesis::check_processes);
+        [exit_result, result].into_iter().filter_map(Result::err).for_each(|error| cluster.report_violation(error));
+        Ok(workload)
+    }
+
+    /// Returns the names of the checked collection and of the filler collection.
+    fn list_collection_names(&self) -> [String; 2] {
+        ["checked", "filler"].map(|suffix| format!("{}-{suffix}", self.cluster.name_prefix))
+    }
+
+    async fn run_background_clients(&self, has_purges: bool) {
+        let [path, filler_path] = self.list_collection_names().map(|name| format_collection_path(&name));
+        let purge = async {
+            if has_purges {
+                purge_periodically(self.cluster, &path, Generator::new(self.seed, 2)).await;
+            }
+        };
+        tokio::join!(
+            purge,
+            write_filler(self.cluster, &filler_path, self.arguments.filler_rate, Generator::new(self.seed, 3)),
+            churn_collections(self.cluster, Generator::new(self.seed, 4)),
+        );
+    }
+
+    async fn drop_collections(&self, url: &str) {
+        for name in self.cluster.list_collections() {
+            self.cluster.http.send(url, &Request::new(Method::DELETE, format_collection_path(&name), "")).await;
+        }
+    }
+}
