@@ -20,3 +20,4 @@ mod recovery;
 mod relevance;
 mod search;
 mod system;
+mod verify;

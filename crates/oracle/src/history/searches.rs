@@ -38,6 +38,8 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
             Err(error) => match error.code {
                 ErrorCode::Overloaded => {}
                 ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached if !error.unreachable_shards.is_empty() => {}
+                // A node that has not yet learned of the collection cannot name its shards.
+                ErrorCode::ShardsUnreachable if error.message.contains("metadata group") => {}
                 _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}")),
             },
         }

@@ -1,0 +1,34 @@
+//! Short, fixed runs of the fault test.
+
+use serde_json::Value;
+
+use crate::harness::{TestCluster, run_command};
+
+const LIGHT_LOAD: &str = "--seed 1 --clients 6 --shards 4 --filler-rate 256";
+
+/// Runs `verify` with `arguments`, and returns the counts of its verdict. A failure keeps the histories and logs.
+fn run_verify(arguments: &str) -> Value {
+    let directory = tempfile::tempdir().unwrap().keep();
+    let arguments = format!("verify {LIGHT_LOAD} {arguments} --output-dir");
+    run_command(&arguments.split(' ').chain([directory.to_str().unwrap()]).collect::<Vec<_>>()).unwrap();
+    let verdict: Value = serde_json::from_slice(&std::fs::read(directory.join("verdict.json")).unwrap()).unwrap();
+    std::fs::remove_dir_all(directory).unwrap();
+    assert_eq!(verdict["violations"], Value::Array(Vec::new()));
+    for name in ["keys read back", "searches equal to the oracle", "equal digests"] {
+        assert!(verdict["counts"]["checks"][name].as_u64().unwrap() > 0, "{name} in {verdict}");
+    }
+    verdict["counts"].clone()
+}
+
+#[test]
+fn a_history_under_faults_has_no_violation() {
+    let counts = run_verify("--faults 12");
+    assert!(counts["checks"]["faults"].as_u64().unwrap() >= 12);
+}
+
+#[test]
+fn a_running_cluster_is_checked_through_its_urls() {
+    let cluster = TestCluster::start(3);
+    let counts = run_verify(&format!("--duration 2 --urls {}", cluster.list_urls().join(",")));
+    assert!(counts["faults"].is_null());
+}
