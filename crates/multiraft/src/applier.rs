@@ -136,12 +136,16 @@ impl Applier {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
             }
         }
+        // A learner's catch-up must not compete with searches. Nothing waits for it, unlike for a restarted voter.
+        let is_background =
+            !self.handle.is_ready() && !self.handle.configuration.load().is_voter(self.handle.get_replica_id());
+        let pool = if is_background { Pool::Background } else { Pool::Compute };
         let outputs;
         if entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES {
             outputs = apply_entries(&mut machine, first_index, &entries);
         } else {
             let job = move || (apply_entries(&mut machine, first_index, &entries), machine);
-            (outputs, machine) = self.shared.runtime.run_blocking(Pool::Compute, job).await;
+            (outputs, machine) = self.shared.runtime.run_blocking(pool, job).await;
         }
         let outputs = outputs?;
         self.announce_applied();

@@ -22,6 +22,7 @@ mod configuration;
 mod decoding_tests;
 mod driver;
 mod error;
+mod failure_detector;
 mod group;
 mod handle;
 mod log;

@@ -1,17 +1,18 @@
 //! The liveness of other nodes, and the frames that are being assembled for them.
 
+use std::collections::hash_map::Entry;
+
 use raftsearch_model::NodeId;
 use raftsearch_recovery::Recovery;
 use raftsearch_runtime::{HashMap, HashSet};
 use raftsearch_transport::Lane;
 
+use crate::failure_detector::{FailureDetector, IDLE_INTERVAL_TICKS, Timeouts};
 use crate::wire::{Envelope, FRAME_HEADER_BYTES, FRAME_SERVICE, FrameHeader, NodeHealth};
 use crate::{DiskId, Member, Tuning};
 
 /// A frame is sent at once when it reaches this size.
 const FRAME_FLUSH_BYTES: usize = 1 << 20;
-/// A peer that has had no control message for this many ticks is idle, and gets a frame only once in as many.
-const IDLE_INTERVAL_TICKS: u64 = 10;
 /// With at most this many peers, each gets a frame in every tick.
 const MAX_PEERS_WITHOUT_IDLING: usize = 4;
 
@@ -19,9 +20,8 @@ const MAX_PEERS_WITHOUT_IDLING: usize = 4;
 pub(crate) struct Peer {
     pub disk: DiskId,
     pub health: NodeHealth,
-    /// The tick from which the peer counts as silent. Counting ticks instead of time keeps a stall of this node from
-    /// being blamed on its peers.
-    silence_tick: u64,
+    is_live: bool,
+    detector: FailureDetector,
 }
 
 #[derive(Default)]
@@ -42,8 +42,7 @@ pub(crate) struct Peers {
     /// The frames that the next flush sends. It may contain duplicates.
     pending_frames: Vec<(NodeId, Lane)>,
     tick: u64,
-    alive_ticks: u64,
-    reachable_ticks: u64,
+    timeouts: Timeouts,
     /// What this node reports about itself.
     pub own_health: NodeHealth,
     pub has_liveness_changed: bool,
@@ -59,8 +58,7 @@ impl Peers {
             outboxes: HashMap::default(),
             pending_frames: Vec::new(),
             tick: 0,
-            alive_ticks: tuning.count_ticks(tuning.election_timeout),
-            reachable_ticks: tuning.count_ticks(tuning.quorum_timeout),
+            timeouts: Timeouts::new(tuning),
             own_health: NodeHealth::default(),
             has_liveness_changed: false,
             frame_counter: metrics::counter!("raftsearch_raft_frames_sent_total"),
@@ -71,17 +69,26 @@ impl Peers {
     /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
     pub fn accept_frame(&mut self, node: NodeId, header: &FrameHeader) -> Option<DiskId> {
         let disk = self.recovery.accept_watermark(node, &header.watermark)?;
-        if !self.peers.contains_key(&node) {
+        let peer = match self.peers.entry(node) {
+            Entry::Occupied(entry) => entry.into_mut(),
             // A frame that another lane delivers after the disconnection would revive a dead leader.
-            if !self.recovery.get_transport().is_connected(node) {
-                return None;
+            Entry::Vacant(_) if !self.recovery.get_transport().is_connected(node) => return None,
+            Entry::Vacant(entry) => {
+                let detector = FailureDetector::new(self.timeouts, self.tick);
+                entry.insert(Peer { disk, health: header.health, is_live: false, detector })
             }
+        };
+        (peer.disk, peer.health) = (disk, header.health);
+        let was_silent = peer.detector.must_report_silence(self.tick);
+        peer.detector.record_frame(self.tick, header.is_idle, header.hears_nothing);
+        let has_revived = !peer.is_live && peer.detector.is_live(self.tick);
+        peer.is_live |= has_revived;
+        let is_live = peer.is_live;
+        self.has_liveness_changed |= has_revived;
+        if has_revived || was_silent {
             self.send_empty_frame(node);
         }
-        let silence_tick = self.tick + if header.is_idle { IDLE_INTERVAL_TICKS } else { 0 };
-        let previous = self.peers.insert(node, Peer { disk, health: header.health, silence_tick });
-        self.has_liveness_changed |= previous.is_none_or(|peer| self.tick > peer.silence_tick + self.alive_ticks);
-        Some(disk)
+        is_live.then_some(disk)
     }
 
     pub fn mark_disconnected(&mut self, node: NodeId) {
@@ -89,9 +96,14 @@ impl Peers {
         self.has_liveness_changed |= self.peers.remove(&node).is_some();
     }
 
-    /// Returns `node` if it was heard within the election timeout.
+    /// Returns the ticks of silence after which `node` times out.
+    pub fn get_timeout_ticks(&self, node: NodeId) -> u64 {
+        self.peers.get(&node).map_or(self.timeouts.election_ticks, |peer| peer.detector.get_timeout_ticks(self.tick))
+    }
+
+    /// Returns `node` unless it has timed out.
     pub fn get_live_peer(&self, node: NodeId) -> Option<&Peer> {
-        self.peers.get(&node).filter(|peer| self.tick <= peer.silence_tick + self.alive_ticks)
+        self.peers.get(&node).filter(|peer| peer.is_live)
     }
 
     /// Returns the node of `member` if it is live and still has the member's disk.
@@ -103,7 +115,7 @@ impl Peers {
     pub fn is_reachable(&self, member: &Member) -> bool {
         self.peers
             .get(&member.node)
-            .is_some_and(|peer| self.tick <= peer.silence_tick + self.reachable_ticks && peer.disk == member.disk)
+            .is_some_and(|peer| peer.detector.is_reachable(self.tick) && peer.disk == member.disk)
     }
 
     pub fn list_live_peers(&self) -> HashSet<NodeId> {
@@ -113,9 +125,13 @@ impl Peers {
     /// Opens this tick's frames, and returns the peers that have just timed out.
     pub fn advance_tick(&mut self, tick: u64) -> Vec<NodeId> {
         self.tick = tick;
-        let expires_now = |peer: &Peer| peer.silence_tick + self.alive_ticks + 1 == tick;
-        let expired: Vec<NodeId> =
-            self.peers.iter().filter(|(_, peer)| expires_now(peer)).map(|(&node, _)| node).collect();
+        let mut expired = Vec::new();
+        for (&node, peer) in &mut self.peers {
+            if peer.is_live && !peer.detector.is_live(tick) {
+                peer.is_live = false;
+                expired.push(node);
+            }
+        }
         self.has_liveness_changed |= !expired.is_empty();
         let nodes = match tick.is_multiple_of(IDLE_INTERVAL_TICKS) {
             true => self.recovery.get_transport().list_connected_peers(),
@@ -187,7 +203,8 @@ impl Peers {
         if !frame.is_empty()
             && let Some(watermark) = self.recovery.create_watermark(node)
         {
-            FrameHeader { watermark, health: self.own_health, is_idle }.encode_into(frame);
+            let hears_nothing = self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
+            FrameHeader { watermark, health: self.own_health, is_idle, hears_nothing }.encode_into(frame);
             // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
             if self.recovery.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
                 self.frame_counter.increment(1);

@@ -38,6 +38,8 @@ pub(crate) struct FrameHeader {
     pub health: NodeHealth,
     /// Whether the sender's next frame may take the idle interval instead of one tick.
     pub is_idle: bool,
+    /// Whether the sender has lately received no frame from the recipient.
+    pub hears_nothing: bool,
 }
 
 impl FrameHeader {
@@ -47,7 +49,8 @@ impl FrameHeader {
         frame[WATERMARK_BYTES] = WIRE_VERSION;
         frame[WATERMARK_BYTES + 1] = u8::from(self.health.declines_leadership)
             | u8::from(self.health.is_disk_full) << 1
-            | u8::from(self.is_idle) << 2;
+            | u8::from(self.is_idle) << 2
+            | u8::from(self.hears_nothing) << 3;
     }
 
     /// Returns the header and the encoded envelopes.
@@ -56,7 +59,7 @@ impl FrameHeader {
         let (&[version, status], envelopes) = rest.split_first_chunk().context("the frame has no version")?;
         ensure!(version == WIRE_VERSION, "the frame has version {version}, expected {WIRE_VERSION}");
         let health = NodeHealth { declines_leadership: status & 1 != 0, is_disk_full: status & 2 != 0 };
-        Ok((Self { watermark, health, is_idle: status & 4 != 0 }, envelopes))
+        Ok((Self { watermark, health, is_idle: status & 4 != 0, hears_nothing: status & 8 != 0 }, envelopes))
     }
 }
 

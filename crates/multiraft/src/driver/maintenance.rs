@@ -18,6 +18,7 @@ const IDLE_MAINTENANCE_TICKS: u64 = 20;
 
 pub(super) struct Maintenance {
     pub is_requested: bool,
+    pub tick_delay: metrics::Histogram,
     /// No record below this WAL position may be kept.
     pub purge_position: u64,
     /// The node declines leaderships until then.
@@ -55,6 +56,7 @@ impl Maintenance {
         };
         Self {
             is_requested: false,
+            tick_delay: metrics::histogram!("raftsearch_raft_tick_delay_seconds"),
             purge_position: 0,
             slow_disk_until: Instant::default(),
             rewrite_bytes: None,

@@ -277,6 +277,7 @@ impl Driver {
 
     fn run_timers(&mut self) {
         if self.context.now >= self.next_tick_time {
+            self.maintenance.tick_delay.record(self.context.now - self.next_tick_time);
             // Missed ticks are not made up, so a stall of this node expires no timeout.
             self.next_tick_time = self.context.now + self.context.shared.tuning.heartbeat_interval;
             self.tick();

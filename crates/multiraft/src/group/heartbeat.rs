@@ -143,7 +143,10 @@ impl Group {
 
     /// The silence of the leader's whole node is noticed sooner, through [`Group::handle_node_timeout`].
     pub(super) fn tick_follower(&mut self, context: &mut Context) {
-        if context.tick <= self.election.contact_tick + context.election_ticks + QUIESCENT_TICK_INTERVAL {
+        let leader = self.find_route(self.raft.leader_id);
+        let timeout_ticks =
+            leader.map_or(context.election_ticks, |leader| context.peers.get_timeout_ticks(leader.node));
+        if context.tick <= self.election.contact_tick + timeout_ticks + QUIESCENT_TICK_INTERVAL {
             return;
         }
         if self.raft.leader_id != INVALID_ID {

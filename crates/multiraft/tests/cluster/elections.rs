@@ -60,6 +60,32 @@ fn writes_resume_within_500_ms_after_a_partition() {
     check_failover(500, |cluster| cluster.isolate(1));
 }
 
+#[test]
+fn writes_resume_within_500_ms_after_a_one_way_partition() {
+    for is_inbound in [true, false] {
+        check_failover(500, |cluster| {
+            for (failed, other) in [2, 3].map(|node| (cluster.get_host(1), cluster.get_host(node))) {
+                let (source, target) = if is_inbound { (other, failed) } else { (failed, other) };
+                cluster.simulation.get_network().block_link(source, target);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_leader_with_growing_stalls_is_not_deposed() {
+    run_group(Tuning::default(), async |cluster| {
+        let commit_index = cluster.get_replica(1, GROUP).get_commit_index();
+        for stall_ms in [100, 230, 360, 100, 550, 700, 50, 600] {
+            cluster.get_host(1).pause();
+            cluster.sleep(stall_ms).await;
+            cluster.get_host(1).resume();
+            cluster.sleep(430).await;
+        }
+        assert_eq!(cluster.get_replica(1, GROUP).get_commit_index(), commit_index);
+    });
+}
+
 /// <https://github.com/cockroachdb/cockroach/issues/35063>
 #[test]
 fn the_cost_of_512_groups_is_per_node() {

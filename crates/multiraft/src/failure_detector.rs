@@ -1,0 +1,127 @@
+//! Decides whether one peer is live.
+//!
+//! It counts this node's ticks instead of time, so that a stall of this node is never blamed on the peer.
+
+use crate::Tuning;
+
+/// A peer that has had no control message for this many ticks is idle, and gets a frame only once in as many.
+pub(crate) const IDLE_INTERVAL_TICKS: u64 = 10;
+/// A delay of a peer lengthens its timeout for this many quorum timeouts.
+const DELAY_MEMORY_QUORUM_TIMEOUTS: u64 = 10;
+
+/// The timeouts of [`Tuning`], in ticks.
+#[derive(Clone, Copy)]
+pub(crate) struct Timeouts {
+    pub election_ticks: u64,
+    pub quorum_ticks: u64,
+}
+
+impl Timeouts {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            election_ticks: tuning.count_ticks(tuning.election_timeout),
+            quorum_ticks: tuning.count_ticks(tuning.quorum_timeout),
+        }
+    }
+
+    /// The silence after which a node reports to a peer that it does not hear it.
+    fn get_report_ticks(self) -> u64 {
+        self.election_ticks.div_ceil(2)
+    }
+}
+
+pub(crate) struct FailureDetector {
+    timeouts: Timeouts,
+    /// The tick by which the peer's next frame is due.
+    due_tick: u64,
+    /// The tick since which frames have not flowed in both directions.
+    contact_tick: u64,
+    /// Whether the peer's last frame said that it hears nothing from this node.
+    is_unheard: bool,
+    /// The longest recent delay of a frame, and the tick at which it is forgotten.
+    longest_delay: (u64, u64),
+}
+
+impl FailureDetector {
+    pub fn new(timeouts: Timeouts, tick: u64) -> Self {
+        Self { timeouts, due_tick: tick, contact_tick: tick, is_unheard: false, longest_delay: (0, 0) }
+    }
+
+    /// Records a frame. A peer that sends but does not receive counts as silent, so that a leader behind a one-way
+    /// partition is replaced as quickly as a paused one.
+    pub fn record_frame(&mut self, tick: u64, is_idle: bool, is_unheard: bool) {
+        let delay = tick.saturating_sub(self.due_tick);
+        // A delay above the quorum timeout is an outage, which says nothing about the peer's usual delays.
+        if delay <= self.timeouts.quorum_ticks && delay >= self.get_longest_delay(tick) {
+            self.longest_delay = (delay, tick + DELAY_MEMORY_QUORUM_TIMEOUTS * self.timeouts.quorum_ticks);
+        }
+        self.due_tick = tick + if is_idle { IDLE_INTERVAL_TICKS } else { 0 };
+        if !is_unheard {
+            self.contact_tick = self.due_tick;
+        } else if !self.is_unheard {
+            self.contact_tick = self.contact_tick.min(self.due_tick.saturating_sub(self.timeouts.get_report_ticks()));
+        }
+        self.is_unheard = is_unheard;
+    }
+
+    fn get_longest_delay(&self, tick: u64) -> u64 {
+        let (delay, expiry_tick) = self.longest_delay;
+        if tick < expiry_tick { delay } else { 0 }
+    }
+
+    /// Returns the election timeout, or up to the quorum timeout for a peer that has lately been slow.
+    pub fn get_timeout_ticks(&self, tick: u64) -> u64 {
+        (2 * self.get_longest_delay(tick)).min(self.timeouts.quorum_ticks).max(self.timeouts.election_ticks)
+    }
+
+    pub fn is_live(&self, tick: u64) -> bool {
+        tick <= self.contact_tick + self.get_timeout_ticks(tick)
+    }
+
+    pub fn is_reachable(&self, tick: u64) -> bool {
+        tick <= self.contact_tick + self.timeouts.quorum_ticks
+    }
+
+    /// Returns whether the frames for the peer should say that this node hears nothing from it.
+    pub fn must_report_silence(&self, tick: u64) -> bool {
+        tick > self.due_tick + self.timeouts.get_report_ticks()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a detector with a timeout of 7 ticks that has heard a frame in each of `ticks`.
+    fn create_detector(ticks: impl IntoIterator<Item = u64>) -> FailureDetector {
+        let mut detector = FailureDetector::new(Timeouts::new(&Tuning::default()), 0);
+        ticks.into_iter().for_each(|tick| detector.record_frame(tick, false, false));
+        detector
+    }
+
+    fn find_last_live_tick(detector: &FailureDetector, start_tick: u64) -> u64 {
+        (start_tick..).take_while(|&tick| detector.is_live(tick)).last().unwrap()
+    }
+
+    #[test]
+    fn a_delay_lengthens_the_timeout_for_a_while() {
+        assert_eq!(find_last_live_tick(&create_detector(0..=10), 10), 17);
+        assert_eq!(find_last_live_tick(&create_detector([1, 7, 8]), 8), 20);
+        assert_eq!(find_last_live_tick(&create_detector([1, 20]), 20), 40);
+        assert_eq!(find_last_live_tick(&create_detector([1].into_iter().chain(7..=300)), 300), 307);
+    }
+
+    #[test]
+    fn an_outage_does_not_lengthen_the_timeout() {
+        assert_eq!(find_last_live_tick(&create_detector([1, 50]), 50), 57);
+    }
+
+    #[test]
+    fn a_peer_that_hears_nothing_times_out_although_its_frames_arrive() {
+        let mut detector = create_detector(0..=14);
+        (15..=19).for_each(|tick| detector.record_frame(tick, false, true));
+        assert!(!detector.is_live(19) && !detector.must_report_silence(19));
+        detector.record_frame(20, false, false);
+        assert!(detector.is_live(20));
+    }
+}
