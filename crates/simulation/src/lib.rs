@@ -149,7 +149,11 @@ impl Drop for Simulation {
         if std::thread::panicking() {
             eprintln!("simulation with seed {} failed at virtual time {:?}", self.seed, self.get_elapsed());
         }
-        self.hosts.get_mut().iter().for_each(Host::kill);
+        for host in self.hosts.get_mut() {
+            host.kill();
+            // A killed program may leave reference cycles that keep its host alive.
+            host.get_disk().wipe();
+        }
         self.network.clear();
         self.scheduler.clear();
     }

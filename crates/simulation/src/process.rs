@@ -160,7 +160,7 @@ impl Process {
     fn enqueue_log_job(&self, job: Job, latency: Duration) -> (Duration, Job) {
         let mut state = self.state.lock();
         state.log_jobs.push_back(job);
-        state.log_busy_until = state.log_busy_until.max(self.scheduler.get_time()) + latency;
+        state.log_busy_until = state.log_busy_until.max(self.scheduler.get_time() + latency);
         let this = self.get_shared();
         let run_oldest_job = move || {
             let job = this.state.lock().log_jobs.pop_front();

@@ -71,6 +71,7 @@ impl<'a> Client<'a> {
         let deadline = runtime.now() + timeout + DEADLINE_TOLERANCE;
         let response = runtime.timeout_at(deadline, member.call(cancel_after, request)).await;
         let result = response.clone().ok().flatten();
+        member.has_served.update(|has_served| has_served || matches!(result, Some(Ok(_))));
         let call = create_call(result.clone());
         tracing::debug!(node = member.id, ?start, ?call);
         if response.is_err() && !member.stalls.was_active_since(ended_stalls) {
@@ -124,9 +125,9 @@ impl<'a> Client<'a> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
         let (name, timeout, sent) = (self.collection, request.timeout, request.clone());
         let call = |node: Node| async move { node.search(name, sent).await };
-        // A node that is not ready may not know the collection, and so cannot name its shards.
-        let is_ready = member.is_ready();
-        let is_refusal = |error: &Error| !is_ready && error.code == ErrorCode::ShardsUnreachable;
+        // A node that has not learned of the collection cannot name its shards.
+        let knows_collection = member.is_ready() && member.has_served.get();
+        let is_refusal = |error: &Error| !knows_collection && error.code == ErrorCode::ShardsUnreachable;
         let create_call = |result: Option<Result<_>>| Call::Search {
             request,
             result: result.filter(|result| !result.as_ref().is_err_and(is_refusal)),

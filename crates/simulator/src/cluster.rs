@@ -5,24 +5,19 @@ use std::collections::BTreeMap;
 use std::future::Future;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
-use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_node::{NodeConfig, Tuning};
 use raftsearch_simulation::{Exit, Generator, Host, Simulation};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::convergence::PROGRESS_TIMEOUT;
 use crate::member::REMOVED_REASON;
 use crate::{Member, Violation, convert_millis};
 
 /// The interval at which stopped processes are restarted, and at which [`Cluster::wait_until`] retries.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
-const SETTLING_POLL_COUNT: usize = 50;
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A simulated cluster, and the violations that were found in it.
 pub struct Cluster {
@@ -184,93 +179,5 @@ impl Cluster {
     /// Returns the violations so far.
     pub fn list_violations(&self) -> Vec<Violation> {
         self.violations.borrow().clone()
-    }
-
-    fn get_multiraft(&self, node: NodeId) -> Option<MultiRaft> {
-        self.get_member(node).get_node()?.get_multiraft()
-    }
-
-    /// Returns the replicas of `member`, for faults and diagnosis. Checks of promises use requests instead.
-    pub(crate) fn list_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
-        let Some(multiraft) = self.get_multiraft(member.id) else { return Vec::new() };
-        multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group)).collect()
-    }
-
-    /// Fails unless every node is ready and every voter of every group is intact, so that any one disk can be lost.
-    pub fn check_redundancy(&self) -> Result<(), String> {
-        let mut newest_configurations = BTreeMap::<GroupId, Arc<_>>::new();
-        for member in self.list_members() {
-            if !member.is_ready() {
-                return Err(format!("node {} is not ready", member.id));
-            }
-            for replica in self.list_replicas(&member) {
-                let configuration = replica.get_configuration();
-                let newest = newest_configurations.entry(replica.get_group()).or_insert(configuration.clone());
-                if configuration.index > newest.index {
-                    *newest = configuration;
-                }
-            }
-        }
-        for (group, configuration) in newest_configurations {
-            let is_intact = |voter: &&raftsearch_multiraft::Member| {
-                self.get_multiraft(voter.node).and_then(|multiraft| multiraft.get_replica(group)).is_some_and(
-                    |replica| {
-                        replica.get_replica_id() == voter.replica
-                            && replica.is_ready()
-                            && replica.get_configuration().index == configuration.index
-                    },
-                )
-            };
-            if let Some(voter) = configuration.iter_voters().find(|voter| !is_intact(voter)) {
-                return Err(format!(
-                    "the voter on node {} of group {group} is not ready: {configuration:?}",
-                    voter.node
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Waits until the cluster has been redundant for so long that every node knows that its peers are well.
-    pub(crate) async fn wait_until_healthy(&self) -> Result<(), String> {
-        let check = async || {
-            for _ in 0..SETTLING_POLL_COUNT {
-                self.check_redundancy()?;
-                self.simulation.sleep(POLL_INTERVAL).await;
-            }
-            Ok(())
-        };
-        self.wait_until(PROGRESS_TIMEOUT, check).await
-    }
-
-    /// Describes every process and replica, one per line.
-    pub fn describe(&self) -> String {
-        let mut lines = Vec::new();
-        for member in self.members.borrow().iter() {
-            let (is_ready, exit, is_leaving) = (member.is_ready(), member.host.get_exit(), member.is_leaving.get());
-            lines.push(format!("node {}: ready {is_ready}, leaving {is_leaving}, exit {exit:?}", member.id));
-            for replica in self.list_replicas(member) {
-                let configuration = replica.get_configuration();
-                let list = |members: &[raftsearch_multiraft::Member]| -> Vec<_> {
-                    members.iter().map(|member| (member.replica, member.node)).collect()
-                };
-                lines.push(format!(
-                    "  group {} replica {}: ready {}, leader {:?}, applied {}, committed {}; at {}: voters {:?}, \
-                     outgoing {:?}, learners {:?}, target {:?}",
-                    replica.get_group(),
-                    replica.get_replica_id(),
-                    replica.is_ready(),
-                    replica.get_leader(),
-                    replica.get_applied_index(),
-                    replica.get_commit_index(),
-                    configuration.index,
-                    list(&configuration.voters),
-                    list(&configuration.outgoing_voters),
-                    list(&configuration.learners),
-                    configuration.target.voters,
-                ));
-            }
-        }
-        lines.join("\n")
     }
 }

@@ -21,6 +21,7 @@ impl Client<'_> {
     pub async fn wait_until_converged(&self) -> Result<(), String> {
         let check = async || {
             self.cluster.check_redundancy()?;
+            self.cluster.check_removed_replicas()?;
             for member in self.cluster.list_members() {
                 self.check_nodes(&member).await?;
             }

@@ -22,6 +22,7 @@ mod convergence;
 mod counters;
 mod faults;
 mod forced_recovery;
+mod inspection;
 mod member;
 mod run;
 mod scenario;

@@ -12,6 +12,7 @@ use raftsearch_simulation::Generator;
 use rand::Rng;
 use serde_json::json;
 
+use crate::faults::Fault;
 use crate::scenario::choose;
 use crate::{Client, Member, Scenario};
 
@@ -24,6 +25,8 @@ pub(crate) struct Workload<'a> {
     pub client: &'a Client<'a>,
     pub keys: Vec<DocumentKey>,
     expects_availability: bool,
+    /// The timeout of a search that must succeed.
+    search_timeout: Duration,
     generator: RefCell<Generator>,
     write_count: Cell<u64>,
     /// The last acknowledged version of each key, or 0 after a delete.
@@ -59,12 +62,26 @@ fn sample_filter(generator: &mut Generator) -> Filter {
 impl<'a> Workload<'a> {
     pub fn new(client: &'a Client<'a>, scenario: &Scenario) -> Self {
         let Scenario { key_count, expects_availability, .. } = *scenario;
+        // A search that needs a starved leader, which stalls for up to 400 ms at a time, has no other node to turn to.
+        let search_timeout = match scenario.faults.contains(&Fault::CpuStarvation) {
+            true => WriteOptions::default().timeout,
+            false => SearchRequest::default().timeout,
+        };
         let tenants = if client.settings.multi_tenant { &["acme", "acme", "globex"][..] } else { &[""] };
         let keys =
             (0..key_count).zip(tenants.iter().cycle()).map(|(id, &tenant)| DocumentKey::new(tenant, id.to_string()));
         let generator = RefCell::new(client.cluster.simulation.create_generator());
         let (write_count, versions, tokens) = Default::default();
-        Self { client, keys: keys.collect(), expects_availability, generator, write_count, versions, tokens }
+        Self {
+            client,
+            keys: keys.collect(),
+            expects_availability,
+            search_timeout,
+            generator,
+            write_count,
+            versions,
+            tokens,
+        }
     }
 
     fn choose_key(&self, generator: &mut Generator) -> DocumentKey {
@@ -188,7 +205,7 @@ impl<'a> Workload<'a> {
             }
             _ => {
                 let mut request = self.create_search();
-                request.timeout = self.choose_timeout(request.timeout);
+                request.timeout = self.choose_timeout(self.search_timeout);
                 request.allow_partial &= !self.expects_availability;
                 self.client.search(member, request).await.and_then(Result::err)
             }

@@ -93,6 +93,7 @@ impl FaultInjector<'_> {
     pub(super) async fn wipe_disk(&self, member: &Rc<Member>) -> bool {
         let is_allowed = self.can_lose_state(member) && !member.is_leaving.get();
         if is_allowed {
+            self.note_state_loss();
             member.is_damaged.set(false);
             self.disk_images.borrow_mut().remove(&member.id);
             let wipe = |host: &Host| {
@@ -123,10 +124,14 @@ impl FaultInjector<'_> {
         };
         let is_block_level = self.cluster.sample_event(0.5);
         tracing::info!(node = member.id, is_block_level, "rolling a disk back");
+        self.note_state_loss();
         member.host.kill();
-        match is_block_level {
-            true => member.host.get_disk().restore_image(&image),
-            false => member.host.get_disk().restore_files(&image),
+        if is_block_level {
+            member.host.get_disk().restore_image(&image);
+        } else {
+            member.host.get_disk().restore_files(&image);
+            // A copied directory waits for every member, so the operator removes those that never answer.
+            self.cluster.keep_stopped(member, self.drain_destroyed_nodes()).await?;
         }
         self.cluster.keep_stopped(member, self.cluster.sleep_millis(0..=500)).await;
         let restart = self.cluster.simulation.wait_until(PROGRESS_TIMEOUT, || member.is_ready());

@@ -42,6 +42,7 @@ impl FaultInjector<'_> {
     pub(super) async fn destroy_node(&self, member: &Member) -> bool {
         let is_allowed = self.can_lose_state(member) && self.prepare_departure(member);
         if is_allowed {
+            self.note_state_loss();
             member.host.cut_power();
             member.is_retired.set(true);
             if self.cluster.sample_event(0.5) {
@@ -61,10 +62,23 @@ impl FaultInjector<'_> {
         }
     }
 
-    /// Repeats every drain request until it is accepted.
+    /// Drains the nodes that have failed for good.
+    pub(super) async fn drain_destroyed_nodes(&self) -> Result<(), String> {
+        let members = self.cluster.list_all_members();
+        members.iter().filter(|member| member.is_retired.get()).for_each(|member| member.is_leaving.set(true));
+        self.finish_drains().await
+    }
+
+    /// Repeats every drain request until it is accepted. A node that gets a new disk id before it has learned of its
+    /// removal joins as a new node, so a damaged node is drained until it exits.
     pub async fn finish_drains(&self) -> Result<(), String> {
         for member in self.cluster.list_all_members().into_iter().filter(|member| member.is_leaving.get()) {
-            self.cluster.wait_until(PROGRESS_TIMEOUT, async || self.request_drain(&member).await).await?;
+            let drain = async || {
+                self.request_drain(&member).await?;
+                let may_rejoin = member.is_damaged.get() && !member.is_retired.get();
+                if may_rejoin { Err(format!("the drained node {} has not exited", member.id)) } else { Ok(()) }
+            };
+            self.cluster.wait_until(PROGRESS_TIMEOUT, drain).await?;
         }
         Ok(())
     }

@@ -19,6 +19,9 @@ use tokio::sync::RwLock;
 use crate::scenario::choose;
 use crate::{Cluster, Member, Scenario};
 
+/// For this long a lost disk may still become a voter, because its peers have not noticed the loss.
+const STATE_LOSS_INTERVAL: Duration = Duration::from_millis(1500);
+
 /// A kind of fault or operator action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -97,15 +100,18 @@ pub(crate) struct FaultInjector<'a> {
     exclusion: RwLock<()>,
     /// Whether faults may destroy state or change the membership.
     are_lasting_faults_allowed: Cell<bool>,
+    /// No node loses durable state before this time.
+    next_state_loss_time: Cell<Duration>,
     /// An earlier state of each node's disk.
     disk_images: RefCell<BTreeMap<NodeId, DiskImage>>,
 }
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a Cluster, scenario: &'a Scenario) -> Self {
-        let (exclusion, are_lasting_faults_allowed, disk_images) = Default::default();
+        let (exclusion, are_lasting_faults_allowed, next_state_loss_time, disk_images) = Default::default();
         cluster.simulation.get_network().set_conditions(scenario.link_conditions.clone());
-        let injector = Self { cluster, scenario, exclusion, are_lasting_faults_allowed, disk_images };
+        let injector =
+            Self { cluster, scenario, exclusion, are_lasting_faults_allowed, next_state_loss_time, disk_images };
         cluster.list_members().iter().for_each(|member| injector.reset_pool_latencies(member));
         injector
     }
@@ -208,9 +214,14 @@ impl<'a> FaultInjector<'a> {
         self.cluster.sleep_millis(range).await;
     }
 
+    fn note_state_loss(&self) {
+        self.next_state_loss_time.set(self.cluster.simulation.get_elapsed() + STATE_LOSS_INTERVAL);
+    }
+
     /// Returns whether the cluster tolerates that `member` loses its durable state now.
     fn can_lose_state(&self, member: &Member) -> bool {
         self.are_lasting_faults_allowed.get()
+            && self.cluster.simulation.get_elapsed() >= self.next_state_loss_time.get()
             && self.scenario.collection.replicas >= Some(3)
             && self.cluster.list_members().iter().all(|other| other.id == member.id || !other.is_damaged.get())
             && self.cluster.check_redundancy().is_ok()

@@ -1,0 +1,122 @@
+//! Looks into the nodes' Raft groups, to aim faults, to detect convergence and to describe a failure.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use raftsearch_model::NodeId;
+use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, ReplicaHandle};
+
+use crate::cluster::POLL_INTERVAL;
+use crate::convergence::PROGRESS_TIMEOUT;
+use crate::{Cluster, Member};
+
+/// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
+const SETTLING_POLL_COUNT: usize = 50;
+
+impl Cluster {
+    fn get_multiraft(&self, node: NodeId) -> Option<MultiRaft> {
+        self.get_member(node).get_node()?.get_multiraft()
+    }
+
+    /// Returns the replicas of `member`.
+    pub(crate) fn list_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
+        let Some(multiraft) = self.get_multiraft(member.id) else { return Vec::new() };
+        multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group)).collect()
+    }
+
+    fn find_newest_configurations(&self) -> BTreeMap<GroupId, Arc<Configuration>> {
+        let mut newest_configurations = BTreeMap::<GroupId, Arc<Configuration>>::new();
+        for member in self.list_members() {
+            for replica in self.list_replicas(&member) {
+                let configuration = replica.get_configuration();
+                let newest = newest_configurations.entry(replica.get_group()).or_insert(configuration.clone());
+                if configuration.index > newest.index {
+                    *newest = configuration;
+                }
+            }
+        }
+        newest_configurations
+    }
+
+    /// Fails if a node still holds a replica that its group has removed.
+    pub(crate) fn check_removed_replicas(&self) -> Result<(), String> {
+        let configurations = self.find_newest_configurations();
+        for member in self.list_members() {
+            let is_removed = |replica: &Arc<ReplicaHandle>| {
+                configurations[&replica.get_group()].is_removed(replica.get_replica_id())
+            };
+            if let Some(replica) = self.list_replicas(&member).into_iter().find(is_removed) {
+                return Err(format!("node {} keeps a removed replica of group {}", member.id, replica.get_group()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless every node is ready and every voter of every group is intact, so that any one disk can be lost.
+    pub fn check_redundancy(&self) -> Result<(), String> {
+        if let Some(member) = self.list_members().iter().find(|member| !member.is_ready()) {
+            return Err(format!("node {} is not ready", member.id));
+        }
+        for (group, configuration) in self.find_newest_configurations() {
+            let is_intact = |voter: &&raftsearch_multiraft::Member| {
+                self.get_multiraft(voter.node).and_then(|multiraft| multiraft.get_replica(group)).is_some_and(
+                    |replica| {
+                        replica.get_replica_id() == voter.replica
+                            && replica.is_ready()
+                            && replica.get_configuration().index == configuration.index
+                    },
+                )
+            };
+            if let Some(voter) = configuration.iter_voters().find(|voter| !is_intact(voter)) {
+                return Err(format!(
+                    "the voter on node {} of group {group} is not ready: {configuration:?}",
+                    voter.node
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the cluster has been redundant for so long that every node knows that its peers are well.
+    pub(crate) async fn wait_until_healthy(&self) -> Result<(), String> {
+        let check = async || {
+            for _ in 0..SETTLING_POLL_COUNT {
+                self.check_redundancy()?;
+                self.simulation.sleep(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        self.wait_until(PROGRESS_TIMEOUT, check).await
+    }
+
+    /// Describes every process and replica, one per line.
+    pub fn describe(&self) -> String {
+        let mut lines = Vec::new();
+        for member in &self.list_all_members() {
+            let (is_ready, exit, is_leaving) = (member.is_ready(), member.host.get_exit(), member.is_leaving.get());
+            lines.push(format!("node {}: ready {is_ready}, leaving {is_leaving}, exit {exit:?}", member.id));
+            for replica in self.list_replicas(member) {
+                let configuration = replica.get_configuration();
+                let list = |members: &[raftsearch_multiraft::Member]| -> Vec<_> {
+                    members.iter().map(|member| (member.replica, member.node)).collect()
+                };
+                lines.push(format!(
+                    "  group {} replica {}: ready {}, leader {:?}, applied {}, committed {}; at {}: voters {:?}, \
+                     outgoing {:?}, learners {:?}, target {:?}",
+                    replica.get_group(),
+                    replica.get_replica_id(),
+                    replica.is_ready(),
+                    replica.get_leader(),
+                    replica.get_applied_index(),
+                    replica.get_commit_index(),
+                    configuration.index,
+                    list(&configuration.voters),
+                    list(&configuration.outgoing_voters),
+                    list(&configuration.learners),
+                    configuration.target.voters,
+                ));
+            }
+        }
+        lines.join("\n")
+    }
+}
