@@ -41,6 +41,17 @@ pub(crate) struct Shared {
     disconnections: Counter,
 }
 
+/// Handlers and listeners usually refer to the transport. The I/O thread owns this guard, so those cycles end with it.
+struct HandlerGuard(Arc<Shared>);
+
+impl Drop for HandlerGuard {
+    fn drop(&mut self) {
+        self.0.listeners.lock().clear();
+        self.0.handlers.iter().for_each(|handler| handler.store(None));
+        self.0.address_handler.store(None);
+    }
+}
+
 impl Shared {
     pub fn create_channel(&self, peer: NodeId, lane: Lane, peer_process: u64, is_preferred: bool) -> Arc<Channel> {
         Channel::new(peer, lane, peer_process, is_preferred, self.lane_metrics[lane as usize].clone())
@@ -92,6 +103,11 @@ impl Transport {
         });
         let (result_sender, result_receiver) = oneshot::channel();
         let (task_shared, address) = (Arc::clone(&shared), listen_address.to_owned());
+        let guard = HandlerGuard(Arc::clone(&shared));
+        shared.io_thread.spawn(async move {
+            let _guard = guard;
+            std::future::pending().await
+        });
         shared.io_thread.spawn(async move {
             match task_shared.runtime.network.listen(&address).await {
                 Ok(listener) => {
@@ -238,8 +254,6 @@ impl Transport {
                 *peer.address.lock() = None;
                 peer.close_channels(&shared);
             }
-            shared.handlers.iter().for_each(|handler| handler.store(None));
-            shared.address_handler.store(None);
             shared.io_thread.stop();
         });
     }
