@@ -1,5 +1,6 @@
 //! The `raftsearch` command: a node, a local cluster, a demo, and tools that talk to a running cluster.
 
+mod backup;
 mod connection;
 mod credentials;
 mod demo;
@@ -52,6 +53,14 @@ enum Command {
     Verify(raftsearch_verify::Arguments),
     /// Load a JSON Lines or CSV file, which may be gzipped, into a collection.
     Import(import::Arguments),
+    /// Back up collections to a directory or to S3, storing only what has changed since the last backup there.
+    Backup(backup::BackupArguments),
+    /// List the backups in a directory or in S3.
+    ListBackups(backup::ListArguments),
+    /// Read a backup and check that it can be restored.
+    CheckBackup(backup::CheckArguments),
+    /// Restore collections, or one tenant, from a backup.
+    Restore(backup::RestoreArguments),
     /// Write a collection's documents as JSON Lines, which `import` reads.
     Export(export::Arguments),
 }
@@ -79,6 +88,10 @@ fn run_command() -> Result<()> {
         Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Search(arguments) => run_async(search::run(arguments)),
         Command::Export(arguments) => run_async(export::run(arguments)),
+        Command::Backup(arguments) => run_async(backup::run_backup(arguments)),
+        Command::ListBackups(arguments) => run_async(backup::run_list(arguments)),
+        Command::CheckBackup(arguments) => run_async(backup::run_check(arguments)),
+        Command::Restore(arguments) => run_async(backup::run_restore(arguments)),
         Command::Import(arguments) => run_async(import::run(arguments)),
     }
 }

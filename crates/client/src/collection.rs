@@ -8,8 +8,8 @@ use bytes::Bytes;
 use hyper::Method;
 use parking_lot::Mutex;
 use raftsearch_model::{
-    Change, Content, Document, DocumentKey, ErrorCode, Operation, SearchRequest, SearchResponse, ShardId, Token,
-    WriteOptions, WriteResult, json,
+    Change, Content, Document, DocumentKey, ErrorCode, ExportPage, Operation, SearchRequest, SearchResponse, ShardId,
+    Token, WriteOptions, WriteResult, json,
 };
 
 use crate::client::escape;
@@ -17,6 +17,7 @@ use crate::retry::{Outcomes, send_idempotent, send_write};
 use crate::transport::{DecodeBody, Request, Transport};
 use crate::{ClientError, Result};
 
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A handle for the documents of a collection. Cloning is cheap, and clones of a session share its tokens.
@@ -125,6 +126,17 @@ impl Collection {
         let body = json::encode_search_request(&search);
         let request = Request::new(Method::POST, format!("{}/search", self.path), body, search.timeout);
         send_idempotent(&self.transport, &request, json::decode_search_response).await
+    }
+
+    /// Returns the page at `cursor` of a shard's documents, or else the first page of a new export. Documents that have
+    /// not changed since the export at position `since` are only fingerprinted. An expired cursor gives `not_found`.
+    pub async fn export_shard(&self, shard: ShardId, since: Option<Token>, cursor: Option<&str>) -> Result<ExportPage> {
+        let parameters =
+            [since.map(|token| format!("since={token}")), cursor.map(|cursor| format!("cursor={}", escape(cursor)))];
+        let query = parameters.into_iter().flatten().collect::<Vec<_>>().join("&");
+        let target = format!("{}/shards/{shard}/export?{query}", self.path);
+        let request = Request::new(Method::GET, target, Bytes::new(), EXPORT_TIMEOUT);
+        send_idempotent(&self.transport, &request, json::decode_export_page).await
     }
 
     async fn apply_change(&self, key: DocumentKey, change: Change) -> Result<WriteResult> {

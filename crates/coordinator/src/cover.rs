@@ -24,7 +24,7 @@ pub(crate) type Assignment = (NodeId, Arc<[ShardId]>);
 pub(crate) struct Cover {
     /// The requests of a search while every node responds.
     pub assignments: Vec<Assignment>,
-    /// The shards whose recovery epoch is not 0, with that epoch.
+    /// The shards that have had a forced recovery, with their epoch.
     pub epochs: Vec<(ShardId, u64)>,
     /// When the avoided replicas are tried again.
     expires_at: Option<Instant>,
@@ -79,8 +79,11 @@ impl CollectionRoutes {
             let is_avoided = preferences.avoided_replicas.contains_key(&(shard, node));
             Some(preferences.distances.get(&node)? + AVOIDANCE_COST * u32::from(is_avoided))
         });
-        let epochs = shards.iter().map(|&shard| (shard, self.get_group(shard).get_placement().epoch));
-        let epochs = epochs.filter(|&(_, epoch)| epoch > 0).collect();
+        let epochs = shards.iter().map(|&shard| (shard, self.get_group(shard).get_placement()));
+        let epochs = epochs
+            .filter(|(_, placement)| placement.epoch > placement.first_epoch)
+            .map(|(shard, placement)| (shard, placement.epoch))
+            .collect();
         let expires_at = preferences.avoided_replicas.values().min().copied();
         self.cover.cover.store(Arc::new(Cover { assignments, epochs, expires_at }));
     }

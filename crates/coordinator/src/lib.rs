@@ -10,6 +10,7 @@
 mod attempts;
 mod cover;
 mod deletion;
+mod export;
 mod health;
 mod leader;
 pub mod protocol;

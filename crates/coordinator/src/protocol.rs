@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_index::{Candidates, Query, RowAddress, View};
-use raftsearch_model::{Document, DocumentKey, LogIndex, NodeId, ShardId};
+use raftsearch_model::{Document, DocumentKey, ExportedDocuments, LogIndex, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -31,6 +31,8 @@ pub enum Request {
         /// Whether each replica computes its digest.
         with_digest: bool,
     },
+    /// Reads a page of one replica's documents.
+    Export(ExportCall),
     /// Discards the files and the log that precede a collection's purge entries.
     Purge {
         /// The collection's first group.
@@ -53,6 +55,8 @@ pub enum Response {
     Leader(Result<LeaderReply, Refusal>),
     /// The response to [`Request::Describe`].
     Describe(Vec<ReplicaReport>),
+    /// The response to [`Request::Export`], or `None` if the node has no view to read.
+    Export(Option<ExportReply>),
     /// The response to [`Request::Purge`], with the cause of a failure.
     Purge(Result<(), String>),
     /// The collection was dropped. The request had no effect.
@@ -181,6 +185,49 @@ pub struct ConfirmReply {
     pub documents: Vec<Option<Vec<Document>>>,
     /// The vote on each check.
     pub votes: Vec<Vote>,
+}
+
+/// Where a page of an export begins.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ExportStart {
+    /// At the first row of a new view.
+    New {
+        /// The log index that the view must have reached.
+        minimum_index: LogIndex,
+    },
+    /// In the view of an earlier page.
+    Continue {
+        /// The export's id on the node.
+        export: u64,
+        /// The page's first row.
+        row: RowAddress,
+    },
+}
+
+/// Asks for one page of a shard's export.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ExportCall {
+    /// The collection's first group.
+    pub collection: u64,
+    /// The shard.
+    pub shard: ShardId,
+    /// Documents up to this version are only fingerprinted, if it is of the view's epoch.
+    pub since: LogIndex,
+    /// Where the page begins.
+    pub start: ExportStart,
+}
+
+/// The response to an [`ExportCall`].
+#[derive(Serialize, Deserialize)]
+pub struct ExportReply {
+    /// The log index of the view.
+    pub position: LogIndex,
+    /// The live documents of the view.
+    pub document_count: u64,
+    /// The page.
+    pub documents: ExportedDocuments,
+    /// The export's id and the first row of its next page, if there is one.
+    pub next: Option<(u64, RowAddress)>,
 }
 
 /// What only a group's leader can do.

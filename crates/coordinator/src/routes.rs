@@ -15,6 +15,8 @@ pub struct Placement {
     pub nodes: SmallVec<[NodeId; 4]>,
     /// The recovery epoch.
     pub epoch: u64,
+    /// The recovery epoch in which the group began.
+    pub first_epoch: u64,
 }
 
 pub(crate) struct ShardRoute {

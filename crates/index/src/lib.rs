@@ -21,6 +21,7 @@ mod changes;
 mod chunked_array;
 mod digest;
 mod error;
+mod export;
 mod files;
 mod hashing;
 mod memtable;

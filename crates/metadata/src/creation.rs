@@ -1,7 +1,9 @@
 //! Turns a request into a new collection, or compares it with an existing one.
 
 use raftsearch_model::limits::MAX_SHARDS;
-use raftsearch_model::{CollectionId, CollectionRequest, CollectionSettings, Error, ErrorCode, NodeId, Result};
+use raftsearch_model::{
+    CollectionId, CollectionRequest, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, NodeId, Result,
+};
 
 use crate::placement::place_shards;
 use crate::{ClusterState, Collection};
@@ -19,7 +21,8 @@ pub fn plan_collection(
     analyzer_version: u32,
     is_alive: impl Fn(NodeId) -> bool,
 ) -> Result<Collection> {
-    let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights } = request;
+    let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights, first_epoch } =
+        request;
     if state.aliases.contains_key(name) {
         return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{name}\" is the name of an alias")));
     }
@@ -40,8 +43,9 @@ pub fn plan_collection(
         analyzer_version,
         field_weights,
     };
-    let shards = place_shards(state, &settings, is_alive);
-    Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, is_dropping: false, shards })
+    let mut shards = place_shards(state, &settings, is_alive);
+    shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
+    Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
 }
 
 /// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.

@@ -70,6 +70,8 @@ pub struct Collection {
     pub settings: CollectionSettings,
     /// The group of shard 0.
     pub first_group: u64,
+    /// The recovery epoch in which the shards began.
+    pub first_epoch: u64,
     /// Whether the shards are receiving their final entries.
     pub is_dropping: bool,
     /// The placements, by shard.

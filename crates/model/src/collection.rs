@@ -41,6 +41,9 @@ pub struct CollectionRequest {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, f64>)]
     pub field_weights: FieldWeights,
+    /// The recovery epoch in which the shards begin; by default 0. A restore raises it, so that no version is reused.
+    #[serde(default)]
+    pub first_epoch: u64,
 }
 
 impl CollectionRequest {
@@ -54,6 +57,7 @@ impl CollectionRequest {
             multi_tenant: false,
             analyzer: get_default_analyzer(),
             field_weights: FieldWeights::new(),
+            first_epoch: 0,
         }
     }
 }

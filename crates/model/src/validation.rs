@@ -28,6 +28,7 @@ impl CollectionRequest {
             return Err(Error::invalid_request(format!("`{field}` is 0, but it must be at least 1")));
         }
         check_field_weights(&self.field_weights)?;
+        check_limit("`first_epoch`", self.first_epoch as usize, crate::MAX_FIRST_EPOCH as usize)?;
         check_limit("`dimensions`", self.dimensions as usize, MAX_DIMENSIONS)?;
         check_limit("`shards`", self.shards.unwrap_or(1) as usize, MAX_SHARDS)
     }

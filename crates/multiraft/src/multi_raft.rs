@@ -179,7 +179,20 @@ impl MultiRaft {
         members: &[(NodeId, DiskId)],
         preferred_leader: Option<NodeId>,
     ) {
-        let configuration = Arc::new(Configuration::create_initial(members, preferred_leader));
+        self.create_group_in_epoch(group, 0, descriptor, members, preferred_leader);
+    }
+
+    /// Like [`Self::create_group`], for a log that begins at the first index of `epoch`, which is equal on all nodes.
+    pub fn create_group_in_epoch(
+        &self,
+        group: GroupId,
+        epoch: u64,
+        descriptor: Bytes,
+        members: &[(NodeId, DiskId)],
+        preferred_leader: Option<NodeId>,
+    ) {
+        let initial = Configuration::create_initial(members, preferred_leader);
+        let configuration = Arc::new(Configuration { index: epoch << raftsearch_model::EPOCH_SHIFT, ..initial });
         self.shared.send(Command::CreateGroup { group, descriptor, configuration });
     }
 

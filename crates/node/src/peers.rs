@@ -35,6 +35,7 @@ impl Cluster for Peers {
             Request::Leader { action: LeaderAction::Propose(entry), .. } if entry.len() > MAX_SMALL_PROPOSAL_BYTES => {
                 Lane::Bulk
             }
+            Request::Export(_) => Lane::Bulk,
             _ => Lane::Request,
         };
         let call = service.multiraft.get_transport().call(node, lane, COORDINATOR_SERVICE, &encode(&request), deadline);

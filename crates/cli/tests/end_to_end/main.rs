@@ -1,6 +1,7 @@
 //! Tests of the public interface against real `raftsearch` processes, with plain HTTP and JSON.
 
 mod access;
+mod backup;
 mod bad_input;
 mod bench;
 mod bulk;

@@ -130,7 +130,9 @@ impl Driver {
         };
         if !self.groups.contains_key(&id) && !self.tombstones.contains(id, own.replica) {
             let replica = own.replica;
-            let checkpoint = Arc::new(StoredCheckpoint { index: 0, term: 0, configuration, state: None });
+            // Only index 0 has term 0.
+            let (index, term) = (configuration.index, u64::from(configuration.index > 0));
+            let checkpoint = Arc::new(StoredCheckpoint { index, term, configuration, state: None });
             self.start_new_replica(id, replica, Snapshot { descriptor, checkpoint });
         }
     }

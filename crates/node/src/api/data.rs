@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
-use raftsearch_model::{Deletion, Document, DocumentKey, Error, Filter, Result, SearchRequest};
+use raftsearch_model::{
+    Deletion, Document, DocumentKey, Error, ExportPage, Filter, Result, SearchRequest, ShardId, Token,
+};
 
-use super::{Access, Context};
+use super::{ADMINISTRATION_TIMEOUT, Access, Context};
 use crate::Node;
 use crate::catalog::CollectionEntry;
 
@@ -46,6 +48,23 @@ impl Node {
             member.coordinator.list_tenants(&entry.routes, after, limit, deadline).await
         };
         context.run_on_collection(collection, |_| false, list).await
+    }
+
+    /// Returns one page of a shard's documents, as [`raftsearch_coordinator::Coordinator::export_shard`] describes.
+    pub async fn export_shard(
+        &self,
+        collection: &str,
+        shard: ShardId,
+        since: Option<Token>,
+        cursor: Option<&str>,
+    ) -> Result<ExportPage> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let _permit = member.admission.bulk_writes.admit()?;
+        let export = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.export_shard(&entry.routes, shard, since, cursor, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, export).await
     }
 
     /// Deletes the documents that match the tenant, text and filter of `selection`.

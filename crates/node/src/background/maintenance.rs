@@ -53,6 +53,7 @@ pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
     loop {
         member.runtime.sleep(MAINTENANCE_INTERVAL).await;
         member.service.pins.remove_expired(member.runtime.now());
+        member.service.exports.remove_expired(member.runtime.now());
         let previous_indexes = std::mem::take(&mut applied_indexes);
         let mut idle_handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {

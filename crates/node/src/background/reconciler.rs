@@ -52,7 +52,9 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
         follow_nodes(member, &state);
     }
     if previous.state.nodes.is_empty() {
-        member.metadata_route.set_placement(Placement { nodes: state.metadata_target.voters.clone().into(), epoch: 0 });
+        member
+            .metadata_route
+            .set_placement(Placement { nodes: state.metadata_target.voters.clone().into(), ..Placement::default() });
     }
     let topology = Topology::new(&state, |_| false);
     let mut entries = BTreeMap::new();
@@ -93,7 +95,7 @@ fn follow_metadata_group(member: &Member, handle: &ReplicaHandle, target: &Targe
     let configuration = handle.get_configuration();
     let voters = configuration.iter_voters().map(|voter| voter.node).chain(target.voters.iter().copied());
     let nodes = voters.collect::<BTreeSet<_>>().into_iter().collect();
-    member.metadata_route.set_placement(Placement { nodes, epoch: 0 });
+    member.metadata_route.set_placement(Placement { nodes, ..Placement::default() });
 }
 
 fn follow_target(member: &Member, handle: &ReplicaHandle, target: &Target) {
@@ -131,7 +133,11 @@ fn create_entry(collection: &Collection) -> Option<Arc<CollectionEntry>> {
 /// Searches prefer this node's failure domain, which usually holds one full copy.
 fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: &Topology, node_id: NodeId) {
     let convert = |shard: &ShardPlacement| {
-        let mut placement = Placement { nodes: shard.iter_nodes().collect(), epoch: shard.get_epoch() };
+        let mut placement = Placement {
+            nodes: shard.iter_nodes().collect(),
+            epoch: shard.get_epoch(),
+            first_epoch: collection.first_epoch,
+        };
         placement.nodes.sort_by_key(|&node| Some(node) != shard.target.preferred_leader);
         placement
     };
@@ -147,7 +153,13 @@ fn create_groups(member: &Member, collection: &Collection) {
             let descriptor =
                 ShardDescriptor { collection: collection.id, shard, settings: collection.settings.clone() };
             let preferred_leader = placement.target.preferred_leader;
-            member.multiraft.create_group(group, descriptor.encode(), &placement.initial_members, preferred_leader);
+            member.multiraft.create_group_in_epoch(
+                group,
+                collection.first_epoch,
+                descriptor.encode(),
+                &placement.initial_members,
+                preferred_leader,
+            );
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod confirm;
 mod describe;
+mod export;
 mod leader;
 mod pins;
 mod purge;
@@ -16,6 +17,7 @@ use raftsearch_multiraft::{GroupId, MultiRaft};
 use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_shard::Stamper;
 
+use self::export::ExportTable;
 use self::pins::PinTable;
 use self::search::SearchQueues;
 use crate::catalog::{Catalog, LocalReplica, LocalReplicas};
@@ -33,6 +35,7 @@ pub(crate) struct Service {
     pub runtime: Runtime,
     pub multiraft: MultiRaft,
     pub pins: PinTable,
+    pub exports: ExportTable,
     pub stamper: Stamper,
     catalog: Arc<Catalog>,
     search_queues: SearchQueues,
@@ -45,6 +48,7 @@ impl Service {
     pub fn new(runtime: Runtime, multiraft: MultiRaft, catalog: Arc<Catalog>) -> Self {
         Self {
             pins: PinTable::new(&runtime),
+            exports: ExportTable::default(),
             stamper: Stamper::new(&runtime),
             search_queues: SearchQueues::new(&runtime),
             runtime,
@@ -61,6 +65,7 @@ impl Service {
             Request::Purge { collection, indexes, is_final } => {
                 Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
             }
+            Request::Export(call) => self.export_page(call).await,
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
         };
         response.unwrap_or(Response::Dropped)

@@ -6,6 +6,7 @@ mod collections;
 mod console;
 mod data;
 mod documents;
+mod export;
 mod keys;
 mod search;
 mod system;
@@ -50,6 +51,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))
         .routes(routes!(collections::get_shards))
+        .routes(routes!(export::export_shard))
         .routes(routes!(documents::put_document, documents::patch_document))
         .routes(routes!(documents::delete_document, documents::get_document))
         .routes(routes!(documents::write_bulk))

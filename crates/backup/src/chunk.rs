@@ -1,0 +1,84 @@
+//! The content of objects. Every function here computes for long.
+
+use std::io::{Read, Write};
+
+use anyhow::{Result, ensure};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use raftsearch_client::model::{Document, Fingerprint, compute_fingerprint, json};
+
+use crate::manifest::ObjectReference;
+use crate::repository::compute_checksum;
+
+/// A chunk is closed at this size before compression.
+const CHUNK_BYTES: usize = 8 << 20;
+/// Above any chunk that a page of the largest documents can end.
+const MAX_CHUNK_BYTES: u64 = 128 << 20;
+/// Level 1 has no entropy coding, which the digits of vectors need.
+const COMPRESSION_LEVEL: u32 = 2;
+
+pub(crate) fn get_fingerprint(document: &Document) -> Fingerprint {
+    compute_fingerprint(&document.key.tenant, &document.key.id, document.version)
+}
+
+/// An object that is ready to be stored.
+pub(crate) struct EncodedObject {
+    pub reference: ObjectReference,
+    pub content: Vec<u8>,
+}
+
+impl EncodedObject {
+    fn new(content: Vec<u8>) -> Self {
+        Self {
+            reference: ObjectReference { name: compute_checksum(&content), byte_count: content.len() as u64 },
+            content,
+        }
+    }
+}
+
+/// Collects documents as JSON Lines.
+#[derive(Default)]
+pub(crate) struct ChunkBuilder {
+    lines: Vec<u8>,
+    pub document_count: u64,
+    /// The lowest and the highest tenant, once there is a document.
+    pub tenants: Option<(String, String)>,
+}
+
+impl ChunkBuilder {
+    pub fn push_document(&mut self, document: &Document) {
+        self.lines.extend(json::encode_document(document));
+        self.lines.push(b'\n');
+        self.document_count += 1;
+        let tenant = &document.key.tenant;
+        let (lowest, highest) = self.tenants.get_or_insert_with(|| (tenant.clone(), tenant.clone()));
+        if tenant < lowest {
+            lowest.clone_from(tenant);
+        } else if tenant > highest {
+            highest.clone_from(tenant);
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.lines.len() >= CHUNK_BYTES
+    }
+
+    pub fn encode(&self) -> Result<EncodedObject> {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(COMPRESSION_LEVEL));
+        encoder.write_all(&self.lines)?;
+        Ok(EncodedObject::new(encoder.finish()?))
+    }
+}
+
+pub(crate) fn decode_chunk(content: &[u8]) -> Result<Vec<Document>> {
+    let mut lines = Vec::new();
+    GzDecoder::new(content).take(MAX_CHUNK_BYTES + 1).read_to_end(&mut lines)?;
+    ensure!(lines.len() as u64 <= MAX_CHUNK_BYTES, "a chunk exceeds {MAX_CHUNK_BYTES} bytes");
+    Ok(lines.split_inclusive(|&byte| byte == b'\n').map(json::decode_document).collect::<Result<_, _>>()?)
+}
+
+pub(crate) fn encode_fingerprints(mut fingerprints: Vec<Fingerprint>) -> EncodedObject {
+    fingerprints.sort_unstable();
+    EncodedObject::new(fingerprints.into_flattened())
+}

@@ -1,0 +1,43 @@
+//! Incremental backups of collections to a directory or S3, and their restoration.
+//!
+//! A backup holds documents, not index files, so it fits any shard count and any later release. For each shard it names
+//! chunks of documents and the fingerprints of the versions that were live at one log position. An incremental backup
+//! names the previous backup's chunks and adds the documents written since; a restore skips every stored version that
+//! is not live.
+//!
+//! ```text
+//! manifests/<id>.json       one backup
+//! objects/<SHA-256>         gzipped JSON Lines of documents, or sorted fingerprints
+//! ```
+//!
+//! Invariants:
+//!
+//! - A manifest is written after all of its objects, so an interrupted backup does not exist.
+//! - A manifest names every object that it needs, so any other manifest can be deleted.
+//! - Nothing is used before its checksum has been verified, and a shard is complete only if each live fingerprint
+//!   matched exactly one document.
+//!
+//! The crate reaches a cluster only through the public HTTP interface.
+
+mod chunk;
+mod create;
+mod manifest;
+mod read;
+mod repository;
+mod restore;
+
+pub use create::{BackupOptions, create_backup};
+pub use manifest::{CollectionBackup, Manifest};
+pub use read::check_backup;
+pub use repository::Repository;
+pub use restore::{RestoreOptions, restore_collection};
+
+/// Receives the number of documents that have just been processed.
+pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);
+
+/// Runs `job` on a thread that may block, because compression and JSON would stall the transfers.
+async fn run_blocking<T: Send + 'static>(
+    job: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(job).await?
+}

@@ -1,0 +1,104 @@
+//! The description of one backup.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use raftsearch_client::model::{CollectionSettings, Token};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::repository::compute_checksum;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// A stored object, whose name is the SHA-256 of its content.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ObjectReference {
+    pub name: String,
+    pub byte_count: u64,
+}
+
+/// An object of documents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub object: ObjectReference,
+    pub document_count: u64,
+    /// The lowest and the highest tenant, which let a tenant's restore skip the chunk.
+    pub tenants: (String, String),
+}
+
+/// One shard at one log position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ShardBackup {
+    pub position: Token,
+    pub document_count: u64,
+    /// The sorted fingerprints of the live documents.
+    pub fingerprints: ObjectReference,
+    /// Every live document once, and versions that have been replaced or deleted.
+    pub chunks: Vec<Chunk>,
+}
+
+impl ShardBackup {
+    pub fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
+        self.chunks.iter().map(|chunk| &chunk.object).chain([&self.fingerprints])
+    }
+}
+
+/// One collection in a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollectionBackup {
+    /// The collection's settings.
+    pub settings: CollectionSettings,
+    pub(crate) shards: Vec<ShardBackup>,
+}
+
+impl CollectionBackup {
+    /// Returns the live documents of all tenants.
+    pub fn get_document_count(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.document_count).sum()
+    }
+
+    /// Returns the size of all objects that the collection needs.
+    pub fn get_byte_count(&self) -> u64 {
+        self.shards.iter().flat_map(ShardBackup::iter_objects).map(|object| object.byte_count).sum()
+    }
+}
+
+/// One backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// A sequence number and the time at which the backup began. Later backups sort after earlier ones.
+    pub id: String,
+    /// The bytes that this backup added to its repository.
+    pub added_bytes: u64,
+    /// The collections, by name.
+    pub collections: BTreeMap<String, CollectionBackup>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ManifestFile {
+    format_version: u32,
+    /// The SHA-256 of the text of `backup`.
+    checksum: String,
+    backup: Box<RawValue>,
+}
+
+impl Manifest {
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let backup = serde_json::value::to_raw_value(self)?;
+        let checksum = compute_checksum(backup.get().as_bytes());
+        Ok(serde_json::to_vec(&ManifestFile { format_version: FORMAT_VERSION, checksum, backup })?)
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let file: ManifestFile = serde_json::from_slice(bytes).context("it is damaged")?;
+        let version = file.format_version;
+        ensure!(version == FORMAT_VERSION, "it has format version {version}, but this program reads {FORMAT_VERSION}");
+        ensure!(file.checksum == compute_checksum(file.backup.get().as_bytes()), "it is damaged: its checksum differs");
+        Ok(serde_json::from_str(file.backup.get())?)
+    }
+
+    pub(crate) fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
+        self.collections.values().flat_map(|collection| &collection.shards).flat_map(ShardBackup::iter_objects)
+    }
+}

@@ -1,0 +1,78 @@
+//! Reading the live documents of a backup.
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use raftsearch_client::model::{Document, Fingerprint};
+
+use crate::chunk::{decode_chunk, get_fingerprint};
+use crate::manifest::{Chunk, ShardBackup};
+use crate::{CollectionBackup, Manifest, Progress, Repository, run_blocking};
+
+/// The chunks of one shard that are read while an earlier one is consumed.
+const CONCURRENT_CHUNKS: usize = 2;
+
+/// Reads every object of `manifest`, and checks that each live document is stored exactly once.
+pub async fn check_backup(
+    repository: &Repository,
+    manifest: &Manifest,
+    concurrency: usize,
+    progress: Progress<'_>,
+) -> Result<()> {
+    for (name, collection) in &manifest.collections {
+        let count_documents = async |documents: Vec<Document>| {
+            progress(documents.len() as u64);
+            Ok(())
+        };
+        let result = read_collection(repository, collection, None, concurrency, count_documents).await;
+        result.with_context(|| format!("cannot read collection \"{name}\" of backup {}", manifest.id))?;
+    }
+    Ok(())
+}
+
+/// Passes the live documents of `collection`, or of its `tenant`, to `consume`, and returns their number.
+pub(crate) async fn read_collection(
+    repository: &Repository,
+    collection: &CollectionBackup,
+    tenant: Option<&str>,
+    concurrency: usize,
+    consume: impl AsyncFn(Vec<Document>) -> Result<()>,
+) -> Result<u64> {
+    let counts = stream::iter(&collection.shards).map(|shard| read_shard(repository, shard, tenant, &consume));
+    counts.buffer_unordered(concurrency).try_fold(0, async |total, count| Ok(total + count)).await
+}
+
+async fn read_shard(
+    repository: &Repository,
+    shard: &ShardBackup,
+    tenant: Option<&str>,
+    consume: &impl AsyncFn(Vec<Document>) -> Result<()>,
+) -> Result<u64> {
+    let content = repository.read_object(&shard.fingerprints).await?;
+    let fingerprints: &[Fingerprint] = content.as_chunks().0;
+    let mut is_found = vec![false; fingerprints.len()];
+    let may_hold_tenant = |chunk: &&Chunk| {
+        tenant.is_none_or(|tenant| (chunk.tenants.0.as_str()..=chunk.tenants.1.as_str()).contains(&tenant))
+    };
+    let read_chunk = async |chunk: &Chunk| {
+        let content = repository.read_object(&chunk.object).await?;
+        run_blocking(move || decode_chunk(&content)).await
+    };
+    let chunks = shard.chunks.iter().filter(may_hold_tenant);
+    let mut chunks = std::pin::pin!(stream::iter(chunks).map(read_chunk).buffered(CONCURRENT_CHUNKS));
+    let mut document_count = 0;
+    while let Some(mut documents) = chunks.try_next().await? {
+        documents.retain(|document| {
+            tenant.is_none_or(|tenant| document.key.tenant == tenant)
+                && fingerprints.binary_search(&get_fingerprint(document)).map(|index| is_found[index] = true).is_ok()
+        });
+        document_count += documents.len() as u64;
+        consume(documents).await?;
+    }
+    ensure!(
+        tenant.is_some() || (document_count == shard.document_count && is_found.iter().all(|&is_found| is_found)),
+        "the backup is damaged: shard {} does not hold exactly its {} live documents",
+        shard.position.shard,
+        shard.document_count,
+    );
+    Ok(document_count)
+}

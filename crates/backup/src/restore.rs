@@ -1,0 +1,112 @@
+//! Restoring a collection or a tenant.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use raftsearch_client::model::{
+    Change, CollectionRequest, CollectionSettings, Document, ErrorCode, Operation, WriteOptions, get_epoch, json,
+};
+use raftsearch_client::{Client, Collection};
+
+use crate::read::read_collection;
+use crate::{CollectionBackup, Progress, Repository, run_blocking};
+
+/// A bulk request ends before it would exceed this size, unless it has only one document.
+const BULK_BYTES: usize = 4 << 20;
+const BULK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How to restore a collection.
+#[derive(Clone, Debug)]
+pub struct RestoreOptions {
+    /// The only tenant to restore.
+    pub tenant: Option<String>,
+    /// The shard count of the new collection. By default that of the backup.
+    pub shards: Option<u32>,
+    /// Its replicas per shard. By default those of the backup, or the node count if that is smaller.
+    pub replicas: Option<u32>,
+    /// Whether the collection may exist. Its documents that the backup also has are replaced, and its others stay.
+    pub may_merge: bool,
+    /// The shards of the backup that are read at once.
+    pub concurrency: usize,
+}
+
+/// Writes the documents of `backup` to the collection `name`, which is created in a later epoch than the backup's, and
+/// returns their number. After an error the collection may hold some of them.
+pub async fn restore_collection(
+    client: &Client,
+    repository: &Repository,
+    backup: &CollectionBackup,
+    name: &str,
+    options: &RestoreOptions,
+    progress: Progress<'_>,
+) -> Result<u64> {
+    let tenant = options.tenant.as_deref();
+    ensure!(tenant.is_none() || backup.settings.multi_tenant, "the collection is not multi-tenant");
+    match client.get_collection(name).await {
+        Ok(_) if !options.may_merge => bail!("it exists; drop it, restore under another name, or pass --merge"),
+        Ok(existing) => {
+            let get_shape = |settings: &CollectionSettings| (settings.dimensions, settings.multi_tenant);
+            ensure!(
+                get_shape(&existing.settings) == get_shape(&backup.settings),
+                "it exists with other `dimensions` or `multi_tenant` than the backup's {:?}",
+                get_shape(&backup.settings),
+            );
+        }
+        Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
+            client.create_collection(name, &create_request(client, backup, options).await?).await?;
+        }
+        Err(error) => return Err(error.into()),
+    }
+    let collection = client.open_collection(name);
+    let write = async |documents| write_documents(&collection, documents, progress).await;
+    let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
+    let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
+    if let Some(tenant) = tenant {
+        ensure!(document_count > 0, "the backup has no document of tenant \"{tenant}\"");
+    }
+    Ok(document_count)
+}
+
+async fn create_request(
+    client: &Client,
+    backup: &CollectionBackup,
+    options: &RestoreOptions,
+) -> Result<CollectionRequest> {
+    let CollectionSettings { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights, .. } =
+        backup.settings.clone();
+    let node_count = client.get_nodes().await?.len() as u32;
+    let last_epoch = backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0);
+    Ok(CollectionRequest {
+        dimensions,
+        metric,
+        shards: options.shards.or(Some(shards)),
+        replicas: options.replicas.or(Some(replicas.min(node_count))),
+        multi_tenant,
+        analyzer,
+        field_weights,
+        first_epoch: last_epoch + 1,
+    })
+}
+
+async fn write_documents(collection: &Collection, documents: Vec<Document>, progress: Progress<'_>) -> Result<()> {
+    let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: None };
+    for body in run_blocking(|| Ok(encode_bulk_bodies(documents))).await? {
+        let outcomes = collection.write_bulk_lines(body.into(), &options).await?;
+        progress(outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len() as u64);
+    }
+    Ok(())
+}
+
+fn encode_bulk_bodies(documents: Vec<Document>) -> Vec<Vec<u8>> {
+    let mut bodies: Vec<Vec<u8>> = Vec::new();
+    let mut line = Vec::new();
+    for Document { key, content, .. } in documents {
+        line.clear();
+        json::encode_bulk_line(&Operation { key, change: Change::Put(content), if_version: None }, &mut line);
+        match bodies.last_mut().filter(|body| body.len() + line.len() <= BULK_BYTES) {
+            Some(body) => body.extend_from_slice(&line),
+            None => bodies.push(line.clone()),
+        }
+    }
+    bodies
+}

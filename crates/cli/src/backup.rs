@@ -1,0 +1,171 @@
+//! `raftsearch backup`, `list-backups`, `check-backup` and `restore`.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use raftsearch_backup::{
+    BackupOptions, Manifest, Repository, RestoreOptions, check_backup, create_backup, restore_collection,
+};
+
+use crate::connection::ConnectionArguments;
+use crate::output::{format_table, print_line};
+
+/// Long enough for an election or a restart.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables.
+    location: String,
+}
+
+#[derive(clap::Args)]
+struct TransferArguments {
+    #[command(flatten)]
+    repository: ListArguments,
+    /// The shards that are transferred at once.
+    #[arg(long, value_name = "COUNT", default_value = "4")]
+    concurrency: NonZeroUsize,
+}
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    #[command(flatten)]
+    transfer: TransferArguments,
+    /// The collections, separated by commas [default: all].
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    collection: Vec<String>,
+    /// Store every document again instead of relying on earlier backups.
+    #[arg(long)]
+    full: bool,
+    /// Afterwards, delete all but this many of the newest backups.
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<NonZeroUsize>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct CheckArguments {
+    #[command(flatten)]
+    transfer: TransferArguments,
+    /// The backup's id or number [default: the newest].
+    #[arg(long, value_name = "ID")]
+    backup: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    source: CheckArguments,
+    /// The collection to restore [default: all].
+    #[arg(long, value_name = "NAME")]
+    collection: Option<String>,
+    /// Restore the collection under this name.
+    #[arg(long = "as", value_name = "NAME", requires = "collection")]
+    new_name: Option<String>,
+    /// Restore only this tenant of the collection.
+    #[arg(long, requires = "collection")]
+    tenant: Option<String>,
+    /// The shard count [default: that of the backup].
+    #[arg(long, value_name = "COUNT")]
+    shards: Option<u32>,
+    /// The replicas per shard [default: those of the backup, at most the node count].
+    #[arg(long, value_name = "COUNT")]
+    replicas: Option<u32>,
+    /// Write into a collection that exists. Documents of the backup replace theirs, and the others stay.
+    #[arg(long)]
+    merge: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl CheckArguments {
+    async fn open_backup(&self) -> Result<(Repository, Manifest)> {
+        let repository = Repository::open(&self.transfer.repository.location, false)?;
+        let manifest = repository.find_backup(self.backup.as_deref()).await?;
+        Ok((repository, manifest))
+    }
+}
+
+pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
+    let BackupArguments { transfer, collection: collections, full: is_full, keep, connection } = arguments;
+    let client = connection.create_client(RETRY_TIMEOUT)?;
+    let repository = Repository::open(&transfer.repository.location, true)?;
+    let options = BackupOptions { collections, is_full, concurrency: transfer.concurrency.get() };
+    let progress_bar = create_progress_bar()?;
+    let manifest = create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
+    drop(progress_bar);
+    print_line(format_backups([&manifest]))?;
+    if let Some(kept_count) = keep {
+        print_line(format_args!("Deleted {} older backups.", repository.delete_old_backups(kept_count.get()).await?))?;
+    }
+    Ok(())
+}
+
+pub async fn run_list(arguments: ListArguments) -> Result<()> {
+    let repository = Repository::open(&arguments.location, false)?;
+    let (mut manifests, mut result) = (Vec::new(), Ok(()));
+    for id in repository.list_backups().await? {
+        match repository.read_manifest(&id).await {
+            Ok(manifest) => manifests.push(manifest),
+            Err(error) => result = Err(error),
+        }
+    }
+    print_line(format_backups(&manifests))?;
+    result
+}
+
+pub async fn run_check(arguments: CheckArguments) -> Result<()> {
+    let (repository, manifest) = arguments.open_backup().await?;
+    let progress_bar = create_progress_bar()?;
+    check_backup(&repository, &manifest, arguments.transfer.concurrency.get(), &|count| progress_bar.inc(count))
+        .await?;
+    let document_count = progress_bar.position();
+    drop(progress_bar);
+    Ok(print_line(format_args!("Backup {} is intact and holds {document_count} documents.", manifest.id))?)
+}
+
+pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    let RestoreArguments { source, collection, new_name, tenant, shards, replicas, merge: may_merge, connection } =
+        arguments;
+    let (repository, mut manifest) = source.open_backup().await?;
+    if let Some(name) = &collection {
+        let names: Vec<_> = manifest.collections.keys().collect();
+        ensure!(names.contains(&name), "backup {} has no collection \"{name}\", only {names:?}", manifest.id);
+        manifest.collections.retain(|other, _| other == name);
+    }
+    let client = connection.create_client(RETRY_TIMEOUT)?;
+    let options =
+        RestoreOptions { tenant, shards, replicas, may_merge, concurrency: source.transfer.concurrency.get() };
+    for (name, backup) in &manifest.collections {
+        let (name, progress_bar) = (new_name.as_ref().unwrap_or(name), create_progress_bar()?);
+        let document_count =
+            restore_collection(&client, &repository, backup, name, &options, &|count| progress_bar.inc(count))
+                .await
+                .with_context(|| format!("cannot restore collection \"{name}\""))?;
+        drop(progress_bar);
+        print_line(format_args!("Restored {document_count} documents of backup {} to \"{name}\".", manifest.id))?;
+    }
+    Ok(())
+}
+
+/// Returns a progress line that disappears when it is dropped.
+fn create_progress_bar() -> Result<ProgressBar> {
+    Ok(ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{human_pos} documents, {elapsed}")?))
+}
+
+fn format_backups<'a>(manifests: impl IntoIterator<Item = &'a Manifest>) -> String {
+    let rows = manifests.into_iter().map(|Manifest { id, added_bytes, collections }| {
+        [
+            id.clone(),
+            collections.keys().cloned().collect::<Vec<_>>().join(","),
+            collections.values().map(|collection| collection.get_document_count()).sum::<u64>().to_string(),
+            HumanBytes(collections.values().map(|collection| collection.get_byte_count()).sum()).to_string(),
+            HumanBytes(*added_bytes).to_string(),
+        ]
+    });
+    format_table(["BACKUP", "COLLECTIONS", "DOCUMENTS", "SIZE", "ADDED"], rows)
+}

@@ -1,0 +1,225 @@
+//! Backups and restores.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const TENANTS: [&str; 3] = ["acme", "globex", "initech"];
+
+/// Runs a command with the URLs of `cluster`.
+fn run_on(cluster: &TestCluster, arguments: &[&str]) -> Result<String, String> {
+    run_command(&[arguments, &[&format!("--url={}", cluster.list_urls().join(","))]].concat())
+}
+
+fn create_ticket(number: usize, revision: usize) -> Value {
+    json!({
+        "tenant": TENANTS[number % 3],
+        "id": format!("{number}"),
+        "text": {"subject": format!("ticket {number} 返金\n\"{revision}\""), "body": format!("{number:x} ").repeat(300)},
+        "vector": [0.1 + number as f32, 1e-30, revision],
+        "metadata": {"number": number, "large": i64::MAX, "tags": ["a", revision]},
+    })
+}
+
+fn create_tickets(cluster: &TestCluster, shard_count: u32, ticket_count: usize) -> Resource {
+    let settings =
+        json!({"dimensions": 3, "shards": shard_count, "multi_tenant": true, "field_weights": {"subject": 2}});
+    let collection = cluster.create_collection(settings).remove(0);
+    collection.load((0..ticket_count).map(|number| create_ticket(number, 0)));
+    collection
+}
+
+/// Returns every document without its version, by id.
+fn read_documents(collection: &Resource) -> BTreeMap<String, Value> {
+    let read_tenant = |tenant| {
+        let request = json!({"tenant": tenant, "limit": 10_000, "include_vector": true, "timeout_ms": 60_000});
+        collection.post("/scroll", request).expect_success()["documents"].as_array().unwrap().clone()
+    };
+    let documents = TENANTS.into_iter().flat_map(read_tenant).map(|mut document| {
+        document.as_object_mut().unwrap().remove("version").unwrap();
+        (document["id"].as_str().unwrap().to_owned(), document)
+    });
+    documents.collect()
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn count_object_bytes(repository: &Path) -> u64 {
+    list_files(&repository.join("objects")).iter().map(|path| path.metadata().unwrap().len()).sum()
+}
+
+/// Takes two backups to `location`, and restores each to a cluster of another size.
+fn check_incremental_round_trip(location: &str, after_backup: impl Fn()) {
+    let source = TestCluster::get_shared();
+    let collection = create_tickets(&source, 4, 3_000);
+    let name = collection.get_name();
+    let back_up = || {
+        run_on(&source, &["backup", location, "--collection", name, "--keep=2"]).unwrap();
+        after_backup();
+        read_documents(&collection)
+    };
+    let first_documents = back_up();
+    let old_tokens = collection.load([
+        create_ticket(0, 1),
+        create_ticket(5_000, 1),
+        json!({"op": "delete", "tenant": "globex", "id": "1"}),
+        json!({"op": "patch", "tenant": "initech", "id": "2", "metadata": {"number": null, "closed": true}}),
+        json!({"op": "delete", "tenant": "acme", "id": "3"}),
+        json!({"tenant": "acme", "id": "3"}),
+    ]);
+    let second_documents = back_up();
+    assert!(run_command(&["check-backup", location]).unwrap().contains("3000 documents"));
+
+    let target = TestCluster::start(1);
+    run_on(&target, &["restore", location, "--backup=1", "--collection", name, "--as=first"]).unwrap();
+    assert!(read_documents(&target.open_collection(1, "first")) == first_documents);
+    // The third backup deletes the first, whose chunks the later ones still need.
+    back_up();
+    assert!(run_command(&["check-backup", location, "--backup=1"]).unwrap_err().contains("has no backup 1"));
+    assert_eq!(run_command(&["list-backups", location]).unwrap().matches(name).count(), 2);
+    run_on(&target, &["restore", location, "--shards=7"]).unwrap();
+    let restored = target.open_collection(1, name);
+    assert!(read_documents(&restored) == second_documents);
+    let settings = restored.get("").expect_success();
+    assert_eq!((&settings["shards"], &settings["field_weights"]["subject"]), (&json!(7), &json!(2.0)));
+
+    let search = json!({"tenant": "acme", "text": "ticket", "tokens": old_tokens});
+    restored.search(search).expect_error(400, "invalid_token");
+    let get_version =
+        |collection: &Resource| collection.get("/documents/0?tenant=acme").expect_success()["version"].as_u64();
+    assert!(get_version(&restored) > get_version(&collection));
+}
+
+#[test]
+fn incremental_backups_restore_to_a_cluster_of_another_size() {
+    let directory = tempfile::tempdir().unwrap();
+    let repository = directory.path().join("new");
+    let sizes = std::cell::RefCell::new(Vec::new());
+    check_incremental_round_trip(repository.to_str().unwrap(), || {
+        sizes.borrow_mut().push(count_object_bytes(&repository))
+    });
+    let sizes = sizes.into_inner();
+    // The second backup adds at most 16 bytes per document and the changed documents.
+    assert!(sizes[1] - sizes[0] < 3_000 * 16 + 2_000 && sizes[2] < sizes[1], "{sizes:?}");
+}
+
+/// Needs `RAFTSEARCH_TEST_S3=s3://BUCKET` and the `AWS_*` variables of a server that may be written to.
+#[test]
+fn backups_round_trip_through_s3() {
+    match std::env::var("RAFTSEARCH_TEST_S3") {
+        Ok(bucket) => check_incremental_round_trip(&format!("{bucket}/test/{:x}", rand::random::<u64>()), || {}),
+        Err(_) => eprintln!("skipped, because RAFTSEARCH_TEST_S3 is not set"),
+    }
+}
+
+#[test]
+fn backup_under_writes_holds_a_prefix_of_the_shard() {
+    let (cluster, directory) = (TestCluster::get_shared(), tempfile::tempdir().unwrap());
+    let location = directory.path().to_str().unwrap();
+    let collection = create_tickets(&cluster, 1, 6_000);
+    let (acknowledged_revision, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    // Revision `r` rewrites two tickets far apart in one entry, so a view that moves between pages shows a gap.
+    let get_numbers = |revision: usize| [revision % 3_000, 5_999 - revision % 3_000];
+    let minimum_revisions: Vec<u64> = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for revision in (1..).take_while(|_| !is_done.load(Ordering::SeqCst)) {
+                collection.load(get_numbers(revision).map(|number| create_ticket(number, revision)));
+                acknowledged_revision.store(revision as u64, Ordering::SeqCst);
+            }
+        });
+        let back_up = |_| {
+            let revision = acknowledged_revision.load(Ordering::SeqCst);
+            run_on(&cluster, &["backup", location, "--collection", collection.get_name()]).map(|_| revision)
+        };
+        let results: Result<_, _> = (0..3).map(back_up).collect();
+        is_done.store(true, Ordering::SeqCst);
+        results.unwrap()
+    });
+    for (number, minimum_revision) in (1..).zip(minimum_revisions) {
+        let name = generate_name();
+        let selection = format!("--backup={number}");
+        run_on(&cluster, &["restore", location, &selection, "--collection", collection.get_name(), "--as", &name])
+            .unwrap();
+        let restored = cluster.open_collection(2, &name);
+        let mut actual = vec![u64::MAX; 6_000];
+        for (id, document) in read_documents(&restored) {
+            actual[id.parse::<usize>().unwrap()] = document["metadata"]["tags"][1].as_u64().unwrap();
+        }
+        let last_revision = *actual.iter().max().unwrap();
+        assert!((minimum_revision..=acknowledged_revision.load(Ordering::SeqCst)).contains(&last_revision));
+        let mut expected = vec![0; 6_000];
+        for revision in 1..=last_revision {
+            get_numbers(revision as usize).into_iter().for_each(|number| expected[number] = revision);
+        }
+        assert!(actual == expected, "backup {number} is no prefix of the writes");
+        restored.wait_until_converged(3);
+    }
+}
+
+#[test]
+fn one_tenant_is_restored_beside_the_others() {
+    let (cluster, directory) = (TestCluster::get_shared(), tempfile::tempdir().unwrap());
+    let location = directory.path().to_str().unwrap();
+    let collection = create_tickets(&cluster, 2, 30);
+    run_on(&cluster, &["backup", location, "--collection", collection.get_name()]).unwrap();
+    collection.load([create_ticket(0, 1)]);
+    let expected = read_documents(&collection);
+    collection.delete("/tenants/globex").expect_success();
+    let restore = ["restore", location, "--collection", collection.get_name(), "--tenant=globex", "--merge"];
+    assert!(run_on(&cluster, &restore[..5]).unwrap_err().contains("--merge"));
+    assert!(run_on(&cluster, &restore).unwrap().contains("Restored 10 documents"));
+    assert_eq!(read_documents(&collection), expected);
+    let unknown_tenant = [&restore[..4], &["--tenant=hooli", "--merge"]].concat();
+    assert!(run_on(&cluster, &unknown_tenant).unwrap_err().contains("no document of tenant \"hooli\""));
+}
+
+#[test]
+fn damage_to_any_file_is_detected_and_a_new_backup_does_not_inherit_a_missing_one() {
+    let (cluster, directory) = (TestCluster::get_shared(), tempfile::tempdir().unwrap());
+    let location = directory.path().to_str().unwrap();
+    let collection = create_tickets(&cluster, 2, 30);
+    let backup = ["backup", location, "--collection", collection.get_name()];
+    run_on(&cluster, &backup).unwrap();
+    let objects = list_files(&directory.path().join("objects"));
+    for path in list_files(&directory.path().join("manifests")).iter().chain(&objects) {
+        let content = fs::read(path).unwrap();
+        let mut damaged = content.clone();
+        damaged[content.len() / 2] ^= 1;
+        for damaged in [&damaged, &content[..content.len() - 1]] {
+            fs::write(path, damaged).unwrap();
+            assert!(run_command(&["check-backup", location]).unwrap_err().contains("damaged"), "{path:?}");
+        }
+        let restore = ["restore", location, "--collection", collection.get_name(), "--as", &generate_name()];
+        assert!(run_on(&cluster, &restore).unwrap_err().contains("damaged"), "{path:?}");
+        fs::write(path, content).unwrap();
+    }
+    objects.iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert!(run_command(&["check-backup", location]).unwrap_err().contains("is missing"));
+    run_on(&cluster, &backup).unwrap();
+    assert!(run_command(&["check-backup", location]).unwrap().contains("30 documents"));
+}
+
+#[test]
+fn export_refuses_wrong_arguments_and_ends_with_its_node() {
+    let mut cluster = TestCluster::start(3);
+    let collection = create_tickets(&cluster, 1, 3_000);
+    let other = create_tickets(&cluster, 1, 1);
+    collection.get("/shards/1/export").expect_invalid("`shard` is 1");
+    collection.get("/shards/0/export?cursor=1-2").expect_invalid("`cursor`");
+    let next_page =
+        format!("/shards/0/export?cursor={}", collection.get("/shards/0/export").body["next"].as_str().unwrap());
+    other.get(&next_page).expect_error(404, "not_found");
+    let through_peer = cluster.open_collection(2, collection.get_name());
+    assert_eq!(through_peer.get(&next_page).expect_success(), collection.get(&next_page).expect_success());
+    cluster.kill_node(1).unwrap();
+    through_peer.get(&next_page).expect_error(404, "not_found");
+    let directory = tempfile::tempdir().unwrap();
+    assert!(run_on(&cluster, &["backup", directory.path().to_str().unwrap()]).unwrap().contains("3001"));
+}

@@ -1,0 +1,50 @@
+//! The JSON form of a shard's export.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::document::DocumentJson;
+use super::parse::{decode, encode};
+use crate::{Error, ExportPage, ExportedDocuments, Result};
+
+/// One page of a shard's documents.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = ExportPage)]
+pub struct ExportPageJson<'a> {
+    /// The token of the log position that all pages reflect. A later export passes it as `since`.
+    position: String,
+    /// The live documents at that position.
+    document_count: u64,
+    /// The documents that were written after `since`.
+    #[serde(borrow)]
+    documents: Vec<DocumentJson<'a>>,
+    /// The 16-byte fingerprints of the other documents, concatenated, in base64.
+    unchanged: String,
+    /// The `cursor` of the next page, or null after the last page.
+    next: Option<String>,
+}
+
+/// Encodes the response to an export.
+pub fn encode_export_page(page: &ExportPage) -> Vec<u8> {
+    encode(&ExportPageJson {
+        position: page.position.to_string(),
+        document_count: page.document_count,
+        documents: page.documents.changed.iter().map(DocumentJson::new).collect(),
+        unchanged: STANDARD.encode(page.documents.unchanged.as_flattened()),
+        next: page.next.clone(),
+    })
+}
+
+/// Decodes the response to an export.
+pub fn decode_export_page(body: &[u8]) -> Result<ExportPage> {
+    let ExportPageJson { position, document_count, documents, unchanged, next } = decode(body)?;
+    let bytes = STANDARD.decode(unchanged).ok();
+    let Some((unchanged, [])) = bytes.as_deref().map(<[u8]>::as_chunks) else {
+        return Err(Error::invalid_request("`unchanged` is not a list of fingerprints in base64"));
+    };
+    let changed = documents.into_iter().map(DocumentJson::into_document).collect::<Result<_>>()?;
+    let documents = ExportedDocuments { changed, unchanged: unchanged.to_vec() };
+    Ok(ExportPage { position: position.parse()?, document_count, documents, next })
+}

@@ -1,0 +1,83 @@
+//! Serves the pages of exports, and keeps each export's view between them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftsearch_coordinator::protocol::{ExportCall, ExportReply, ExportStart, Response};
+use raftsearch_index::{RowAddress, View};
+use raftsearch_model::{ShardId, get_epoch};
+use raftsearch_runtime::{Instant, Pool};
+
+use super::{DroppedError, Service, find_replica};
+
+/// An export whose next page is not requested within this time ends.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a new export waits for a lagging replica before another replica is asked.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each export can keep the files and the memory of one replica from being freed.
+const MAX_EXPORTS: usize = 256;
+
+struct Export {
+    /// The collection's first group, and the shard.
+    owner: (u64, ShardId),
+    view: Arc<View>,
+    expiry: Instant,
+}
+
+/// The unfinished exports, by their random ids.
+#[derive(Default)]
+pub(crate) struct ExportTable(Mutex<BTreeMap<u64, Export>>);
+
+impl ExportTable {
+    pub fn remove_expired(&self, now: Instant) {
+        // The views are freed outside the lock.
+        let _expired: Vec<_> = self.0.lock().extract_if(.., |_, export| export.expiry < now).collect();
+    }
+}
+
+impl Service {
+    pub(super) async fn export_page(&self, call: ExportCall) -> Result<Response, DroppedError> {
+        let replicas = self.get_replicas(call.collection)?;
+        let (replica, owner) = (find_replica(&replicas, call.shard), (call.collection, call.shard));
+        let source = match call.start {
+            ExportStart::New { .. } if self.exports.0.lock().len() >= MAX_EXPORTS => return Ok(Response::Overloaded),
+            ExportStart::New { minimum_index } => {
+                let Some(replica) = replica.filter(|replica| replica.is_ready()) else {
+                    return Ok(Response::Export(None));
+                };
+                let deadline = self.runtime.now() + CATCH_UP_TIMEOUT;
+                let result = self.runtime.timeout_at(deadline, replica.handle.wait_until_applied(minimum_index)).await;
+                let view = replica.reader.get_view();
+                if replica.reader.is_dropped() {
+                    return Err(DroppedError);
+                }
+                matches!(result, Ok(Ok(()))).then(|| (self.runtime.random.generate_u64(), view, RowAddress::default()))
+            }
+            ExportStart::Continue { export: id, row } => {
+                let exports = self.exports.0.lock();
+                exports.get(&id).filter(|export| export.owner == owner).map(|export| (id, export.view.clone(), row))
+            }
+        };
+        let Some((id, view, start)) = source else { return Ok(Response::Export(None)) };
+        let (position, document_count) = (view.get_log_index(), view.get_document_count());
+        // A forced recovery may have lost writes that the earlier export saw, and so brought back older versions.
+        let since = if get_epoch(call.since) == get_epoch(position) && call.since <= position { call.since } else { 0 };
+        let job_view = view.clone();
+        let (documents, next) =
+            match self.runtime.run_blocking(Pool::Compute, move || job_view.export_page(start, since)).await {
+                Ok(page) => page,
+                Err(error) => {
+                    replica.inspect(|replica| replica.report_error(&error));
+                    return Ok(Response::Export(None));
+                }
+            };
+        let export = Export { owner, view, expiry: self.runtime.now() + IDLE_TIMEOUT };
+        let _previous = match next {
+            Some(_) => self.exports.0.lock().insert(id, export),
+            None => self.exports.0.lock().remove(&id),
+        };
+        Ok(Response::Export(Some(ExportReply { position, document_count, documents, next: next.map(|row| (id, row)) })))
+    }
+}

@@ -1,0 +1,53 @@
+//! The route that backups read.
+
+use axum::extract::State;
+use raftsearch_model::json::{self, ExportPageJson};
+use raftsearch_model::{Action, Error};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::authorization::Caller;
+use crate::extract::{PathParameters, QueryParameters};
+use crate::response::{ApiResult, JsonBody};
+use crate::state::SharedState;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct ShardPath {
+    /// The collection's name.
+    collection: String,
+    /// The shard's number, from 0.
+    #[param(value_type = u32)]
+    shard: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ExportQuery {
+    /// The `position` of an earlier export, on every page. Documents that have not changed since are only fingerprinted.
+    /// A position of another collection, shard or recovery epoch is ignored.
+    since: Option<String>,
+    /// The `next` of the previous page. It is valid for 2 minutes; after that the response is a 404.
+    cursor: Option<String>,
+}
+
+/// Returns a page of a shard's documents, of all tenants. All pages reflect one position of the shard's log, which
+/// covers every write acknowledged before the first page.
+#[utoipa::path(get, path = "/v1/collections/{collection}/shards/{shard}/export", tag = "collections",
+    params(ShardPath, ExportQuery),
+    responses((status = 200, description = "The page.", body = ExportPageJson)))]
+pub(super) async fn export_shard(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(ShardPath { collection, shard }): PathParameters<ShardPath>,
+    QueryParameters(query): QueryParameters<ExportQuery>,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Admin], &collection)?;
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    let shard =
+        shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
+    let since = query.since.map(|token| token.parse()).transpose()?;
+    let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
+    Ok(JsonBody(json::encode_export_page(&page)))
+}
