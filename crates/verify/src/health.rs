@@ -113,6 +113,11 @@ impl Cluster {
         Ok(self.http.call::<CollectionJson>(url, &request).await?.settings)
     }
 
+    /// Returns the names of the checked collection and of the filler collection.
+    pub fn list_main_collections(&self) -> [String; 2] {
+        ["checked", "filler"].map(|suffix| format!("{}-{suffix}", self.name_prefix))
+    }
+
     /// Returns the name of every collection whose creation was attempted.
     pub fn list_collections(&self) -> Vec<String> {
         self.replica_counts.lock().keys().cloned().collect()

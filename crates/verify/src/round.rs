@@ -72,7 +72,7 @@ impl Round<'_> {
             ..CollectionRequest::new(DIMENSIONS)
         };
         let filler_request = CollectionRequest { shards: Some(3), ..CollectionRequest::new(1) };
-        let [name, filler_name] = self.list_collection_names();
+        let [name, filler_name] = self.cluster.list_main_collections();
         let create = async || {
             let url = generator.choose(&cluster.list_urls());
             cluster.create_collection(&url, &filler_name, &filler_request).await?;
@@ -112,13 +112,8 @@ impl Round<'_> {
         Ok(workload)
     }
 
-    /// Returns the names of the checked collection and of the filler collection.
-    fn list_collection_names(&self) -> [String; 2] {
-        ["checked", "filler"].map(|suffix| format!("{}-{suffix}", self.cluster.name_prefix))
-    }
-
     async fn run_background_clients(&self, has_purges: bool) {
-        let [path, filler_path] = self.list_collection_names().map(|name| format_collection_path(&name));
+        let [path, filler_path] = self.cluster.list_main_collections().map(|name| format_collection_path(&name));
         let purge = async {
             if has_purges {
                 purge_periodically(self.cluster, &path, Generator::new(self.seed, 2)).await;

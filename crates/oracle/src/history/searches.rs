@@ -15,6 +15,8 @@ use crate::Oracle;
 const MAX_RANKING_COUNT: usize = 1000;
 /// Wrong rankings are costly to prove, so the comparison ends after this many.
 const MAX_WRONG_RANKING_COUNT: usize = 20;
+/// The messages of a node that has not yet learned of the collection, and so cannot name its shards.
+const NO_METADATA_CAUSES: [&str; 2] = ["majority of the metadata group", "has not joined its cluster"];
 
 /// A successful search whose hits all lie in its tenant and within its positions.
 pub(super) struct Search<'a> {
@@ -38,8 +40,8 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
             Err(error) => match error.code {
                 ErrorCode::Overloaded => {}
                 ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached if !error.unreachable_shards.is_empty() => {}
-                // A node that has not yet learned of the collection cannot name its shards.
-                ErrorCode::ShardsUnreachable if error.message.contains("metadata group") => {}
+                ErrorCode::ShardsUnreachable
+                    if NO_METADATA_CAUSES.iter().any(|cause| error.message.contains(cause)) => {}
                 _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}")),
             },
         }

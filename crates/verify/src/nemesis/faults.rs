@@ -13,6 +13,8 @@ use rand::seq::SliceRandom;
 
 use super::proxy::{Condition, Direction};
 use super::{Nemesis, Repair, files};
+use crate::generator::Generator;
+use crate::health::format_collection_path;
 use crate::http::Request;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -178,10 +180,16 @@ impl Nemesis<'_> {
             self.nodes.resume_node(node)?;
             self.sleep_millis(0..2000);
         }
+        if fault == Fault::CorruptSegments {
+            // A purge checkpoints every group, so that a restart needs the files.
+            let [name, _] = self.cluster.list_main_collections();
+            let request = Request::new(Method::POST, format!("{}/purge", format_collection_path(&name)), "");
+            self.runtime.block_on(self.cluster.http.send(&self.nodes.get_url(node), &request));
+        }
         self.check_processes()?;
         self.nodes.kill_node(node)?;
         // The number of random values that the damage needs depends on the files, so it has its own generator.
-        let generator = &mut crate::generator::Generator::new(self.generator.0.random(), 0);
+        let generator = &mut Generator::new(self.generator.0.random(), 0);
         let mut description = String::new();
         match fault {
             Fault::Wipe => self.nodes.wipe_node(node)?,

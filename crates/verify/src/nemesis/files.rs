@@ -110,7 +110,8 @@ pub fn corrupt_wal(directory: &Path, generator: &mut Generator) -> Result<String
 /// Flips a bit in each of up to `count` files whose path in `directory` starts with `prefix`. Returns a description.
 pub fn corrupt_files(directory: &Path, prefix: &str, count: usize, generator: &mut Generator) -> Result<String> {
     let mut files = list_files(directory, Path::new(""))?;
-    files.retain(|path| path.to_string_lossy().starts_with(prefix));
+    let is_unfinished = |path: &Path| path.extension().is_some_and(|suffix| suffix == "building");
+    files.retain(|path| path.to_string_lossy().starts_with(prefix) && !is_unfinished(path));
     let mut descriptions = Vec::new();
     for _ in 0..count.min(files.len()) {
         let path = directory.join(generator.choose(&files));
