@@ -11,7 +11,7 @@ use flate2::write::GzEncoder;
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::{Client, Collection};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Change, Operation, SearchRequest, json};
+use raftsearch_model::{Change, ErrorCode, Operation, SearchRequest, json};
 
 use crate::connection::ConnectionArguments;
 
@@ -101,7 +101,13 @@ impl Export {
             let (mut limit, mut cursor) = (FIRST_PAGE_DOCUMENTS, None);
             loop {
                 let selection = SearchRequest { tenant: tenant.clone(), ..self.selection.clone() };
-                let page = self.collection.scroll(selection, limit, cursor.as_deref()).await?;
+                let page = match self.collection.scroll(selection, limit, cursor.as_deref()).await {
+                    Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && limit > 1 => {
+                        limit = limit.div_ceil(8);
+                        continue;
+                    }
+                    page => page?,
+                };
                 self.progress_bar.inc(page.documents.len() as u64);
                 let mut lines = Vec::new();
                 for document in page.documents {

@@ -63,6 +63,8 @@ pub enum Response {
     Dropped,
     /// The node has no capacity for the request. The request had no effect.
     Overloaded,
+    /// The requested documents exceed the size of a response.
+    TooLarge,
 }
 
 /// The views that one search uses on one node, in the order of the searched shards.

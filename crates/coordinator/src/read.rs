@@ -1,6 +1,7 @@
 //! Linearizable reads through a shard's leader.
 
 use futures::future::join_all;
+use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
 use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, LogIndex, Result, ShardId};
 use raftsearch_runtime::Instant;
 
@@ -36,14 +37,18 @@ impl Coordinator {
         keys: &[DocumentKey],
         deadline: Instant,
     ) -> Result<Vec<Option<Document>>> {
-        const MAX_CONCURRENT_READS: usize = 256;
+        const MAX_CONCURRENT_READS: usize = 64;
         let mut documents = Vec::with_capacity(keys.len());
+        let mut byte_count = 0;
         for keys in keys.chunks(MAX_CONCURRENT_READS) {
             for result in join_all(keys.iter().map(|key| self.get_document(routes, key, deadline))).await {
                 documents.push(match result {
                     Err(error) if error.code == ErrorCode::NotFound => None,
-                    result => Some(result?),
+                    result => Some(result.inspect(|document| byte_count += document.content.get_byte_count())?),
                 });
+            }
+            if byte_count > MAX_RESPONSE_BYTES {
+                return Err(create_response_size_error());
             }
         }
         Ok(documents)

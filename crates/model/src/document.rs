@@ -104,6 +104,14 @@ pub struct Content {
     pub metadata: Metadata,
 }
 
+impl Content {
+    /// Returns the size of the text, the vector and the metadata.
+    pub fn get_byte_count(&self) -> usize {
+        let vector_bytes = self.vector.as_deref().map_or(0, size_of_val);
+        self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes + self.metadata.as_json().len()
+    }
+}
+
 /// One version of a stored document.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Document {

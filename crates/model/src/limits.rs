@@ -6,6 +6,10 @@ use crate::{Error, ErrorCode, Result};
 
 /// The size of a request body.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// The array elements and object entries of a request body or bulk line, which bound the memory of its parsed form.
+pub const MAX_JSON_VALUES: usize = 200_000;
+/// The size of the documents in one response.
+pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The non-blank lines of a bulk request.
 pub const MAX_BULK_LINES: usize = 1_000_000;
 /// The size of a document's text, summed over its fields, and of a search's text.
@@ -70,4 +74,11 @@ pub fn check_limit(quantity: impl Display, value: usize, limit: usize) -> Result
         return Ok(());
     }
     Err(Error::new(ErrorCode::TooLarge, format!("{quantity} is {value}, which exceeds the limit of {limit}")))
+}
+
+/// Returns the error of a read whose documents exceed [`MAX_RESPONSE_BYTES`].
+pub fn create_response_size_error() -> Error {
+    let message =
+        format!("the documents exceed the limit of {MAX_RESPONSE_BYTES} bytes; use a smaller `limit` or fewer `ids`");
+    Error::new(ErrorCode::TooLarge, message)
 }

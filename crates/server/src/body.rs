@@ -1,4 +1,4 @@
-//! Reads and parses request bodies within limits of size, time and total memory.
+//! Keeps the bodies of requests and responses within limits of size, time and total memory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,23 +7,28 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use raftsearch_model::limits::{MAX_BODY_BYTES, check_limit};
-use raftsearch_model::{Error, ErrorCode, Result};
+use raftsearch_model::limits::{MAX_BODY_BYTES, MAX_BULK_LINES, MAX_RESPONSE_BYTES, check_limit};
+use raftsearch_model::{Error, ErrorCode, Operation, Result, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::deadline::compute_transfer_timeout;
-use crate::response::ApiError;
+use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::ServerState;
 
 /// A body up to this size needs no reservation and is parsed on the async worker, in about 0.1 ms at most.
 const SMALL_BODY_BYTES: usize = 64 << 10;
 /// The total size of the large bodies whose requests are in progress.
 const MAX_RESERVED_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// A bulk line costs about as much memory for its operation and its result as this many bytes of a body do.
+const BULK_LINE_BYTES: usize = 128;
+/// The total size of the large responses with documents that clients have not read yet.
+const MAX_UNSENT_BYTES: usize = 4 * MAX_RESPONSE_BYTES;
 
 /// The memory and the threads that large bodies share.
 pub(crate) struct BodyPool {
     bytes: Arc<Semaphore>,
+    unsent_bytes: Arc<Semaphore>,
     threads: Arc<Semaphore>,
 }
 
@@ -32,7 +37,11 @@ impl BodyPool {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         // Half of the cores stay free for searches and single writes.
         let threads = Semaphore::new(core_count.div_ceil(2));
-        Self { bytes: Arc::new(Semaphore::new(MAX_RESERVED_BYTES)), threads: Arc::new(threads) }
+        Self {
+            bytes: Arc::new(Semaphore::new(MAX_RESERVED_BYTES)),
+            unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
+            threads: Arc::new(threads),
+        }
     }
 
     /// Runs `job`, whose cost is proportional to `byte_count`, on another thread unless it is short.
@@ -46,6 +55,18 @@ impl BodyPool {
             job()
         });
         task.await.expect("a parsing job neither panics nor is cancelled")
+    }
+
+    /// Reserves the memory of the response to a read until it has been sent, or refuses the read.
+    pub fn reserve_response(&self, json: Vec<u8>) -> ApiResult<Bytes> {
+        if json.len() <= SMALL_BODY_BYTES {
+            return Ok(JsonBody(json.into()));
+        }
+        let permit = self.unsent_bytes.clone().try_acquire_many_owned(json.len().min(MAX_UNSENT_BYTES) as u32);
+        let _reservation = permit.map_err(|_| {
+            Error::new(ErrorCode::Overloaded, format!("the responses in progress exceed {MAX_UNSENT_BYTES} bytes"))
+        })?;
+        Ok(JsonBody(Bytes::from_owner(ReservedResponse { json, _reservation })))
     }
 
     /// Extends `reservation` to `byte_count` bytes.
@@ -66,17 +87,36 @@ impl BodyPool {
     }
 }
 
+struct ReservedResponse {
+    json: Vec<u8>,
+    _reservation: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ReservedResponse {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
 /// A complete request body. Its reservation also stands for what is parsed from it, so it lives until the response.
 pub(crate) struct RequestBody {
     bytes: Bytes,
-    _reservation: Option<OwnedSemaphorePermit>,
+    reservation: Option<OwnedSemaphorePermit>,
 }
 
 impl RequestBody {
     /// Parses the body with `decode`, and frees its bytes.
     pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
         let bytes = std::mem::take(&mut self.bytes);
-        pool.run_job(bytes.len(), move || decode(&bytes)).await
+        pool.run_job(bytes.len(), move || json::check_value_count(&bytes).and_then(|()| decode(&bytes))).await
+    }
+
+    /// Parses the body of a bulk request, and frees its bytes.
+    pub async fn parse_lines(&mut self, pool: &BodyPool) -> Result<Vec<Result<Operation>>> {
+        let bytes = std::mem::take(&mut self.bytes);
+        let cost = bytes.len() + memchr::memchr_iter(b'\n', &bytes).count().min(MAX_BULK_LINES) * BULK_LINE_BYTES;
+        pool.reserve(&mut self.reservation, cost)?;
+        pool.run_job(cost, move || json::decode_bulk_request(&bytes)).await
     }
 
     async fn read(mut body: Body, pool: &BodyPool, client_timeout: Duration) -> Result<Self> {
@@ -97,11 +137,11 @@ impl RequestBody {
             check_length(length)?;
             pool.reserve(&mut reservation, length)?;
             if buffer.is_empty() && body.is_end_stream() {
-                return Ok(Self { bytes: chunk, _reservation: reservation });
+                return Ok(Self { bytes: chunk, reservation });
             }
             buffer.extend_from_slice(&chunk);
         }
-        Ok(Self { bytes: buffer.into(), _reservation: reservation })
+        Ok(Self { bytes: buffer.into(), reservation })
     }
 }
 
@@ -137,5 +177,15 @@ mod tests {
         assert!(read_body("{}".into()).await.is_ok());
         bodies.pop();
         assert!(read_body(large_body).await.is_ok());
+    }
+
+    #[test]
+    fn reads_are_refused_while_too_many_responses_are_unsent() {
+        let pool = BodyPool::new();
+        let reserve = |length| pool.reserve_response(vec![0; length]).ok();
+        let unsent = reserve(MAX_UNSENT_BYTES).unwrap();
+        assert!(reserve(SMALL_BODY_BYTES + 1).is_none() && reserve(SMALL_BODY_BYTES).is_some());
+        drop(unsent);
+        assert!(reserve(SMALL_BODY_BYTES + 1).is_some());
     }
 }

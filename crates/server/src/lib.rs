@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Every error response to a well-formed HTTP request has the JSON form of [`raftsearch_model::Error`].
 //! - A body is parsed as JSON whatever its `Content-Type`. A large one is parsed off the async workers.
-//! - The bodies that are in progress have a bounded total size.
+//! - The large requests and responses that are in progress have a bounded total size.
 //! - Every route under `/v1` authenticates its caller before it reads the body, and authorizes it before it acts.
 //! - Each route is declared once, so the router and the OpenAPI document cannot differ.
 //!

@@ -11,10 +11,10 @@ use serde::Serialize;
 use crate::request_log::LogEntry;
 
 /// What a handler returns.
-pub(crate) type ApiResult = Result<JsonBody, ApiError>;
+pub(crate) type ApiResult<B = Vec<u8>> = Result<JsonBody<B>, ApiError>;
 
 /// A response with status 200 and encoded JSON.
-pub(crate) struct JsonBody(pub Vec<u8>);
+pub(crate) struct JsonBody<B = Vec<u8>>(pub B);
 
 impl JsonBody {
     pub fn encode(value: &impl Serialize) -> Self {
@@ -26,9 +26,9 @@ impl JsonBody {
     }
 }
 
-impl IntoResponse for JsonBody {
+impl<B: Into<Body>> IntoResponse for JsonBody<B> {
     fn into_response(self) -> Response {
-        let mut response = Response::new(Body::from(self.0));
+        let mut response = Response::new(self.0.into());
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         response
     }

@@ -138,6 +138,19 @@ fn input_at_the_promised_sizes_is_accepted() {
 }
 
 #[test]
+fn small_requests_cannot_demand_unbounded_memory() {
+    let cluster = TestCluster::start(1);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    collection.search(json!({"text": "a", "include_fields": vec!["text"; 1_000_000]})).expect_error(413, "too_large");
+    collection.send_raw(Method::POST, "/bulk", "x\n".repeat(1_000_001)).expect_error(413, "too_large");
+    let text = format!("large{}", ",".repeat(4 * MIB - 5));
+    (0..33).for_each(|number| drop(collection.load([json!({"id": number.to_string(), "text": text})])));
+    collection.search(json!({"text": "large", "limit": 33})).expect_error(413, "too_large");
+    collection.post("/mget", json!({"ids": vec!["0"; 10_000], "timeout_ms": 60_000})).expect_error(413, "too_large");
+    assert_eq!(collection.search_ids(json!({"text": "large", "limit": 1})), ["0"]);
+}
+
+#[test]
 fn content_type_is_ignored() {
     let cluster = TestCluster::get_shared();
     let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
 use raftsearch_model::{Consistency, Document, Hit, NodeId, Result, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant};
 use smallvec::SmallVec;
@@ -51,6 +52,11 @@ impl Search<'_> {
         confirmation.collect_responses().await?;
         let Confirmation { documents, tallies, mut lost_parts, .. } = confirmation;
 
+        if documents.iter().flatten().map(|document| document.content.get_byte_count()).sum::<usize>()
+            > MAX_RESPONSE_BYTES
+        {
+            return Err(create_response_size_error());
+        }
         let part_count = self.parts.len();
         lost_parts.sort_unstable();
         lost_parts.dedup();
@@ -245,6 +251,7 @@ impl Confirmation<'_, '_> {
                 }
                 self.accept_reply(&assignment, reply);
             }
+            Ok(Response::TooLarge) => return Err(create_response_size_error()),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             _ => {
                 coordinator.health.penalize(node, now);

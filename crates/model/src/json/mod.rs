@@ -31,4 +31,5 @@ pub use parse::*;
 pub use search::*;
 pub use search_response::*;
 pub use text::TextSchema;
+pub use value::check_value_count;
 pub use write::*;

@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 
 use super::parse::decode_field;
 use crate::Result;
-use crate::limits::{MAX_NESTING_DEPTH, check_limit};
+use crate::limits::{MAX_JSON_VALUES, MAX_NESTING_DEPTH, check_limit};
 
 /// `serde_json::Value` decodes the string under a key with this prefix as embedded JSON, outside any depth limit.
 const RESERVED_KEY_PREFIX: &str = "$serde_json::private::";
@@ -23,23 +23,36 @@ pub(super) fn decode_bounded_object(field: &str, json: &str, max_bytes: usize) -
     }
 }
 
+/// Refuses a request whose parsed form would be many times larger than its text.
+pub fn check_value_count(json: &[u8]) -> Result<()> {
+    if json.len() <= MAX_JSON_VALUES {
+        return Ok(());
+    }
+    let value_count = iterate_structure(json).filter(|byte| b",[{".contains(byte)).count();
+    check_limit("the number of values in the JSON", value_count, MAX_JSON_VALUES)
+}
+
 /// Returns the greatest nesting depth of arrays and objects in `json`.
 fn measure_depth(json: &str) -> usize {
-    let (mut depth, mut max_depth, mut is_in_string) = (0_usize, 0, false);
-    let mut bytes = json.bytes();
-    while let Some(byte) = bytes.next() {
-        match (byte, is_in_string) {
-            (b'"', _) => is_in_string = !is_in_string,
-            (b'\\', true) => drop(bytes.next()),
-            (b'[' | b'{', false) => {
-                depth += 1;
-                max_depth = max_depth.max(depth);
-            }
-            (b']' | b'}', false) => depth = depth.saturating_sub(1),
+    let depths = iterate_structure(json.as_bytes()).scan(0_usize, |depth, byte| {
+        match byte {
+            b'[' | b'{' => *depth += 1,
+            b']' | b'}' => *depth = depth.saturating_sub(1),
             _ => {}
         }
-    }
-    max_depth
+        Some(*depth)
+    });
+    depths.max().unwrap_or(0)
+}
+
+/// Returns the bytes of `json` that are outside strings.
+fn iterate_structure(json: &[u8]) -> impl Iterator<Item = u8> {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    json.iter().copied().filter(move |&byte| {
+        is_in_string ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        !is_in_string
+    })
 }
 
 /// A value without reserved keys, so that `serde_json` decodes its stored text to the same value.

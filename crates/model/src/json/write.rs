@@ -11,6 +11,7 @@ use super::document::ContentJson;
 use super::error::ErrorResponseJson;
 use super::parse::{append, decode, encode, format_tenant, parse_tenant, strip_byte_order_mark};
 use super::text::{TextJson, TextSchema};
+use super::value::check_value_count;
 use super::vector::VectorJson;
 use crate::limits::{MAX_BULK_LINES, check_limit};
 use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult};
@@ -113,6 +114,7 @@ pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
 
 /// Decodes one line of a bulk request.
 pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
+    check_value_count(line)?;
     let BulkLineJson { op, id, tenant, if_version, text, vector, metadata } = decode(line)?;
     let content = ContentJson { text, vector, metadata }.into_content()?;
     let change = match op.unwrap_or_default() {

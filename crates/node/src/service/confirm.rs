@@ -1,6 +1,7 @@
 //! Fetches hits from pinned views, and votes on whether hits are current.
 
 use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Fetch, Response, Vote};
+use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Document, DocumentKey};
 use raftsearch_shard::may_write_key;
 
@@ -9,18 +10,31 @@ use crate::catalog::{LocalReplica, LocalReplicas};
 
 impl Service {
     pub fn confirm_hits(&self, call: &ConfirmCall) -> Response {
+        let mut byte_count = 0;
         let reply = self.get_replicas(call.collection).and_then(|replicas| {
             let votes = call.checks.iter().map(|check| {
                 find_replica(&replicas, check.shard).map_or(Ok(Vote::Abstain), |replica| cast_vote(replica, check))
             });
-            let documents =
-                call.fetches.iter().map(|fetch| self.fetch_documents(&replicas, fetch, call.include_vector));
+            let documents = call
+                .fetches
+                .iter()
+                .map(|fetch| self.fetch_documents(&replicas, fetch, call.include_vector, &mut byte_count));
             Ok(ConfirmReply { votes: votes.collect::<Result<_, _>>()?, documents: documents.collect() })
         });
+        if byte_count > MAX_RESPONSE_BYTES {
+            return Response::TooLarge;
+        }
         reply.map_or(Response::Dropped, Response::Confirm)
     }
 
-    fn fetch_documents(&self, replicas: &LocalReplicas, fetch: &Fetch, include_vector: bool) -> Option<Vec<Document>> {
+    /// Adds the documents' size to `byte_count`, and gives up once that exceeds the size of a response.
+    fn fetch_documents(
+        &self,
+        replicas: &LocalReplicas,
+        fetch: &Fetch,
+        include_vector: bool,
+        byte_count: &mut usize,
+    ) -> Option<Vec<Document>> {
         let views = self.pins.get_views(&fetch.pin)?;
         for &(_, view_index, row) in &fetch.rows {
             views.get(view_index as usize)?.prefetch_document(row);
@@ -30,7 +44,8 @@ impl Service {
             if let (Err(error), Some(replica)) = (&document, find_replica(replicas, shard)) {
                 replica.report_error(error);
             }
-            document.ok()
+            *byte_count += document.as_ref().map_or(0, |document| document.content.get_byte_count());
+            document.ok().filter(|_| *byte_count <= MAX_RESPONSE_BYTES)
         });
         documents.collect()
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::extract::State;
+use bytes::Bytes;
 use raftsearch_model::json::{
     self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, DeletionJson, MultiGetRequestJson,
     MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson, TenantListJson,
@@ -66,13 +67,13 @@ pub(super) async fn get_documents(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     _: QueryParameters<EmptyQuery>,
     mut body: RequestBody,
-) -> ApiResult {
+) -> ApiResult<Bytes> {
     caller.authorize_collection(&[Action::Search], &collection)?;
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_tenant(&key.tenant))?;
     let documents = state.node.get_documents(&collection, keys, timeout).await?.into_iter();
     let documents: Vec<_> = documents.map(|document| document.filter(|document| caller.may_read(document))).collect();
-    Ok(JsonBody(json::encode_multi_get_response(&documents)))
+    state.bodies.reserve_response(json::encode_multi_get_response(&documents))
 }
 
 /// Counts the documents that match a text and a filter. It is linearizable by default.
@@ -107,11 +108,11 @@ pub(super) async fn scroll_documents(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     _: QueryParameters<EmptyQuery>,
     mut body: RequestBody,
-) -> ApiResult {
+) -> ApiResult<Bytes> {
     caller.authorize_collection(&[Action::Search], &collection)?;
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_scroll_request).await?)?;
     let limit = request.limit;
-    Ok(JsonBody(json::encode_scroll_page(&state.node.search(&collection, request).await?, limit)))
+    state.bodies.reserve_response(json::encode_scroll_page(&state.node.search(&collection, request).await?, limit))
 }
 
 /// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
+use bytes::Bytes;
 use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
 use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
 use serde::Deserialize;
@@ -138,7 +139,7 @@ pub(super) async fn get_document(
     caller: Caller,
     PathParameters(DocumentPath { collection, id }): PathParameters<DocumentPath>,
     QueryParameters(query): QueryParameters<ReadQuery>,
-) -> ApiResult {
+) -> ApiResult<Bytes> {
     caller.authorize_collection(&[Action::Search], &collection)?;
     let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
     let timeout = query.timeout_ms.map_or(Ok(DEFAULT_READ_TIMEOUT), json::parse_timeout)?;
@@ -147,7 +148,7 @@ pub(super) async fn get_document(
     let not_found =
         Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
     match state.node.get_document(&collection, key, timeout).await {
-        Ok(document) if caller.may_read(&document) => Ok(JsonBody(json::encode_document(&document))),
+        Ok(document) if caller.may_read(&document) => state.bodies.reserve_response(json::encode_document(&document)),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
         _ => Err(not_found.into()),
     }
@@ -170,7 +171,7 @@ pub(super) async fn write_bulk(
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(parse_write_options(query.timeout_ms, &headers)?);
-    let lines = body.parse(&state.bodies, json::decode_bulk_request).await?;
+    let lines = body.parse_lines(&state.bodies).await?;
     let mut operations = Vec::with_capacity(lines.len());
     let mut accept_operation =
         |operation: Operation| caller.authorize_tenant(&operation.key.tenant).map(|()| operations.push(operation));

@@ -13,7 +13,7 @@ use crate::authorization::Caller;
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters};
 use crate::request_log::LogEntry;
-use crate::response::{ApiError, JsonBody};
+use crate::response::ApiError;
 use crate::state::SharedState;
 
 /// Refuses every query parameter, so that an option that belongs in the body is not ignored.
@@ -38,8 +38,8 @@ pub(super) async fn search_documents(
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
     let result = state.node.search(&collection, request).await;
     let elapsed = start.elapsed();
-    let result = result.map(|response| JsonBody(json::encode_search_response(&response, elapsed)));
-    let mut response = result.map_err(ApiError::from).into_response();
+    let result = result.map(|response| json::encode_search_response(&response, elapsed)).map_err(ApiError::from);
+    let mut response = result.and_then(|json| state.bodies.reserve_response(json)).into_response();
     if elapsed >= state.config.slow_search_threshold {
         response.extensions_mut().insert(LogEntry::SlowSearch { tenant, description: format!("{shape:?}") });
     }
