@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::{Client, Collection};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
@@ -19,6 +20,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A tenant's first page is small, because the size of its documents is still unknown.
 const FIRST_PAGE_DOCUMENTS: usize = 50;
+/// Most tenants fit one page, so the first pages of several are fetched at once.
+const CONCURRENT_TENANTS: usize = 16;
 const TARGET_PAGE_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
@@ -94,35 +97,48 @@ async fn list_tenants(client: &Client, arguments: &Arguments) -> Result<Vec<Stri
     Ok(tenants.into_iter().map(|(tenant, _)| tenant).collect())
 }
 
+/// One bulk line for each document of a page, and where the next page starts.
+struct Page {
+    lines: Vec<u8>,
+    document_count: usize,
+    cursor: Option<String>,
+}
+
 impl Export {
     /// Writes one bulk line for each document, in order of tenant and id.
     async fn write_documents(&self, output: &mut impl Write) -> Result<()> {
-        for tenant in &self.tenants {
-            let (mut limit, mut cursor) = (FIRST_PAGE_DOCUMENTS, None);
-            loop {
-                let selection = SearchRequest { tenant: tenant.clone(), ..self.selection.clone() };
-                let page = match self.collection.scroll(selection, limit, cursor.as_deref()).await {
-                    Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && limit > 1 => {
-                        limit = limit.div_ceil(8);
-                        continue;
-                    }
-                    page => page?,
-                };
-                self.progress_bar.inc(page.documents.len() as u64);
-                let mut lines = Vec::new();
-                for document in page.documents {
-                    let operation =
-                        Operation { key: document.key, change: Change::Put(document.content), if_version: None };
-                    json::encode_bulk_line(&operation, &mut lines);
-                }
-                output.write_all(&lines)?;
-                if page.cursor.is_none() {
-                    break;
-                }
-                (limit, cursor) =
-                    ((limit * TARGET_PAGE_BYTES / lines.len().max(1)).clamp(1, MAX_RESULT_WINDOW), page.cursor);
+        for tenants in self.tenants.chunks(CONCURRENT_TENANTS) {
+            let first_pages = tenants.iter().map(|tenant| self.fetch_page(tenant, FIRST_PAGE_DOCUMENTS, None));
+            for (tenant, page) in tenants.iter().zip(join_all(first_pages).await) {
+                self.write_tenant(tenant, page?, output).await?;
             }
         }
         Ok(output.flush()?)
+    }
+
+    async fn write_tenant(&self, tenant: &str, mut page: Page, output: &mut impl Write) -> Result<()> {
+        loop {
+            output.write_all(&page.lines)?;
+            self.progress_bar.inc(page.document_count as u64);
+            let Some(cursor) = page.cursor else { return Ok(()) };
+            let limit = (page.document_count * TARGET_PAGE_BYTES / page.lines.len().max(1)).clamp(1, MAX_RESULT_WINDOW);
+            page = self.fetch_page(tenant, limit, Some(&cursor)).await?;
+        }
+    }
+
+    async fn fetch_page(&self, tenant: &str, mut limit: usize, cursor: Option<&str>) -> Result<Page> {
+        let selection = SearchRequest { tenant: tenant.to_owned(), ..self.selection.clone() };
+        let page = loop {
+            match self.collection.scroll(selection.clone(), limit, cursor).await {
+                Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && limit > 1 => limit = limit.div_ceil(8),
+                page => break page?,
+            }
+        };
+        let (mut lines, document_count) = (Vec::new(), page.documents.len());
+        for document in page.documents {
+            let operation = Operation { key: document.key, change: Change::Put(document.content), if_version: None };
+            json::encode_bulk_line(&operation, &mut lines);
+        }
+        Ok(Page { lines, document_count, cursor: page.cursor })
     }
 }

@@ -80,7 +80,15 @@ pub fn normalize_name(name: &str) -> impl Iterator<Item = char> {
 }
 
 pub fn is_same_name(first: &str, second: &str) -> bool {
-    normalize_name(first).eq(normalize_name(second))
+    // Most pairs differ in their first letter, which is much cheaper to compare.
+    if let (Some(a), Some(b)) = (first.bytes().next(), second.bytes().next())
+        && a.is_ascii_alphabetic()
+        && b.is_ascii_alphabetic()
+        && !a.eq_ignore_ascii_case(&b)
+    {
+        return false;
+    }
+    first == second || normalize_name(first).eq(normalize_name(second))
 }
 
 impl Mapping {
