@@ -1,6 +1,10 @@
 //! Tests of the index against a simple model, on a simulated disk.
 
+mod concurrency;
+mod corruption;
 mod generator;
 mod histories;
+mod limits;
 mod model;
 mod replica;
+mod storage;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_index::{Checkpoint, Index, IndexOptions, Result, View};
-use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric};
+use raftsearch_model::{Change, CollectionSettings, Content, DocumentKey, LogIndex, Metric, Text};
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_simulation::{Host, Simulation};
 
-use crate::model::Entry;
+use crate::generator::{Generator, TENANTS};
+use crate::model::{Entry, Model};
 
 pub const DIRECTORY: &str = "/";
 pub const DIMENSIONS: usize = 4;
@@ -25,6 +26,25 @@ pub fn create_settings() -> CollectionSettings {
         analyzer_version: 1,
         field_weights: Default::default(),
     }
+}
+
+/// Applies `entry` without publishing it. Returns for each operation whether its document existed.
+pub fn apply_entry(index: &mut Index, log_index: LogIndex, entry: &Entry) -> Vec<bool> {
+    let mut existed = Vec::new();
+    match entry {
+        Entry::Compact => index.compact(),
+        Entry::Purge => index.purge(),
+        Entry::Write(operations) => existed.extend(operations.iter().map(|(key, change)| {
+            match change {
+                Change::Put(content) => index.put(key, content.clone(), log_index),
+                Change::Patch(content) => index.patch_metadata(key, &content.metadata, log_index),
+                Change::Delete => index.delete(key),
+            }
+            .unwrap()
+        })),
+    }
+    index.finish_entry(log_index);
+    existed
 }
 
 pub struct Replica {
@@ -46,23 +66,9 @@ impl Replica {
         Self { index, runtime, host, options: options.clone(), simulation }
     }
 
-    /// Applies `entry` without publishing it. Returns for each operation whether its document existed.
+    /// See [`apply_entry`].
     pub fn apply_entry(&mut self, log_index: LogIndex, entry: &Entry) -> Vec<bool> {
-        let mut existed = Vec::new();
-        match entry {
-            Entry::Compact => self.index.compact(),
-            Entry::Purge => self.index.purge(),
-            Entry::Write(operations) => existed.extend(operations.iter().map(|(key, change)| {
-                match change {
-                    Change::Put(content) => self.index.put(key, content.clone(), log_index),
-                    Change::Patch(content) => self.index.patch_metadata(key, &content.metadata, log_index),
-                    Change::Delete => self.index.delete(key),
-                }
-                .unwrap()
-            })),
-        }
-        self.index.finish_entry(log_index);
-        existed
+        apply_entry(&mut self.index, log_index, entry)
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -98,12 +104,52 @@ impl Replica {
         Ok(())
     }
 
-    #[expect(dead_code)]
     pub fn list_files(&self) -> Vec<String> {
         self.runtime.disk.list_directory(Path::new(DIRECTORY)).unwrap()
     }
 
     pub fn read_file(&self, name: &str) -> Vec<u8> {
         self.host.get_disk().read_file(&Path::new(DIRECTORY).join(name)).unwrap()
+    }
+}
+
+/// A replica with the model of its documents.
+pub struct Subject {
+    pub replica: Replica,
+    pub model: Model,
+    pub generator: Generator,
+    log_index: LogIndex,
+}
+
+impl Subject {
+    pub fn new(seed: u64, max_memtable_rows: u32) -> Self {
+        let replica = Replica::new(seed, &IndexOptions { max_memtable_rows, min_compressed_tokens: 2000 });
+        Self { replica, model: Model::default(), generator: Generator::new(seed, 100), log_index: 0 }
+    }
+
+    /// Applies and publishes `entry`.
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        self.log_index += 1;
+        assert_eq!(self.replica.apply_entry(self.log_index, entry), self.model.apply_entry(self.log_index, entry));
+        self.replica.index.publish(self.log_index);
+    }
+
+    pub fn apply_random_writes(&mut self, count: usize) {
+        for _ in 0..count {
+            let entry = Entry::Write(vec![self.generator.draw_operation()]);
+            self.apply_entry(&entry);
+        }
+    }
+
+    pub fn put_text(&mut self, id: &str, text: String) {
+        let content = Content { text: Some(Text::Plain(text)), ..self.generator.draw_content() };
+        self.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], id), Change::Put(content))]));
+    }
+
+    /// Asserts that the documents and some random searches match the model.
+    pub fn check_view(&mut self) {
+        let view = self.replica.get_view();
+        self.model.check_documents(&view, &self.generator.list_keys());
+        (0..5).for_each(|_| self.model.check_search(&[&view], &self.generator.draw_query()));
     }
 }
