@@ -14,14 +14,12 @@ use crate::http::Endpoints;
 use crate::ledger::Ledger;
 use crate::report::Checks;
 use crate::verification::Sample;
-use crate::workers::Workers;
 
 const TOKENS_PER_AGENT: usize = 3;
 
 pub(crate) struct Driver {
     pub options: RunOptions,
     pub corpus: Corpus,
-    pub workers: Workers,
     pub endpoints: Endpoints,
     /// `/v1/collections/NAME`.
     pub collection_path: String,
@@ -44,7 +42,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Creates the driver. Needs a runtime.
-    pub fn new(options: RunOptions, workers: Workers) -> Result<Self> {
+    pub fn new(options: RunOptions) -> Result<Self> {
         raftsearch_model::check_collection_name(&options.collection.collection)?;
         let corpus = Corpus::new(options.corpus.to_spec());
         let endpoints = Endpoints::new(
@@ -65,7 +63,6 @@ impl Driver {
         let driven_size: u64 = sizes.iter().zip(&is_driven).map(|(size, &is_driven)| size * u64::from(is_driven)).sum();
 
         Ok(Self {
-            workers,
             endpoints,
             collection_path: format!("/v1/collections/{}", options.collection.collection),
             shard_count: AtomicU64::new(0),

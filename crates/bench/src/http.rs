@@ -17,13 +17,21 @@ use parking_lot::RwLock;
 use raftsearch_client::{Connector, create_connector};
 use raftsearch_model::json::{self, ErrorResponseJson};
 use raftsearch_model::{Error, ErrorCode};
-use thread_local::ThreadLocal;
 use tokio::sync::Semaphore;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Who sends a request. Each sender has its own connection limit, so none waits in the driver for another.
+#[derive(Clone, Copy)]
+pub(crate) enum Sender {
+    Agent,
+    FloodingTenant,
+    Operator,
+}
+
 pub(crate) struct Request {
+    pub sender: Sender,
     pub method: Method,
     pub path: String,
     pub body: Bytes,
@@ -33,7 +41,7 @@ pub(crate) struct Request {
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>, timeout: Duration) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), idempotency_key: None, timeout }
+        Self { sender: Sender::Operator, method, path: path.into(), body: Bytes::new(), idempotency_key: None, timeout }
     }
 }
 
@@ -75,11 +83,10 @@ impl Failure {
 pub(crate) struct Endpoint {
     pub authority: Authority,
     scheme: Scheme,
-    connector: Connector,
-    /// Each thread has its own connections.
-    clients: ThreadLocal<Client<Connector, Full<Bytes>>>,
+    client: Client<Connector, Full<Bytes>>,
     authorization: Option<HeaderValue>,
-    connections: Semaphore,
+    /// The free connections of each [`Sender`].
+    connections: [Semaphore; 3],
     /// False from a connection error or a timeout until `/ready` succeeds.
     is_healthy: AtomicBool,
     /// True while an event keeps clients away from the node.
@@ -106,7 +113,7 @@ impl Endpoint {
     }
 
     async fn exchange(&self, request: &Request) -> Result<(StatusCode, Bytes)> {
-        let _permit = self.connections.acquire().await?;
+        let _permit = self.connections[request.sender as usize].acquire().await?;
         let uri =
             Uri::builder().scheme(self.scheme.clone()).authority(self.authority.clone()).path_and_query(&request.path);
         let mut builder = hyper::Request::builder().method(&request.method).uri(uri.build()?);
@@ -117,8 +124,7 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
-        let client = self.clients.get_or(|| Client::builder(TokioExecutor::new()).build(self.connector.clone()));
-        let response = client.request(builder.body(Full::new(request.body.clone()))?).await?;
+        let response = self.client.request(builder.body(Full::new(request.body.clone()))?).await?;
         Ok((response.status(), response.into_body().collect().await?.to_bytes()))
     }
 
@@ -170,10 +176,9 @@ impl Endpoints {
         let endpoint = Arc::new(Endpoint {
             authority: authority.with_context(|| format!("--urls has \"{url}\", which is not http[s]://HOST:PORT"))?,
             scheme,
-            connector,
-            clients: ThreadLocal::new(),
+            client: Client::builder(TokioExecutor::new()).build(connector),
             authorization: self.authorization.clone(),
-            connections: Semaphore::new(self.connection_limit),
+            connections: std::array::from_fn(|_| Semaphore::new(self.connection_limit)),
             is_healthy: AtomicBool::new(false),
             is_excluded: AtomicBool::new(false),
         });

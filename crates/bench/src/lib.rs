@@ -24,7 +24,6 @@ mod report;
 mod scenario;
 mod traffic;
 mod verification;
-mod workers;
 
 use std::path::Path;
 

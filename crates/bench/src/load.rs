@@ -81,7 +81,7 @@ impl Driver {
         let batches =
             positions.clone().step_by(batch_size as usize).map(|start| start..positions.end.min(start + batch_size));
         stream::iter(batches)
-            .map(|batch| self.workers.spawn(self.clone().send_batch(source, batch, recorder.clone())))
+            .map(|batch| tokio::spawn(self.clone().send_batch(source, batch, recorder.clone())))
             .buffer_unordered(self.options.collection.load_concurrency)
             .map(|result| result?)
             .try_collect()

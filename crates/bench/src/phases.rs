@@ -16,7 +16,6 @@ use crate::recorder::{PhaseLength, PhasePlan, Recorder};
 use crate::report::{PhaseReport, Report, Setup};
 use crate::scenario::Scenario;
 use crate::traffic::{RateSearch, Rates, UNRESOLVED_WRITE};
-use crate::workers::Workers;
 
 const MAX_DEFAULT_THREADS: usize = 8;
 /// The part of `--samples` that a warm-up or a trial of `max-rate` takes.
@@ -25,10 +24,9 @@ const TRIAL_SAMPLE_DIVISOR: u64 = 20;
 pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut LocalCluster>) -> Result<Report> {
     let thread_count =
         options.traffic.threads.unwrap_or(thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS));
-    let (workers, runtimes) = Workers::start(thread_count)?;
-    let runtime = &runtimes[0];
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
     let _context = runtime.enter();
-    let driver = Arc::new(Driver::new(options, workers)?);
+    let driver = Arc::new(Driver::new(options)?);
     let mut runner =
         Runner { driver: &driver, runtime: runtime.handle(), cluster, reports: Vec::new(), max_rate: None };
 

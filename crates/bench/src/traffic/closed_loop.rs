@@ -10,7 +10,7 @@ use raftsearch_workload::{Write, WriteKind};
 
 use super::response::Response;
 use crate::driver::Driver;
-use crate::http::{Endpoint, Failure};
+use crate::http::{Endpoint, Failure, Sender};
 use crate::recorder::Recorder;
 use crate::report::RequestKind;
 
@@ -25,7 +25,7 @@ impl Driver {
     pub async fn saturate_writes(self: &Arc<Self>, duration: Duration, recorder: &Arc<Recorder>) -> Result<()> {
         let writers = (0..self.options.traffic.write_concurrency).map(|_| {
             let (driver, recorder) = (self.clone(), recorder.clone());
-            self.workers.spawn(async move {
+            tokio::spawn(async move {
                 while driver.should_continue(duration, &recorder) {
                     driver.send_write(&driver.take_write(), Instant::now(), &recorder).await;
                 }
@@ -51,7 +51,9 @@ impl Driver {
     async fn wait_until_visible(&self, write: &Write, writer: &Arc<Endpoint>, start: Instant) -> Result<(), Failure> {
         let request = SearchRequest { text: None, ..self.corpus.generate_follow_up(write, 0).request };
         while start.elapsed() < VISIBILITY_TIMEOUT {
-            if Response::parse(&self.post_search(&request, Some(writer)).await?)?.contains_document(write.document) {
+            if Response::parse(&self.post_search(Sender::Agent, &request, Some(writer)).await?)?
+                .contains_document(write.document)
+            {
                 return Ok(());
             }
         }

@@ -15,8 +15,6 @@ use crate::report::RequestKind;
 
 /// The longest step of the schedule, so that a change of rate takes effect when requests are rare.
 const MAX_STEP_SECONDS: f64 = 0.05;
-/// Arrivals go to one thread in runs of this length, so that those that are due together cost one wake-up.
-const ARRIVALS_PER_TURN: usize = 4;
 const FOLLOW_UPS_PER_WRITE: f64 = 0.5;
 const FLOODING_TENANT: u32 = 0;
 
@@ -50,7 +48,7 @@ impl Driver {
         let mut random = Random::new(self.options.traffic.share.index).split(self.next_search_index.load(Relaxed));
         // Nothing is sent on this channel: it closes when the last task drops its sender.
         let (task_guard, mut all_tasks) = mpsc::channel::<()>(1);
-        let (mut elapsed, mut arrival_count) = (Duration::ZERO, 0);
+        let mut elapsed = Duration::ZERO;
         while elapsed < duration {
             let (search_rate, flood_rate) = *rates.0.lock();
             let flood_rate = if self.is_tenant_driven(FLOODING_TENANT) { flood_rate } else { 0.0 };
@@ -68,9 +66,8 @@ impl Driver {
                     draw if draw < search_rate + write_rate => Arrival::Write(self.take_write()),
                     _ => Arrival::Flood(random.draw_bits()),
                 };
-                arrival_count += 1;
                 let (driver, recorder, task_guard) = (self.clone(), recorder.clone(), task_guard.clone());
-                self.workers.spawn_on(arrival_count / ARRIVALS_PER_TURN, async move {
+                tokio::spawn(async move {
                     driver.serve_arrival(arrival, scheduled, &recorder).await;
                     drop(task_guard);
                 });

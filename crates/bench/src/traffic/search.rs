@@ -12,7 +12,7 @@ use raftsearch_workload::{Search, Write};
 
 use super::response::Response;
 use crate::driver::Driver;
-use crate::http::{Endpoint, Failure, Request};
+use crate::http::{Endpoint, Failure, Request, Sender};
 use crate::recorder::Recorder;
 use crate::report::RequestKind;
 use crate::verification::Sample;
@@ -21,8 +21,14 @@ use crate::verification::Sample;
 const RESPONSE_SLACK: Duration = Duration::from_millis(500);
 
 impl Driver {
-    pub async fn post_search(&self, search: &SearchRequest, avoided: Option<&Arc<Endpoint>>) -> Result<Bytes, Failure> {
+    pub async fn post_search(
+        &self,
+        sender: Sender,
+        search: &SearchRequest,
+        avoided: Option<&Arc<Endpoint>>,
+    ) -> Result<Bytes, Failure> {
         let request = Request {
+            sender,
             body: encode_search_request(search).into(),
             ..Request::new(Method::POST, format!("{}/search", self.collection_path), search.timeout + RESPONSE_SLACK)
         };
@@ -47,7 +53,8 @@ impl Driver {
             Sample::prepare_request(&mut search.request, number);
         }
         let start_time = self.ledger.get_time();
-        let body = self.post_search(&search.request, avoided).await;
+        let sender = if kind == RequestKind::Flood { Sender::FloodingTenant } else { Sender::Agent };
+        let body = self.post_search(sender, &search.request, avoided).await;
         recorder.record_outcome(kind, scheduled, body.as_ref().map(drop));
         let body = body.ok()?;
         if kind == RequestKind::Search {

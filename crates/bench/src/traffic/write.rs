@@ -9,7 +9,7 @@ use raftsearch_model::{Change, ErrorCode};
 use raftsearch_workload::{Write, WriteKind};
 
 use crate::driver::Driver;
-use crate::http::{Endpoint, Failure, Request};
+use crate::http::{Endpoint, Failure, Request, Sender};
 use crate::recorder::Recorder;
 use crate::report::RequestKind;
 
@@ -93,6 +93,7 @@ impl Driver {
             Change::Delete => (Method::DELETE, Vec::new()),
         };
         Request {
+            sender: Sender::Agent,
             body: body.into(),
             idempotency_key: Some(format!("write-{}", write.index)),
             ..Request::new(method, self.get_document_path(write.document), ATTEMPT_TIMEOUT)

@@ -44,7 +44,7 @@ impl Driver {
         let loaded = (0..loaded_count).step_by(loaded_count.div_ceil(LOADED_SAMPLE_COUNT) as usize);
         let loaded = loaded.filter(|&document| self.is_tenant_driven(self.corpus.get_tenant(document)));
         stream::iter(self.ledger.list_documents().into_iter().chain(loaded))
-            .map(|document| self.workers.spawn(self.clone().read_back_document(document)))
+            .map(|document| tokio::spawn(self.clone().read_back_document(document)))
             .buffer_unordered(CONCURRENCY)
             .map(|result| result?)
             .try_collect()

@@ -1,4 +1,5 @@
-//! The threads that send requests.
+//! The threads that send requests. Each endpoint kept its HTTP client in a `thread_local::ThreadLocal`, and the
+//! schedule gave four consecutive arrivals to one thread with `spawn_on`.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -6,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
-/// Runtimes of one thread each. A request, its connection and its buffers stay on one thread, which costs less CPU time
-/// than work stealing does (see `journal/benchmark-driver.md`).
+/// Runtimes of one thread each. A request, its connection and its buffers stay on one thread. The measurements are in
+/// `journal/benchmark-driver.md`.
 pub(crate) struct Workers {
     handles: Vec<Handle>,
     turn: AtomicUsize,
