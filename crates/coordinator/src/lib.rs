@@ -19,6 +19,7 @@ mod read;
 mod routes;
 mod search;
 mod status;
+mod views;
 mod write;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use leader::{GroupRoute, LeaderFailure};
 pub use routes::{CollectionRoutes, Placement};
+pub use views::ViewSet;
 
 use crate::health::NodeHealth;
 use crate::protocol::{Request, Response};

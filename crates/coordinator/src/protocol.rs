@@ -5,10 +5,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_index::{Candidates, Query, RowAddress, View};
+use compact_str::CompactString;
+use raftsearch_index::{Candidates, Query, RowAddress};
 use raftsearch_model::{Document, DocumentKey, ExportedDocuments, LogIndex, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::ViewSet;
 
 /// A request to a node.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,8 +70,8 @@ pub enum Response {
     TooLarge,
 }
 
-/// The views that one search uses on one node, in the order of the searched shards.
-pub type PinnedViews = Arc<[Arc<View>]>;
+/// The views that one search uses on one node.
+pub type PinnedViews = Arc<ViewSet>;
 
 /// A reference to the views of an earlier [`SearchCall`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -131,8 +134,8 @@ pub struct SearchReply {
 pub struct Fetch {
     /// The views.
     pub pin: Pin,
-    /// The shard, the index of its view and the row of each document.
-    pub rows: Vec<(ShardId, u32, RowAddress)>,
+    /// The shard and the row of each document.
+    pub rows: Vec<(ShardId, RowAddress)>,
 }
 
 /// Asks a voter whether some documents were written after a view.
@@ -142,8 +145,8 @@ pub struct Check {
     pub shard: ShardId,
     /// The log index of the view in which the documents are live.
     pub position: LogIndex,
-    /// The documents. With none, the check only shows that the collection was not dropped.
-    pub keys: SmallVec<[DocumentKey; 1]>,
+    /// The ids of the documents. With none, the check only shows that the collection was not dropped.
+    pub ids: SmallVec<[CompactString; 2]>,
 }
 
 /// One node's part of fetching and validating a search's hits.
@@ -155,6 +158,8 @@ pub struct ConfirmCall {
     pub fetches: Vec<Fetch>,
     /// Whether the documents carry their vectors.
     pub include_vector: bool,
+    /// The tenant of the checked documents.
+    pub tenant: CompactString,
     /// The validations.
     pub checks: Vec<Check>,
 }

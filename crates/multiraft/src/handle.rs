@@ -38,6 +38,8 @@ pub struct TailSummary {
     pub replica: ReplicaId,
     /// The index of the newest configuration entry, applied or in the tail.
     pub configuration_index: LogIndex,
+    /// The voters of that configuration, unless it is joint or still in the tail.
+    pub voter_count: Option<u32>,
     /// The index of the last entry of the log.
     pub last_index: LogIndex,
     /// The term of the last entry of the log.
@@ -273,7 +275,15 @@ impl ReplicaHandle {
         let last = tail.get_last_position();
         drop(tail);
         commands.iter().for_each(|(index, data)| visit(*index, data));
-        Some(TailSummary { replica: self.replica, configuration_index, last_index: last.index, last_term: last.term })
+        let is_stable = configuration_index == configuration.index && !configuration.is_joint();
+        let voter_count = is_stable.then_some(configuration.voters.len() as u32);
+        Some(TailSummary {
+            replica: self.replica,
+            configuration_index,
+            voter_count,
+            last_index: last.index,
+            last_term: last.term,
+        })
     }
 
     /// Runs `update` on the locked tail, and accounts for the change of its size.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use event_listener::Event;
-use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_coordinator::{CollectionRoutes, ViewSet};
 use raftsearch_index::IndexError;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_multiraft::{Member, ReplicaHandle};
 use raftsearch_shard::ShardReader;
 
@@ -46,8 +46,20 @@ impl LocalReplica {
     }
 }
 
-/// The local replicas of one collection, by shard.
-pub(crate) type LocalReplicas = Vec<Option<LocalReplica>>;
+/// The local replicas of one collection.
+#[derive(Default)]
+pub(crate) struct LocalReplicas {
+    pub by_shard: Vec<Option<LocalReplica>>,
+    /// The views that searches last used. A finished build replaces a view without a new log index, so this is
+    /// cleared regularly.
+    pub views: ArcSwap<ViewSet>,
+}
+
+impl LocalReplicas {
+    pub fn find_replica(&self, shard: ShardId) -> Option<&LocalReplica> {
+        self.by_shard.get(shard as usize)?.as_ref()
+    }
+}
 
 /// The state that lives as long as its collection.
 pub(crate) struct CollectionEntry {

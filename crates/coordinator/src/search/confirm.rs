@@ -21,7 +21,7 @@ const MAX_DOUBLINGS: u32 = 6;
 #[derive(Default)]
 struct Assignment {
     part_indexes: SmallVec<[usize; 2]>,
-    tally_indexes: Vec<usize>,
+    tally_indexes: SmallVec<[usize; 10]>,
 }
 
 /// The requests that confirm one page.
@@ -81,19 +81,20 @@ impl Search<'_> {
         if self.request.consistency != Consistency::Validated {
             return Vec::new();
         }
-        let mut checks = BTreeMap::<ShardId, Check>::new();
-        for entry in page {
-            let create_check = || Check { shard: entry.shard, position: entry.position, keys: SmallVec::new() };
-            checks.entry(entry.shard).or_insert_with(create_check).keys.push(entry.key.clone());
+        let create_tally = |shard, position| Tally::new(Check { shard, position, ids: SmallVec::new() });
+        let mut entries: Vec<_> = page.iter().collect();
+        entries.sort_unstable_by_key(|entry| entry.shard);
+        let mut tallies = Vec::with_capacity(page.len());
+        for entries in entries.chunk_by(|left, right| left.shard == right.shard) {
+            let tally = tallies.push_mut(create_tally(entries[0].shard, entries[0].position));
+            tally.check.ids.extend(entries.iter().map(|entry| entry.id.clone()));
         }
         // Even an empty answer must not come from a dropped collection.
         if let Some(part) = self.parts.first().filter(|_| page.is_empty()) {
-            checks.insert(
-                part.shards[0],
-                Check { shard: part.shards[0], position: part.positions[0], keys: SmallVec::new() },
-            );
+            tallies.push(create_tally(part.shards[0], part.positions[0]));
         }
-        checks.into_values().filter(|check| !self.current_shards.contains(&check.shard)).map(Tally::new).collect()
+        tallies.retain(|tally| !self.current_shards.contains(&tally.check.shard));
+        tallies
     }
 
     /// Discards the parts with a stale hit, and settles through the leader what the votes left open.
@@ -182,17 +183,18 @@ impl Confirmation<'_, '_> {
             }
         }
         for (tally_index, tally) in self.tallies.iter_mut().enumerate() {
-            let mut nodes = routes.get_group(tally.check.shard).get_placement().nodes.clone();
+            let placement = routes.get_group(tally.check.shard).get_placement();
             // Among equals the next higher id wins, which spreads the coordinators evenly over their peers.
-            nodes.sort_unstable_by_key(|&node| {
+            let get_rank = |node: NodeId| {
                 let is_new_call = node != coordinator.node_id && !assignments.contains_key(&node);
                 (!coordinator.is_responsive(node, now), is_new_call, node.wrapping_sub(coordinator.node_id))
-            });
-            nodes.truncate(nodes.len() / 2 + 1);
-            for &node in &nodes {
+            };
+            let mut nodes: SmallVec<[_; 4]> = placement.nodes.iter().map(|&node| (get_rank(node), node)).collect();
+            nodes.sort_unstable();
+            for &(_, node) in nodes.iter().take(nodes.len() / 2 + 1) {
                 assignments.entry(node).or_default().tally_indexes.push(tally_index);
+                tally.asked_nodes.push(node);
             }
-            tally.asked_nodes = nodes;
         }
         self.send_requests(assignments);
     }
@@ -223,13 +225,14 @@ impl Confirmation<'_, '_> {
         for (node, assignment) in assignments.into_iter().chain(local) {
             let fetches = assignment.part_indexes.iter().map(|&part_index| {
                 let entries = self.page.iter().filter(|entry| entry.part_index == part_index);
-                let rows = entries.map(|entry| (entry.shard, entry.view_index, entry.row)).collect();
+                let rows = entries.map(|entry| (entry.shard, entry.row)).collect();
                 Fetch { pin: parts[part_index].pin.clone(), rows }
             });
             let call = ConfirmCall {
                 collection: routes.first_group,
                 fetches: fetches.collect(),
                 include_vector: request.include_vector,
+                tenant: request.tenant.as_str().into(),
                 checks: assignment.tally_indexes.iter().map(|&index| self.tallies[index].check.clone()).collect(),
             };
             self.pending_calls.push((node, assignment));

@@ -1,21 +1,21 @@
 //! Combines the rankings into the requested page.
 
+use compact_str::CompactString;
 use raftsearch_index::RowAddress;
-use raftsearch_model::{Cursor, DocumentKey, Fusion, LogIndex, SearchRequest, ShardId};
+use raftsearch_model::{Cursor, Fusion, LogIndex, SearchRequest, ShardId};
 use raftsearch_runtime::HashMap;
 
 use super::Part;
-use super::ranking::{Ranked, Rankings};
+use super::ranking::{Ranked, Rankings, keep_best};
 
 /// A hit whose document is not fetched yet.
 pub(super) struct PageEntry {
     pub part_index: usize,
-    pub view_index: u32,
     pub row: RowAddress,
     pub shard: ShardId,
     /// The log index of the view that holds the hit.
     pub position: LogIndex,
-    pub key: DocumentKey,
+    pub id: CompactString,
     pub score: f64,
     pub keyword_score: Option<f64>,
     pub vector_score: Option<f64>,
@@ -24,15 +24,14 @@ pub(super) struct PageEntry {
 
 impl PageEntry {
     /// Returns the entry of `hit`, without the scores of the rankings and without a cursor.
-    pub fn new(parts: &[Part], hit: Ranked, request: &SearchRequest) -> Self {
+    pub fn new(parts: &[Part], hit: Ranked) -> Self {
         let Ranked { part_index, candidate, score } = hit;
         Self {
             part_index,
-            view_index: candidate.view,
             row: candidate.row,
             shard: parts[part_index].shards[candidate.view as usize],
             position: parts[part_index].positions[candidate.view as usize],
-            key: DocumentKey::new(request.tenant.as_str(), candidate.id.as_str()),
+            id: candidate.id.clone(),
             score,
             keyword_score: None,
             vector_score: None,
@@ -67,13 +66,13 @@ pub(super) fn select_page(parts: &[Part], rankings: &Rankings, request: &SearchR
             None => fused.push(Fused { ranked, keyword_score: None, vector_score: Some(hit.score) }),
         }
     }
-    fused.sort_by(|left, right| left.ranked.compare(&right.ranked));
+    keep_best(&mut fused, request.offset + request.limit, |left, right| left.ranked.compare(&right.ranked));
 
-    let page = fused.into_iter().skip(request.offset).take(request.limit);
+    let page = fused.into_iter().skip(request.offset);
     page.map(|Fused { ranked, keyword_score, vector_score }| PageEntry {
         keyword_score,
         vector_score,
-        ..PageEntry::new(parts, ranked, request)
+        ..PageEntry::new(parts, ranked)
     })
     .collect()
 }

@@ -45,7 +45,7 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
     let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
     let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit);
-    let mut rankings = Rankings { keyword: Vec::new(), vector: Vec::new() };
+    let mut rankings = Rankings { keyword: Vec::with_capacity(window), vector: Vec::with_capacity(window) };
     for (part_index, part) in parts.iter().enumerate() {
         let is_scored_globally = *get_provisional_statistics(part) == statistics;
         rankings.keyword.extend(part.candidates.keyword.iter().map(|found| {
@@ -61,13 +61,8 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
             score: candidate.score,
         }));
     }
-    for ranking in [&mut rankings.keyword, &mut rankings.vector] {
-        if ranking.len() > window {
-            ranking.select_nth_unstable_by(window, Ranked::compare);
-            ranking.truncate(window);
-        }
-        ranking.sort_unstable_by(Ranked::compare);
-    }
+    keep_best(&mut rankings.keyword, window, Ranked::compare);
+    keep_best(&mut rankings.vector, window, Ranked::compare);
     let last_index = window.wrapping_sub(1);
     let is_inexact = |&index: &usize| {
         !is_keyword_exact(&parts[index], &statistics, &bm25, rankings.keyword.get(last_index))
@@ -75,6 +70,15 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
     };
     let part_indexes: Vec<_> = (0..parts.len()).filter(is_inexact).collect();
     if part_indexes.is_empty() { Merge::Exact(rankings) } else { Merge::Inexact { part_indexes, statistics } }
+}
+
+/// Sorts `hits` and keeps the first `count`.
+pub(super) fn keep_best<T>(hits: &mut Vec<T>, count: usize, compare: impl Fn(&T, &T) -> Ordering) {
+    if hits.len() > count {
+        hits.select_nth_unstable_by(count, &compare);
+        hits.truncate(count);
+    }
+    hits.sort_unstable_by(compare);
 }
 
 /// Returns the statistics that the part's node scored with.

@@ -71,7 +71,7 @@ pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &
     page.map(|((sort_key, id), hit)| PageEntry {
         vector_score: vector_scores.get(id).copied(),
         cursor: Some(Cursor { sort_key: sort_key.to_vec(), id: id.to_owned() }),
-        ..PageEntry::new(parts, Ranked { score: 0.0, ..hit }, request)
+        ..PageEntry::new(parts, Ranked { score: 0.0, ..hit })
     })
     .collect()
 }

@@ -56,7 +56,7 @@ mod tests {
     use super::*;
 
     fn count_votes(votes: &[Vote]) -> Verdict {
-        let mut tally = Tally::new(Check { shard: 0, position: 5, keys: SmallVec::new() });
+        let mut tally = Tally::new(Check { shard: 0, position: 5, ids: SmallVec::new() });
         votes.iter().for_each(|&vote| tally.add_vote(vote));
         tally.verdict
     }

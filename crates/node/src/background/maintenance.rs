@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -34,7 +35,7 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
     let mut reports = Vec::new();
     for collection in snapshot.state.collections.values() {
         let Some(entry) = snapshot.entries.get(&collection.first_group) else { continue };
-        for ((group, placement), replica) in collection.iter_groups().zip(entry.replicas.load().iter()) {
+        for ((group, placement), replica) in collection.iter_groups().zip(entry.replicas.load().by_shard.iter()) {
             let Some(replica) = replica.as_ref().filter(|replica| replica.handle.is_leader()) else { continue };
             let configuration = replica.handle.get_configuration();
             if configuration.index > placement.configuration_index {
@@ -46,7 +47,7 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
     reports
 }
 
-/// Releases expired pins, and compacts the idle shards that this node leads. Replicas seal and merge by the log alone,
+/// Releases expired pins and cached views, and compacts the idle shards that this node leads. Replicas seal and merge by the log alone,
 /// so the decision that depends on time is made here and travels as an entry.
 pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
     let mut applied_indexes = HashMap::<GroupId, LogIndex>::default();
@@ -57,7 +58,9 @@ pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
         let previous_indexes = std::mem::take(&mut applied_indexes);
         let mut idle_handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {
-            for replica in entry.replicas.load().iter().flatten().filter(|replica| replica.handle.is_leader()) {
+            entry.replicas.load().views.store(Arc::default());
+            for replica in entry.replicas.load().by_shard.iter().flatten().filter(|replica| replica.handle.is_leader())
+            {
                 let (group, index) = (replica.handle.get_group(), replica.handle.get_applied_index());
                 applied_indexes.insert(group, index);
                 if previous_indexes.get(&group) == Some(&index) && replica.reader.get_view().needs_compaction() {

@@ -11,7 +11,7 @@ use raftsearch_model::NodeId;
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 use raftsearch_shard::ShardDescriptor;
 
-use crate::catalog::{CollectionEntry, LocalReplica, Snapshot};
+use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot};
 use crate::member::Member;
 
 pub(super) async fn follow_changes(member: &Member) -> Infallible {
@@ -170,5 +170,5 @@ fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collec
         follow_target(member, &handle, &placement.target);
         LocalReplica::new(handle)
     });
-    entry.replicas.store(Arc::new(replicas.collect()));
+    entry.replicas.store(Arc::new(LocalReplicas { by_shard: replicas.collect(), views: ArcSwap::default() }));
 }

@@ -12,7 +12,7 @@ impl Service {
     pub(super) async fn describe_replicas(&self, collection: u64, with_digest: bool) -> Result<Response, DroppedError> {
         let replicas = self.get_replicas(collection)?;
         let reports = (0..)
-            .zip(replicas.iter())
+            .zip(&replicas.by_shard)
             .filter_map(|(shard, replica)| Some(self.describe_replica(shard, replica.as_ref()?, with_digest)));
         Ok(Response::Describe(try_join_all(reports).await?))
     }

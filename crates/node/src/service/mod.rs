@@ -8,11 +8,11 @@ mod pins;
 mod purge;
 mod scheduler;
 mod search;
+mod views;
 
 use std::sync::Arc;
 
 use raftsearch_coordinator::protocol::{Request, Response};
-use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft};
 use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_shard::Stamper;
@@ -20,7 +20,7 @@ use raftsearch_shard::Stamper;
 use self::export::ExportTable;
 use self::pins::PinTable;
 use self::search::SearchQueues;
-use crate::catalog::{Catalog, LocalReplica, LocalReplicas};
+use crate::catalog::{Catalog, LocalReplicas};
 
 /// Where a request comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,8 +81,4 @@ impl Service {
             None => Ok(Arc::default()),
         }
     }
-}
-
-fn find_replica(replicas: &LocalReplicas, shard: ShardId) -> Option<&LocalReplica> {
-    replicas.get(shard as usize)?.as_ref()
 }

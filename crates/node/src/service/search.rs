@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use metrics::{Counter, counter};
+use raftsearch_coordinator::ViewSet;
 use raftsearch_coordinator::protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply};
-use raftsearch_index::{Candidates, IndexError, Query, SearchPlan, View};
+use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
 use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_runtime::{Instant, Pool, Runtime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::scheduler::{Scheduler, Slot};
-use super::{DroppedError, Origin, Service, find_replica};
+use super::views::{Omissions, take_views};
+use super::{DroppedError, Origin, Service};
 use crate::catalog::LocalReplicas;
-
-type Omissions = Vec<(ShardId, Omission)>;
 
 /// A search whose [`estimate_cost`] is higher, which is about 2 ms, leaves the workers that serve connections.
 const MAX_INLINE_COST: u64 = 8_000_000;
@@ -63,20 +63,20 @@ impl Service {
     ) -> Result<Response, DroppedError> {
         let replicas = self.get_replicas(call.collection)?;
         self.wait_for_indexes(&replicas, &call).await;
-        let (views, omissions, candidates) = match self.schedule_search(&replicas, &call, deadline).await {
-            Ok(found) => found,
-            Err(SearchError::Dropped) => return Err(DroppedError),
-            Err(SearchError::Overloaded) => {
-                self.search_queues.refusals.increment(1);
-                return Ok(Response::Overloaded);
-            }
-            Err(SearchError::Index(error)) => {
-                report_search_error(&replicas, &call, &error);
-                let omissions = call.shards.iter().map(|&shard| (shard, Omission::Unavailable));
-                (PinnedViews::default(), omissions.collect(), Candidates::default())
-            }
-        };
-        let positions = views.iter().map(|view| view.get_log_index()).collect();
+        let (views, omissions, Findings { positions, candidates }) =
+            match self.schedule_search(&replicas, &call, deadline).await {
+                Ok(found) => found,
+                Err(SearchError::Dropped) => return Err(DroppedError),
+                Err(SearchError::Overloaded) => {
+                    self.search_queues.refusals.increment(1);
+                    return Ok(Response::Overloaded);
+                }
+                Err(SearchError::Index(error)) => {
+                    report_search_error(&replicas, &call, &error);
+                    let omissions = call.shards.iter().map(|&shard| (shard, Omission::Unavailable));
+                    (PinnedViews::default(), omissions.collect(), Findings::default())
+                }
+            };
         let pin = match origin {
             Origin::Local => Pin::Local(views),
             Origin::Remote => self.pins.insert(views, self.runtime.now(), deadline),
@@ -90,7 +90,7 @@ impl Service {
         replicas: &LocalReplicas,
         call: &SearchCall,
         deadline: Instant,
-    ) -> Result<(PinnedViews, Omissions, Candidates), SearchError> {
+    ) -> Result<(PinnedViews, Omissions, Findings), SearchError> {
         let slot = self.acquire_slot(&self.search_queues.inline, call, deadline).await?;
         // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
         self.runtime.tasks.yield_to_io().await;
@@ -98,15 +98,15 @@ impl Service {
             Some(views) => (views, Vec::new()),
             None => take_views(replicas, call).map_err(|DroppedError| SearchError::Dropped)?,
         };
-        let mut candidates = run_search(&views, &call.query, MAX_INLINE_COST);
+        let mut findings = run_search(&views, call, &omissions, MAX_INLINE_COST);
         drop(slot);
-        if matches!(candidates, Ok(None)) {
+        if matches!(findings, Ok(None)) {
             let _slot = self.acquire_slot(&self.search_queues.offloaded, call, deadline).await?;
-            let (views, query) = (views.clone(), call.query.clone());
-            let job = self.runtime.run_blocking(Pool::Compute, move || run_search(&views, &query, u64::MAX));
-            candidates = job.await;
+            let (views, call, omissions) = (views.clone(), call.clone(), omissions.clone());
+            let job = self.runtime.run_blocking(Pool::Compute, move || run_search(&views, &call, &omissions, u64::MAX));
+            findings = job.await;
         }
-        Ok((views, omissions, candidates.map_err(SearchError::Index)?.unwrap_or_default()))
+        Ok((views, omissions, findings.map_err(SearchError::Index)?.unwrap_or_default()))
     }
 
     async fn acquire_slot<'a>(
@@ -123,7 +123,7 @@ impl Service {
     async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {
         let wait = async {
             for &(shard, index) in &call.minimum_indexes {
-                if let Some(replica) = find_replica(replicas, shard).filter(|replica| replica.is_ready()) {
+                if let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.is_ready()) {
                     // A replica that closes meanwhile is left out when the views are taken.
                     replica.handle.wait_until_applied(index).await.ok();
                 }
@@ -133,40 +133,29 @@ impl Service {
     }
 }
 
-/// Returns the current view of each shard that can be searched, and why the others cannot.
-fn take_views(replicas: &LocalReplicas, call: &SearchCall) -> Result<(PinnedViews, Omissions), DroppedError> {
-    let mut views = Vec::with_capacity(call.shards.len());
-    let mut omissions = Vec::new();
-    for &shard in call.shards.iter() {
-        let Some(replica) = find_replica(replicas, shard).filter(|replica| replica.is_ready()) else {
-            omissions.push((shard, Omission::Unavailable));
-            continue;
-        };
-        let view = replica.reader.get_view();
-        if replica.reader.is_dropped() {
-            return Err(DroppedError);
-        }
-        if view.get_log_index() < get_minimum_index(call, shard) {
-            omissions.push((shard, Omission::Lagging));
-        } else if call.requires_quorum && !replica.handle.has_quorum_contact() {
-            omissions.push((shard, Omission::Unavailable));
-        } else {
-            views.push(view);
-        }
-    }
-    Ok((views.into(), omissions))
-}
-
-fn get_minimum_index(call: &SearchCall, shard: ShardId) -> LogIndex {
-    let found = call.minimum_indexes.binary_search_by_key(&shard, |&(shard, _)| shard);
-    found.map_or(0, |index| call.minimum_indexes[index].1)
+/// What a node found in the shards that it did not omit.
+#[derive(Default)]
+struct Findings {
+    positions: Vec<LogIndex>,
+    candidates: Candidates,
 }
 
 /// Returns `None` without searching if the search would cost more than `max_cost`.
-fn run_search(views: &PinnedViews, query: &Query, max_cost: u64) -> Result<Option<Candidates>, IndexError> {
-    let views: Vec<&View> = views.iter().map(AsRef::as_ref).collect();
-    let plan = SearchPlan::new(&views, query)?;
-    (estimate_cost(query, plan.get_row_count()) <= max_cost).then(|| plan.execute()).transpose()
+fn run_search(
+    views: &ViewSet,
+    call: &SearchCall,
+    omissions: &Omissions,
+    max_cost: u64,
+) -> Result<Option<Findings>, IndexError> {
+    let is_searched = |shard: &&ShardId| omissions.binary_search_by_key(shard, |(shard, _)| shard).is_err();
+    let mut columns = (Vec::with_capacity(call.shards.len()), Vec::with_capacity(call.shards.len()));
+    columns.extend(call.shards.iter().filter(is_searched).filter_map(|&shard| views.get_view(shard)));
+    let (positions, views) = columns;
+    let plan = SearchPlan::new(&views, &call.query)?;
+    if estimate_cost(&call.query, plan.get_row_count()) > max_cost {
+        return Ok(None);
+    }
+    Ok(Some(Findings { positions, candidates: plan.execute()? }))
 }
 
 /// Returns the work of a search of `row_count` rows, in units of one quantized vector.
@@ -199,7 +188,7 @@ fn estimate_cost(query: &Query, row_count: u64) -> u64 {
 /// Finds the replicas that made a search fail, by searching each alone.
 fn report_search_error(replicas: &LocalReplicas, call: &SearchCall, error: &IndexError) {
     tracing::error!("a search failed: {error}");
-    for replica in call.shards.iter().filter_map(|&shard| find_replica(replicas, shard)) {
+    for replica in call.shards.iter().filter_map(|&shard| replicas.find_replica(shard)) {
         let view = replica.reader.get_view();
         if let Err(error) = SearchPlan::new(&[&view], &call.query).and_then(SearchPlan::execute) {
             replica.report_error(&error);
