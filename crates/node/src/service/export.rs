@@ -10,7 +10,7 @@ use raftsearch_index::{RowAddress, View};
 use raftsearch_model::{ShardId, get_epoch};
 use raftsearch_runtime::{Instant, Pool};
 
-use super::{DroppedError, Service, find_replica};
+use super::{DroppedError, Service};
 
 /// An export whose next page is not requested within this time ends.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -40,7 +40,7 @@ impl ExportTable {
 impl Service {
     pub(super) async fn export_page(&self, call: ExportCall) -> Result<Response, DroppedError> {
         let replicas = self.get_replicas(call.collection)?;
-        let (replica, owner) = (find_replica(&replicas, call.shard), (call.collection, call.shard));
+        let (replica, owner) = (replicas.find_replica(call.shard), (call.collection, call.shard));
         let source = match call.start {
             ExportStart::New { .. } if self.exports.0.lock().len() >= MAX_EXPORTS => return Ok(Response::Overloaded),
             ExportStart::New { minimum_index } => {
