@@ -11,10 +11,10 @@ use smallvec::SmallVec;
 
 use super::bounds::{ImpactTable, Threshold};
 use super::lists::{TermLists, Unit};
+use super::scanner::{BoundedRow, Scanner, ScoredList};
 use super::scope::Scopes;
 use super::{Bm25, Candidate, KeywordCandidate};
 use crate::bitmap::get_bit;
-use crate::posting::{MAX_PARTITION_ROWS, Posting, find_posting};
 
 /// More rows than this plus a multiple of the limit are scored exactly before the search continues.
 const MAX_PENDING_ROWS: usize = 4096;
@@ -22,22 +22,8 @@ const MAX_PENDING_ROWS: usize = 4096;
 /// The least number of rows that are scored exactly together.
 const MIN_BATCH_ROWS: usize = 256;
 
-type Accumulators = [f32; MAX_PARTITION_ROWS as usize];
-
 thread_local! {
-    /// The sum of each row's bounds. Every element is 0 between two units.
-    static ACCUMULATORS: Cell<Option<Box<Accumulators>>> = const { Cell::new(None) };
-}
-
-/// One term of the unit that is being scored.
-struct ScoredList<'a> {
-    postings: &'a [Posting],
-    bitmap: &'a [[u8; 8]],
-    idf: f32,
-    /// The upper bound of the term's score.
-    bound: f32,
-    /// The sum of the bounds of this and all earlier lists.
-    cumulative_bound: f32,
+    static SCANNER: Cell<Option<Box<Scanner>>> = const { Cell::new(None) };
 }
 
 /// A row that may be among the best.
@@ -86,16 +72,16 @@ pub(super) fn rank_documents(
         candidates: Vec::new(),
     };
     ranker.seed_threshold();
-    let mut accumulators = ACCUMULATORS.take().unwrap_or_else(bytemuck::zeroed_box);
+    let mut scanner = SCANNER.take().unwrap_or_else(bytemuck::zeroed_box);
     let mut scored_lists = Vec::new();
     for (unit_index, unit) in (0..).zip(&lists.units) {
-        ranker.scan_unit(unit_index, unit, &mut scored_lists, &mut accumulators);
+        ranker.scan_unit(unit_index, unit, &mut scored_lists, &mut scanner);
         let is_last = unit_index as usize + 1 == lists.units.len();
         if is_last || ranker.pending_rows.len() > MAX_PENDING_ROWS.saturating_add(limit.saturating_mul(4)) {
             ranker.score_pending_rows()?;
         }
     }
-    ACCUMULATORS.set(Some(accumulators));
+    SCANNER.set(Some(scanner));
     Ok(ranker.candidates)
 }
 
@@ -130,40 +116,14 @@ impl<'a> Ranker<'a> {
 
     /// Adds the rows of `unit` whose upper bounds reach the threshold to the pending rows.
     #[inline(always)]
-    fn scan_unit(
-        &mut self,
-        unit_index: u32,
-        unit: &Unit<'_>,
-        lists: &mut Vec<ScoredList<'a>>,
-        accumulators: &mut Accumulators,
-    ) {
+    fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &mut Vec<ScoredList<'a>>, scanner: &mut Scanner) {
         self.sort_lists(unit, lists);
-        // A row that occurs only in the optional lists cannot reach the threshold.
-        let (optional, essential) =
-            lists.split_at(lists.partition_point(|list| list.cumulative_bound < self.threshold.value));
-        let optional_bound = optional.last().map_or(0.0, |list| list.cumulative_bound);
         let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
-        let Some((first, others)) = essential.split_first() else { return };
-
-        // The first list tends to be the longest. It is read once, and the other lists are summed into its rows.
-        for list in others {
-            for posting in list.postings {
-                accumulators[posting.get_row() as usize] += list.idf * self.impacts.get_upper_bound(posting);
-            }
-        }
-        for posting in first.postings {
-            let mut bound = first.idf * self.impacts.get_upper_bound(posting);
-            if !others.is_empty() {
-                bound += std::mem::take(&mut accumulators[posting.get_row() as usize]);
-            }
-            if bound + optional_bound >= self.threshold.value {
-                self.consider_row(unit_index, unit, mask, optional, posting, bound);
-            }
-        }
-        for posting in others.iter().flat_map(|list| list.postings) {
-            let bound = std::mem::take(&mut accumulators[posting.get_row() as usize]);
-            if bound + optional_bound >= self.threshold.value {
-                self.consider_row(unit_index, unit, mask, optional, posting, bound);
+        for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, self.threshold.value) {
+            let row = posting.get_row();
+            if bound >= self.threshold.value && self.scopes.matches_filter(unit.scope, unit.first_row + row) {
+                self.pending_rows.push(PendingRow { upper_bound: bound, unit: unit_index, row });
+                self.threshold.add_document(bound * self.impacts.get_lower_ratio(&posting));
             }
         }
     }
@@ -190,36 +150,6 @@ impl<'a> Ranker<'a> {
         for list in lists {
             sum += list.bound;
             list.cumulative_bound = sum;
-        }
-    }
-
-    /// Completes the `bound` of the row of `posting` with the `optional` lists, and keeps the row if it may be among
-    /// the best.
-    #[inline(always)]
-    fn consider_row(
-        &mut self,
-        unit_index: u32,
-        unit: &Unit<'_>,
-        mask: Option<&[u64]>,
-        optional: &[ScoredList<'_>],
-        posting: &Posting,
-        mut bound: f32,
-    ) {
-        let row = posting.get_row();
-        if mask.is_some_and(|mask| !get_bit(mask, row)) {
-            return;
-        }
-        for list in optional.iter().rev() {
-            if bound + list.cumulative_bound < self.threshold.value {
-                return;
-            }
-            if let Some(posting) = find_posting(list.postings, list.bitmap, row) {
-                bound += list.idf * self.impacts.get_upper_bound(posting);
-            }
-        }
-        if bound >= self.threshold.value && self.scopes.matches_filter(unit.scope, unit.first_row + row) {
-            self.pending_rows.push(PendingRow { upper_bound: bound, unit: unit_index, row });
-            self.threshold.add_document(bound * self.impacts.get_lower_ratio(posting));
         }
     }
 

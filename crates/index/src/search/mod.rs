@@ -7,6 +7,7 @@ mod keyword;
 mod lists;
 mod nearest;
 mod query;
+mod scanner;
 mod scope;
 
 use std::sync::LazyLock;
