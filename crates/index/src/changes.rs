@@ -22,6 +22,9 @@ use crate::chunked_array::ChunkedArray;
 /// The bitmaps of patched rows, one for each bit of a folded [`ParsedRow::get_signature`].
 const SIGNATURE_BITS: usize = 32;
 
+/// The most of them that a search reads. Three bits identify a value, and more would cost more than they save.
+const MAX_FILTER_BITMAPS: usize = 3;
+
 /// The deleted rows of a partition.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DeletionTotals {
@@ -186,10 +189,8 @@ impl Changes {
     /// Rows may remain because of patches after the caller's view.
     #[inline(always)]
     pub fn retain_patched_rows(&self, first_row: u32, signature: u64, mask: &mut [u64]) {
-        /// Three bits identify a value, and further bitmaps would cost more than they save.
-        const MAX_BITMAPS: usize = 3;
         for bitmap in
-            [&*self.patched_rows].into_iter().chain(self.iterate_signature_bitmaps(signature).take(MAX_BITMAPS))
+            [&*self.patched_rows].into_iter().chain(self.iterate_signature_bitmaps(signature).take(MAX_FILTER_BITMAPS))
         {
             let mut remaining = 0;
             visit_words(bitmap, first_row, mask, |word, rows| {
@@ -213,6 +214,18 @@ impl Changes {
     #[inline]
     pub fn prefetch_patches(&self, row: u32) {
         prefetch(self.patched_rows.as_ptr().wrapping_add(row as usize / 64));
+    }
+
+    /// Starts loading what [`Changes::retain_patched_rows`] reads first. It reads what
+    /// [`Changes::prefetch_patches`] loads.
+    #[inline]
+    pub fn prefetch_signatures(&self, rows: &Range<u32>, signature: u64) {
+        let word_index = rows.start as usize / 64;
+        if rows.len() > 32 || self.patched_rows[word_index].load(Relaxed) >> (rows.start % 64) << (63 - rows.len()) != 0
+        {
+            let bitmaps = self.iterate_signature_bitmaps(signature).take(MAX_FILTER_BITMAPS);
+            bitmaps.for_each(|bitmap| prefetch(&bitmap[word_index]));
+        }
     }
 
     /// Calls `restore(row)` for each deletion in `partition` after the first `deletion_count` of the log. Returns the

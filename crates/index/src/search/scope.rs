@@ -203,6 +203,9 @@ impl<'a> Scopes<'a> {
             if let TenantRows::Segment(segment, _) = scope.tenant_rows {
                 segment.columns.prefetch_columns(&filter, &scope.rows);
             }
+            if scope.snapshot.counts.patches > 0 {
+                scope.snapshot.get_changes().prefetch_signatures(&scope.rows, filter.get_required_signature());
+            }
         }
         for scope in &mut self.scopes {
             let word_count = scope.get_word_count();
