@@ -228,8 +228,8 @@ impl ReplicaHandle {
         }
         let reservation = self.shared.queued_proposals.reserve(data.len()).ok_or(ProposeError::Overloaded)?;
         let (sender, receiver) = oneshot::channel();
-        let command = Command::Propose(self.group, Proposal { data, sender, _reservation: reservation });
-        self.shared.commands.send(command).map_err(|_| ProposeError::NotLeader { hint: None })?;
+        let proposal = Proposal { group: self.group, data, sender, _reservation: reservation };
+        self.shared.proposals.send(proposal).map_err(|_| ProposeError::NotLeader { hint: None })?;
         Ok(receiver)
     }
 

@@ -109,10 +109,10 @@ impl LogWriter {
         })
     }
 
-    /// Starts the next batch, unless it is empty or another is in flight.
-    pub fn flush(&mut self) {
+    /// Starts the next batch, unless it is empty or another is in flight. Returns whether it did.
+    pub fn flush(&mut self) -> bool {
         if self.append.is_some() || self.owners.is_empty() {
-            return;
+            return false;
         }
         let first_attempt = self.log.append(std::mem::take(&mut self.batch));
         let (runtime, log) = (self.runtime.clone(), self.log.clone());
@@ -129,6 +129,7 @@ impl LogWriter {
             }
         });
         self.append = Some(Append { owners: std::mem::take(&mut self.owners), tick_count: 0, locations });
+        true
     }
 
     /// Waits for the batch in flight, and returns its records. Dropping the future loses nothing.

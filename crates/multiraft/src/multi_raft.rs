@@ -14,7 +14,7 @@ use raftsearch_transport::{PeerEvent, Transport};
 use raftsearch_wal::WalConfig;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::driver::{Command, Driver};
+use crate::driver::{Command, Driver, Inbox};
 use crate::replay::replay_records;
 use crate::shared::{ByteBudget, Registry, Shared};
 use crate::snapshot::register_snapshot_service;
@@ -82,7 +82,9 @@ impl Startup {
     pub async fn finish(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
         let (recovery, records) = self.recovery.finish().await?;
         let restored = replay_records(records)?;
-        let (commands, inbox) = mpsc::unbounded_channel();
+        let (commands, command_receiver) = mpsc::unbounded_channel();
+        let (proposals, proposal_receiver) = mpsc::unbounded_channel();
+        let inbox = Inbox { commands: command_receiver, proposals: proposal_receiver };
         let shared = Arc::new(Shared {
             runtime: self.runtime,
             tuning: self.tuning,
@@ -91,6 +93,7 @@ impl Startup {
             directory: recovery.get_directory().to_owned(),
             factory,
             commands,
+            proposals,
             queued_proposals: ByteBudget::new(MAX_QUEUED_BYTES),
             unapplied_bytes: AtomicU64::new(0),
             subscribers: Subscribers::default(),

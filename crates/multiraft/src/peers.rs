@@ -39,8 +39,8 @@ pub(crate) struct Peers {
     recovery: Recovery,
     peers: HashMap<NodeId, Peer>,
     outboxes: HashMap<NodeId, Outbox>,
-    /// The frames that the next flush sends. It may contain duplicates.
-    pending_frames: Vec<(NodeId, Lane)>,
+    /// For each lane, the peers whose frame the next flush sends. It may contain duplicates.
+    pending_frames: [Vec<NodeId>; 2],
     tick: u64,
     timeouts: Timeouts,
     /// What this node reports about itself.
@@ -56,7 +56,7 @@ impl Peers {
             recovery,
             peers: HashMap::default(),
             outboxes: HashMap::default(),
-            pending_frames: Vec::new(),
+            pending_frames: Default::default(),
             tick: 0,
             timeouts: Timeouts::new(tuning),
             own_health: NodeHealth::default(),
@@ -178,17 +178,21 @@ impl Peers {
         envelope.encode_into(outbox.open_frame(Lane::Control));
     }
 
-    /// Sends the pending frames.
-    pub fn flush(&mut self) {
-        while let Some((node, lane)) = self.pending_frames.pop() {
+    pub fn has_pending_frames(&self, lane: Lane) -> bool {
+        !self.pending_frames[get_lane_index(lane)].is_empty()
+    }
+
+    /// Sends the pending frames of `lane`.
+    pub fn flush(&mut self, lane: Lane) {
+        while let Some(node) = self.pending_frames[get_lane_index(lane)].pop() {
             self.send_frame(node, lane);
         }
     }
 
     fn open_frame(&mut self, node: NodeId, lane: Lane) -> &mut Vec<u8> {
         let outbox = self.outboxes.entry(node).or_default();
-        if !std::mem::replace(&mut outbox.is_pending[usize::from(lane == Lane::Control)], true) {
-            self.pending_frames.push((node, lane));
+        if !std::mem::replace(&mut outbox.is_pending[get_lane_index(lane)], true) {
+            self.pending_frames[get_lane_index(lane)].push(node);
         }
         outbox.open_frame(lane)
     }
@@ -198,7 +202,7 @@ impl Peers {
         let is_idle =
             self.peers.len() > MAX_PEERS_WITHOUT_IDLING && self.tick >= outbox.last_control_tick + IDLE_INTERVAL_TICKS;
         outbox.is_idle = is_idle;
-        outbox.is_pending[usize::from(lane == Lane::Control)] = false;
+        outbox.is_pending[get_lane_index(lane)] = false;
         let frame = outbox.get_frame(lane);
         if !frame.is_empty()
             && let Some(watermark) = self.recovery.create_watermark(node)
@@ -213,6 +217,10 @@ impl Peers {
         frame.clear();
         frame.shrink_to(2 * FRAME_FLUSH_BYTES);
     }
+}
+
+fn get_lane_index(lane: Lane) -> usize {
+    usize::from(lane == Lane::Control)
 }
 
 impl Outbox {

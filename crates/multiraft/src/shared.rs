@@ -9,7 +9,7 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::{HashMap, HashSet, Runtime};
 use tokio::sync::mpsc;
 
-use crate::driver::Command;
+use crate::driver::{Command, Proposal};
 use crate::subscription::Subscribers;
 use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
 
@@ -28,6 +28,7 @@ pub(crate) struct Shared {
     pub factory: Arc<dyn StateMachineFactory>,
     /// The driver's inbox. Proposals and frames hold a [`Reservation`] while they are in it.
     pub commands: mpsc::UnboundedSender<Command>,
+    pub proposals: mpsc::UnboundedSender<Proposal>,
     pub queued_proposals: Arc<ByteBudget>,
     /// The sum of all tails' sizes.
     pub unapplied_bytes: AtomicU64,

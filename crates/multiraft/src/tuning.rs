@@ -20,6 +20,8 @@ pub struct Tuning {
     pub slow_disk_penalty: Duration,
     /// The longest time that a shutdown waits for leadership transfers.
     pub shutdown_timeout: Duration,
+    /// The longest time for which a node with a contended CPU collects writes into one batch. Zero turns this off.
+    pub max_batch_interval: Duration,
     /// The size of one WAL segment file.
     pub wal_segment_bytes: u32,
     /// A group is checkpointed once this many WAL bytes follow its oldest entry that no checkpoint covers. This bounds
@@ -57,6 +59,7 @@ impl Default for Tuning {
             slow_disk_timeout: Duration::from_millis(1000),
             slow_disk_penalty: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(2),
+            max_batch_interval: Duration::from_millis(3),
             wal_segment_bytes: 32 << 20,
             checkpoint_wal_bytes: 192 << 20,
             retained_wal_bytes: 256 << 20,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::log::LogEntry;
 use crate::record::StoredCheckpoint;
@@ -16,7 +16,14 @@ use crate::{Configuration, ForcedRecoveryError, GroupId, Member, ReadError, Repl
 pub(crate) type ReadSender = oneshot::Sender<Result<LogIndex, ReadError>>;
 pub(crate) type ForcedRecoverySender = oneshot::Sender<Result<LogIndex, ForcedRecoveryError>>;
 
+/// Proposals have a queue of their own, so that they need not wake the driver during a round.
+pub(crate) struct Inbox {
+    pub commands: mpsc::UnboundedReceiver<Command>,
+    pub proposals: mpsc::UnboundedReceiver<Proposal>,
+}
+
 pub(crate) struct Proposal {
+    pub group: GroupId,
     pub data: Bytes,
     pub sender: ProposalSender,
     pub _reservation: Reservation,
@@ -33,7 +40,6 @@ pub(crate) struct WalRead {
 }
 
 pub(crate) enum Command {
-    Propose(GroupId, Proposal),
     ReadIndex(GroupId, ReadSender),
     ReceiveFrame {
         node: NodeId,

@@ -74,7 +74,7 @@ impl Driver {
         let orphan_ids: Vec<GroupId> =
             parse_ids(group_names).chain(destroyed_ids).filter(|id| !self.groups.contains_key(id)).collect();
         orphan_ids.into_iter().for_each(|id| self.remove_files(id));
-        self.finish_iteration();
+        self.finish_iteration(false);
         Ok(())
     }
 

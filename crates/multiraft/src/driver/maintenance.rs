@@ -42,6 +42,7 @@ struct Gauges {
     halted_replicas: metrics::Gauge,
     unapplied_bytes: metrics::Gauge,
     is_disk_slow: metrics::Gauge,
+    batch_interval: metrics::Gauge,
 }
 
 impl Maintenance {
@@ -53,6 +54,7 @@ impl Maintenance {
             halted_replicas: metrics::gauge!("raftsearch_raft_halted_replicas"),
             unapplied_bytes: metrics::gauge!("raftsearch_raft_unapplied_bytes"),
             is_disk_slow: metrics::gauge!("raftsearch_raft_slow_disk"),
+            batch_interval: metrics::gauge!("raftsearch_raft_batch_interval_seconds"),
         };
         Self {
             is_requested: false,
@@ -84,6 +86,7 @@ impl Driver {
         let last_batch = self.context.writer.get_last_batch();
         if std::mem::replace(&mut self.maintenance.observed_batch, last_batch) != last_batch {
             self.maintenance.write_tick = self.context.tick;
+            self.pacing.sample_worker_delay(&self.context.shared.runtime);
         }
         let is_idle = self.context.tick > self.maintenance.write_tick + QUIESCENCE_DELAY_TICKS;
         let interval = if is_idle { IDLE_MAINTENANCE_TICKS } else { MAINTENANCE_TICKS };
@@ -117,6 +120,7 @@ impl Driver {
             |predicate: fn(&Group) -> bool| self.groups.values().filter(|group| predicate(group)).count() as f64;
         let gauges = &self.maintenance.gauges;
         gauges.replicas.set(self.groups.len() as f64);
+        gauges.batch_interval.set(self.pacing.get_interval());
         gauges.leaders.set(count_groups(Group::is_leader));
         gauges.leaderless_replicas.set(count_groups(|group| group.handle.get_leader().is_none()));
         gauges.halted_replicas.set(count_groups(|group| group.handle.is_halted()));

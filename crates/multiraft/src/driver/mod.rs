@@ -5,6 +5,7 @@ mod fetches;
 mod forced_recovery;
 mod lifecycle;
 mod maintenance;
+mod pacing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,14 +13,16 @@ use std::sync::Arc;
 use raftsearch_model::NodeId;
 use raftsearch_recovery::Recovery;
 use raftsearch_runtime::{HashMap, Instant};
+use raftsearch_transport::Lane;
 use raftsearch_wal::RecordLocation;
 use tokio::sync::{mpsc, oneshot};
 
 use self::command::ForcedRecoverySender;
-pub(crate) use self::command::{Command, Proposal, ReadSender, WalRead};
+pub(crate) use self::command::{Command, Inbox, Proposal, ReadSender, WalRead};
 use self::fetches::Fetches;
 use self::lifecycle::Tombstones;
 use self::maintenance::Maintenance;
+use self::pacing::Pacing;
 use crate::group::{Action, Context, Group, GroupMetrics};
 use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
@@ -49,6 +52,7 @@ pub(crate) struct Driver {
     fetches: Fetches,
     forced_recoveries: BTreeMap<GroupId, (u64, ForcedRecoverySender)>,
     maintenance: Maintenance,
+    pacing: Pacing,
     next_tick_time: Instant,
     shutdown: Option<Shutdown>,
 }
@@ -84,14 +88,15 @@ impl Driver {
             fetches: Fetches::new(&shared, recovery.get_transport().clone()),
             forced_recoveries: BTreeMap::new(),
             maintenance: Maintenance::new(),
+            pacing: Pacing::new(tuning.max_batch_interval),
             next_tick_time: now,
             shutdown: None,
         }
     }
 
-    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Command>) {
+    pub async fn run(mut self, mut inbox: Inbox) {
         let clock = self.context.shared.runtime.clock.clone();
-        let mut commands = Vec::new();
+        let (mut commands, mut proposals) = (Vec::new(), Vec::new());
         let mut wake_time = self.get_wake_time();
         let mut timer = clock.sleep_until(wake_time);
         while !self.may_stop() {
@@ -100,21 +105,25 @@ impl Driver {
             tokio::select! {
                 biased;
                 records = self.context.writer.wait_until_appended() => durable_records = Some(records),
-                _ = inbox.recv_many(&mut commands, MAX_COMMANDS_PER_ITERATION) => {}
+                _ = inbox.commands.recv_many(&mut commands, MAX_COMMANDS_PER_ITERATION) => {}
+                _ = inbox.proposals.recv_many(&mut proposals, MAX_COMMANDS_PER_ITERATION),
+                    if self.pacing.get_round_end().is_none() => {}
                 () = &mut timer => has_timer_fired = true,
             }
             self.context.now = clock.now();
+            self.pacing.end_round_if_due(self.context.now);
+            let has_synced = durable_records.is_some();
             for (owner, location) in durable_records.into_iter().flatten() {
                 self.handle_durable_record(owner, location);
             }
-            while commands.len() < MAX_COMMANDS_PER_ITERATION
-                && let Ok(command) = inbox.try_recv()
-            {
-                commands.push(command);
-            }
+            receive_available(&mut inbox.commands, &mut commands);
             commands.drain(..).for_each(|command| self.handle_command(command));
+            if self.pacing.get_round_end().is_none() {
+                receive_available(&mut inbox.proposals, &mut proposals);
+            }
+            proposals.drain(..).for_each(|proposal| self.handle_proposal(proposal));
             self.run_timers();
-            self.finish_iteration();
+            self.finish_iteration(has_synced);
             if has_timer_fired || self.get_wake_time() != wake_time {
                 wake_time = self.get_wake_time();
                 timer = clock.sleep_until(wake_time);
@@ -125,7 +134,8 @@ impl Driver {
     }
 
     fn get_wake_time(&self) -> Instant {
-        self.context.next_campaign_time.map_or(self.next_tick_time, |time| time.min(self.next_tick_time))
+        let optional_times = self.context.next_campaign_time.into_iter().chain(self.pacing.get_round_end());
+        optional_times.fold(self.next_tick_time, Instant::min)
     }
 
     fn may_stop(&self) -> bool {
@@ -165,15 +175,18 @@ impl Driver {
         }
     }
 
+    fn handle_proposal(&mut self, proposal: Proposal) {
+        match self.groups.get_mut(&proposal.group) {
+            Some(group) => {
+                group.enqueue_proposal(proposal);
+                queue_group(&mut self.queued_groups, group);
+            }
+            None => drop(proposal.sender.send(Err(ProposeError::NotLeader { hint: None }))),
+        }
+    }
+
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Propose(id, proposal) => match self.groups.get_mut(&id) {
-                Some(group) => {
-                    group.enqueue_proposal(proposal);
-                    queue_group(&mut self.queued_groups, group);
-                }
-                None => drop(proposal.sender.send(Err(ProposeError::NotLeader { hint: None }))),
-            },
             Command::ReadIndex(id, sender) => self.update_group(id, |group, _| {
                 group.enqueue_read(sender);
                 true
@@ -254,11 +267,9 @@ impl Driver {
 
     fn receive_message(&mut self, sender: Member, envelope: Envelope) {
         match (self.groups.get_mut(&envelope.group), &envelope.body) {
-            (Some(group), Body::RemovalInquiry) => {
-                if group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica) {
-                    queue_group(&mut self.queued_groups, group);
-                }
-            }
+            (Some(_), Body::RemovalInquiry) => self.update_group(envelope.group, |group, context| {
+                group.answer_removal_inquiry(context, sender.node, sender.replica)
+            }),
             (Some(group), _) if group.is_superseded_replica(sender.replica) => {
                 group.announce_removal(&mut self.context, sender.node, sender.replica);
             }
@@ -288,7 +299,7 @@ impl Driver {
     }
 
     /// Processes the queued groups, then starts the WAL batch, sends the frames and publishes the changes.
-    pub fn finish_iteration(&mut self) {
+    pub fn finish_iteration(&mut self, has_synced: bool) {
         if std::mem::take(&mut self.maintenance.is_requested) {
             self.maintain_logs();
         }
@@ -307,9 +318,24 @@ impl Driver {
             }
         }
         self.start_fetches();
-        self.context.writer.flush();
-        self.context.peers.flush();
+        self.flush_output(has_synced);
         self.publish_changes();
+    }
+
+    /// In a round, the replication frames leave when its batch is durable, so that they include the acknowledgements.
+    fn flush_output(&mut self, has_synced: bool) {
+        let Context { writer, peers, now, .. } = &mut self.context;
+        let mut may_replicate = has_synced;
+        if self.pacing.get_round_end().is_none() {
+            let has_started_batch = writer.flush();
+            let has_started_round =
+                (has_started_batch || peers.has_pending_frames(Lane::Replication)) && self.pacing.start_round(*now);
+            may_replicate |= !(has_started_batch && has_started_round);
+        }
+        peers.flush(Lane::Control);
+        if may_replicate {
+            peers.flush(Lane::Replication);
+        }
     }
 
     fn run_action(&mut self, id: GroupId, action: Action) {
@@ -339,6 +365,11 @@ impl Driver {
             self.context.changed_groups.clear();
         }
     }
+}
+
+fn receive_available<T>(receiver: &mut mpsc::UnboundedReceiver<T>, items: &mut Vec<T>) {
+    let free_count = MAX_COMMANDS_PER_ITERATION - items.len();
+    items.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(free_count));
 }
 
 fn queue_group(queued_groups: &mut Vec<GroupId>, group: &mut Group) {
