@@ -16,7 +16,7 @@ use crate::record::StoredCheckpoint;
 use crate::shared::{GROUPS_DIRECTORY, Shared};
 use crate::snapshot::move_received_files;
 use crate::wire::Position;
-use crate::{Configuration, Pressure, ReplicaHandle, StateMachine};
+use crate::{Configuration, GroupId, Pressure, ReplicaHandle, StateMachine};
 
 /// A batch up to this size is applied on the shared workers, which saves two thread hand-offs.
 const MAX_INLINE_BATCH_BYTES: u64 = 32 << 10;
@@ -71,6 +71,11 @@ impl Applier {
         self.handle.is_closed() || self.handle.is_damaged()
     }
 
+    /// Returns whether no request waits for this replica, so that its work should yield to searches.
+    fn is_catching_up(&self) -> bool {
+        !self.handle.is_ready() && !self.handle.is_leader() && self.handle.get_group() != GroupId::METADATA
+    }
+
     async fn run(&mut self, checkpoint: Arc<StoredCheckpoint>) -> anyhow::Result<()> {
         let Some(mut machine) = self.open(checkpoint).await? else { return Ok(()) };
         while !self.must_stop() {
@@ -109,7 +114,8 @@ impl Applier {
     async fn open(&mut self, checkpoint: Arc<StoredCheckpoint>) -> anyhow::Result<Option<Machine>> {
         while !self.must_stop() {
             let (handle, opened) = (self.handle.clone(), checkpoint.clone());
-            match self.shared.runtime.run_blocking(Pool::Disk, move || open_state_machine(&handle, &opened)).await {
+            let pool = if checkpoint.state.is_some() && self.is_catching_up() { Pool::Background } else { Pool::Disk };
+            match self.shared.runtime.run_blocking(pool, move || open_state_machine(&handle, &opened)).await {
                 Ok(machine) => {
                     self.handle.reader.get_or_init(|| machine.get_reader());
                     if checkpoint.state.is_some() {
@@ -136,10 +142,7 @@ impl Applier {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
             }
         }
-        // A learner's catch-up must not compete with searches. Nothing waits for it, unlike for a restarted voter.
-        let is_background =
-            !self.handle.is_ready() && !self.handle.configuration.load().is_voter(self.handle.get_replica_id());
-        let pool = if is_background { Pool::Background } else { Pool::Compute };
+        let pool = if self.is_catching_up() { Pool::Background } else { Pool::Compute };
         let outputs;
         if entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES {
             outputs = apply_entries(&mut machine, first_index, &entries);

@@ -67,7 +67,7 @@ pub trait StateMachine: Send {
     fn get_reader(&self) -> Reader;
 }
 
-/// Opens the state machines of all groups. Both methods run on `Pool::Disk` and may block.
+/// Opens the state machines of all groups. Both methods run in blocking jobs.
 pub trait StateMachineFactory: Send + Sync {
     /// Opens a state machine at `checkpoint`, or an empty one. `publish` follows at once, with the checkpoint's index.
     ///

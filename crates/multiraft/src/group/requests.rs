@@ -36,16 +36,29 @@ impl Group {
     }
 
     fn find_refusal(&self, context: &Context) -> Option<ProposeError> {
-        let has_space =
-            |voter: &Member| context.peers.get_live_member(voter).is_none_or(|peer| !peer.health.is_disk_full);
+        let has_space = |voter: &Member| {
+            if voter.replica == self.raft.id {
+                return !context.peers.own_health.is_disk_full;
+            }
+            context.peers.get_live_member(voter).is_none_or(|peer| !peer.health.is_disk_full)
+        };
         // The metadata group's few entries use the WAL's reserve, so that the cluster can still be repaired.
         let needs_space = self.id != GroupId::METADATA;
+        let is_blocked_by_space = needs_space
+            && match self.raft.leader_id {
+                // Full disks may be what keeps the group from electing a leader.
+                raft::INVALID_ID => !self.configuration.has_quorum(has_space),
+                _ => {
+                    self.is_leader()
+                        && (context.peers.own_health.is_disk_full || !self.configuration.has_quorum(has_space))
+                }
+            };
         if !self.has_quorum_contact(context) {
             Some(ProposeError::NoQuorum)
+        } else if is_blocked_by_space {
+            Some(ProposeError::DiskFull)
         } else if !self.is_leader() || self.handle.is_damaged() {
             Some(ProposeError::NotLeader { hint: self.get_leader_hint() })
-        } else if needs_space && (context.peers.own_health.is_disk_full || !self.configuration.has_quorum(has_space)) {
-            Some(ProposeError::DiskFull)
         } else if self.handle.is_under_pressure.load(Relaxed) || self.is_backlogged(context, 1) {
             Some(ProposeError::Overloaded)
         } else {

@@ -159,6 +159,19 @@ fn pressure_refuses_proposals_until_it_ends() {
     });
 }
 
+#[test]
+fn a_leaderless_group_reports_its_full_disks() {
+    run_group(Tuning::default(), async |cluster| {
+        for node in [2, 3] {
+            cluster.get_host(node).get_disk().set_available_bytes(Some(0));
+        }
+        cluster.sleep(1000).await;
+        cluster.get_host(1).kill();
+        cluster.sleep(5).await;
+        assert_eq!(cluster.propose(2, GROUP, 8).await, Err(ProposeError::DiskFull));
+    });
+}
+
 /// <https://github.com/qdrant/qdrant/issues/4072>
 #[test]
 fn full_disks_refuse_proposals_until_space_returns() {
