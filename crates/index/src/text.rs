@@ -7,6 +7,15 @@ use serde::{Deserialize, Serialize};
 /// The unused positions between two fields, so that no phrase spans them.
 const FIELD_POSITION_GAP: u32 = 100;
 
+/// Returns the bytes of all fields of `text`.
+pub(crate) fn count_text_bytes(text: Option<&Text>) -> usize {
+    match text {
+        None => 0,
+        Some(Text::Plain(text)) => text.len(),
+        Some(Text::Fields(fields)) => fields.iter().map(|(_, text)| text.len()).sum(),
+    }
+}
+
 /// A named part of a document's text. A term's frequency in it is the number of its positions from `first_position` up
 /// to that of the next field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

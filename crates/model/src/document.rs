@@ -81,7 +81,12 @@ impl Metadata {
 
     /// Returns this metadata with each top-level key of `patch` replaced, or removed if its value is null.
     pub fn merge_patch(&self, patch: &Metadata) -> Self {
-        let mut object = self.to_object();
+        self.try_merge_patch(patch).expect("metadata holds a JSON object")
+    }
+
+    /// Like [`Metadata::merge_patch`], for stored text that may not be a JSON object.
+    pub fn try_merge_patch(&self, patch: &Metadata) -> serde_json::Result<Self> {
+        let mut object: Map<String, Value> = serde_json::from_str(self.as_json())?;
         for (key, value) in patch.to_object() {
             if value.is_null() {
                 object.remove(&key);
@@ -89,7 +94,7 @@ impl Metadata {
                 object.insert(key, value);
             }
         }
-        Self::from_object(&object)
+        Ok(Self::from_object(&object))
     }
 }
 

@@ -67,6 +67,7 @@ pub(crate) struct Memtable {
     pub postings: PostingChains,
     pub vectors: MemtableVectors,
     tenant_count: AtomicU32,
+    byte_count: AtomicU64,
     /// Tagged slots of each key's latest row.
     key_slots: Box<[AtomicU32]>,
     rows: ChunkedArray<OnceLock<MemtableRow>, 5>,
@@ -85,6 +86,7 @@ impl Memtable {
             postings: PostingChains::new(capacity),
             vectors: MemtableVectors::new(space),
             tenant_count: AtomicU32::new(0),
+            byte_count: AtomicU64::new(0),
             key_slots: zeroed_slice_box(row_capacity * 2),
             rows: ChunkedArray::default(),
             vocabulary: LazyVocabulary::default(),
@@ -93,6 +95,11 @@ impl Memtable {
 
     pub fn get_capacity(&self) -> u32 {
         self.summaries.len() as u32
+    }
+
+    /// Returns the bytes of the rows' keys, text, vectors and metadata.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count.load(Relaxed)
     }
 
     /// Appends a row to a memtable that is not full. Returns its length in tokens.
@@ -105,6 +112,12 @@ impl Memtable {
         buffers: &mut InsertBuffers,
     ) -> u32 {
         let (mut layout, text) = TextLayout::split_text(content.text);
+        let byte_count = key.tenant.name.len()
+            + key.id.len()
+            + text.len()
+            + content.vector.as_deref().map_or(0, size_of_val)
+            + content.metadata.as_json().len();
+        self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
         buffers.keys.clear();
         layout.analyze(analyzer, &text, &mut buffers.analysis, |term, _| {
             let posting_key = get_posting_key(key.tenant, hash_term(term));

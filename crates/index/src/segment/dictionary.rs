@@ -211,3 +211,35 @@ impl<'a> Dictionary<'a> {
         Ok(&self.section.read_slice(self.get_bucket_offset(index), 1)?[0])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Small hashes share their home bucket and their fingerprint.
+        #[test]
+        fn finds_exactly_the_encoded_terms(
+            hashes in prop::collection::btree_set(prop_oneof![any::<u64>(), 0..100u64, u64::MAX - 100..], 0..400),
+            segment_row_count in prop_oneof![Just(1), Just(MIN_DENSE_SEGMENT_ROWS)],
+        ) {
+            let stored: Vec<u64> = hashes.iter().copied().step_by(2).collect();
+            let entries: Vec<_> = (0..).zip(&stored).map(|(ordinal, &hash)| (hash, TermEntry { ordinal, list: ordinal + 1 })).collect();
+            let (layout, mut buckets) = (KeyLayout::new(stored.len()), Vec::new());
+            let bucket_count = encode_dictionary(&entries, layout, segment_row_count, &mut buckets);
+            let section = Section::from_bytes(bytemuck::cast_slice::<_, u8>(&buckets));
+            let dictionary = Dictionary::new(&section, &Partition { bucket_count, ..Partition::zeroed() }, layout);
+            for hash in hashes {
+                let expected = stored.binary_search(&hash).ok().map(|ordinal| ordinal as u32 + 1);
+                let found = dictionary.find_entry(hash, |ordinal| Ok(stored[ordinal as usize] == hash))?;
+                prop_assert_eq!(found.map(|entry| entry.list), expected);
+                prop_assert!(expected.is_none() || !matches!(dictionary.probe_home_bucket(hash)?, Probe::Absent));
+            }
+            let mut read_entries = Vec::new();
+            dictionary.read_entries(&mut read_entries)?;
+            prop_assert!(read_entries.iter().map(|entry| entry.ordinal).eq(0..stored.len() as u32));
+        }
+    }
+}

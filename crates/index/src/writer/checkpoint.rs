@@ -215,7 +215,7 @@ impl State {
                 snapshot.as_memtable().is_some_and(|memtable| memtable.get_capacity() == usage.capacity)
                     && (usage.row_count, u64::from(usage.size.live_rows))
                         == (snapshot.counts.rows, snapshot.count_live_rows())
-                    && !usage.is_full()
+                    && !self.policy.is_full(usage)
             }
             _ => false,
         }

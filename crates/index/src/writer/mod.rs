@@ -22,13 +22,10 @@ pub use policy::IndexOptions;
 use crate::build::Builder;
 use crate::files::Directory;
 use crate::source::{Snapshot, read_live_row};
+use crate::text::count_text_bytes;
 use crate::{IndexError, IndexReader, Result};
 use policy::Policy;
-use state::{LogicalSegment, State, count_text_bytes};
-
-/// [`Backlog::High`] begins at this many memtable rows or memtables, and [`Backlog::Full`] at twice as many.
-const HIGH_BACKLOG_ROWS: u32 = 40 << 10;
-const HIGH_BACKLOG_MEMTABLES: u32 = 24;
+use state::{LogicalSegment, State};
 
 /// Whether background builds keep up with writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,9 +159,10 @@ impl Index {
     /// Returns whether background builds keep up.
     pub fn get_backlog(&self) -> Backlog {
         let state = self.state.lock();
-        let memtables = state.snapshots.iter().filter(|snapshot| snapshot.as_memtable().is_some());
-        let (count, rows) = memtables.fold((0, 0), |(count, rows), memtable| (count + 1, rows + memtable.counts.rows));
-        match (count / HIGH_BACKLOG_MEMTABLES).max(rows / HIGH_BACKLOG_ROWS) {
+        let memtables = state.snapshots.iter().filter_map(Snapshot::as_memtable);
+        let (count, bytes) =
+            memtables.fold((0, 0), |(count, bytes), memtable| (count + 1, bytes + memtable.get_byte_count()));
+        match state.policy.compute_backlog_level(count, bytes) {
             // The next write must run, because it reports the damage.
             _ if state.corruption.is_some() => Backlog::Normal,
             2.. => Backlog::Full,

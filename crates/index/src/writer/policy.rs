@@ -4,18 +4,26 @@
 //! more shards a collection has, the smaller are therefore its memtables and the more eager its merges. Bulk writes
 //! reverse the trade: memtables grow and merges are lazy, until single writes or a compaction follow.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use raftsearch_model::CollectionSettings;
+use raftsearch_model::limits::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::posting::MAX_PARTITION_ROWS;
 use crate::segment::format::MAX_SEGMENT_ROWS;
 
-/// The memtable rows of all shards together, outside of bulk writes.
+/// The memtable rows of all shards together, outside of bulk writes and during them. One node may hold every shard.
 const COLLECTION_MEMTABLE_ROWS: u32 = 12 << 10;
+const COLLECTION_BULK_MEMTABLE_ROWS: u32 = 512 << 10;
 const MIN_MEMTABLE_ROWS: u32 = 128;
-const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
+const MAX_BASE_MEMTABLE_ROWS: u32 = 2048;
+/// The bytes of documents in the memtables of all shards together, and the range of one shard's share.
+const COLLECTION_MEMTABLE_BYTES: u64 = 1 << 30;
+const MEMTABLE_BYTES: RangeInclusive<u64> = 1 << 20..=16 << 20;
+/// [`crate::Backlog::High`] begins when the memtables hold this many times the bytes of a full one, or at this many memtables.
+const HIGH_BACKLOG_FACTOR: u64 = 3;
+const HIGH_BACKLOG_MEMTABLES: u64 = 24;
 /// Bounds the offsets within a partition to 31 bits.
 const MAX_SEGMENT_TOKENS: u64 = 128 << 20;
 const MAX_SEGMENT_VECTOR_BYTES: u32 = 2 << 30;
@@ -27,7 +35,7 @@ const METADATA_BYTES_PER_WEIGHT: usize = 256;
 /// Limits that tests and the simulator lower. All replicas of a shard must use equal options.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexOptions {
-    /// A memtable is sealed at this many rows at the latest. Values above 16,384 count as 16,384.
+    /// A memtable is sealed at this many rows at the latest.
     pub max_memtable_rows: u32,
     /// The text of a segment with at least this many tokens is compressed. Smaller segments are rewritten too often.
     pub min_compressed_tokens: u64,
@@ -86,10 +94,6 @@ pub(crate) struct MemtableUsage {
 }
 
 impl MemtableUsage {
-    pub fn is_full(&self) -> bool {
-        self.row_count >= self.capacity || self.byte_count >= MAX_MEMTABLE_BYTES
-    }
-
     /// Returns whether the entries averaged more than 1.5 rows.
     pub fn is_bulk(&self) -> bool {
         u64::from(self.row_count) * 2 > (u64::from(self.entry_count) + 1) * 3
@@ -111,6 +115,7 @@ pub(crate) enum MergeMode {
 pub(crate) struct Policy {
     base_memtable_rows: u32,
     max_memtable_rows: u32,
+    max_memtable_bytes: u64,
     max_segment_rows: u32,
     incremental_ratio: u64,
     min_compressed_tokens: u64,
@@ -119,12 +124,16 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(settings: &CollectionSettings, options: &IndexOptions) -> Self {
         let shard_count = settings.shards.max(1);
-        let max_memtable_rows = options.max_memtable_rows.clamp(1, MAX_PARTITION_ROWS);
+        let max_memtable_rows = (COLLECTION_BULK_MEMTABLE_ROWS / shard_count)
+            .clamp(MIN_MEMTABLE_ROWS, MAX_PARTITION_ROWS)
+            .min(options.max_memtable_rows.max(1));
         Self {
             base_memtable_rows: (COLLECTION_MEMTABLE_ROWS / shard_count)
-                .clamp(MIN_MEMTABLE_ROWS, 2048)
+                .clamp(MIN_MEMTABLE_ROWS, MAX_BASE_MEMTABLE_ROWS)
                 .min(max_memtable_rows),
             max_memtable_rows,
+            max_memtable_bytes: (COLLECTION_MEMTABLE_BYTES / u64::from(shard_count))
+                .clamp(*MEMTABLE_BYTES.start(), *MEMTABLE_BYTES.end()),
             max_segment_rows: (MAX_SEGMENT_VECTOR_BYTES / 4 / settings.dimensions.max(1)).min(MAX_SEGMENT_ROWS),
             incremental_ratio: shard_count.isqrt().clamp(2, 24).into(),
             min_compressed_tokens: options.min_compressed_tokens,
@@ -137,6 +146,18 @@ impl Policy {
             Some(previous) if previous.is_bulk() => (previous.capacity * 4).min(self.max_memtable_rows),
             _ => self.base_memtable_rows,
         }
+    }
+
+    /// Returns whether a memtable is sealed at once, even within an entry.
+    pub fn is_full(&self, usage: &MemtableUsage) -> bool {
+        usage.row_count >= usage.capacity || usage.byte_count >= self.max_memtable_bytes
+    }
+
+    /// Returns 1 for [`crate::Backlog::High`] and 2 or more for [`crate::Backlog::Full`].
+    pub fn compute_backlog_level(&self, memtable_count: u64, byte_count: u64) -> u64 {
+        // The largest document must not stop a shard with small memtables.
+        let high_bytes = (self.max_memtable_bytes * HIGH_BACKLOG_FACTOR).max(2 * MAX_TEXT_BYTES as u64);
+        (memtable_count / HIGH_BACKLOG_MEMTABLES).max(byte_count / high_bytes)
     }
 
     /// Returns whether a memtable that is not full is sealed at the end of an entry.

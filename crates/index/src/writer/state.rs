@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::{Content, LogIndex, Metadata, Text};
+use raftsearch_model::{Content, LogIndex, Metadata};
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
@@ -87,13 +87,13 @@ impl State {
             self.snapshots.push(Snapshot::from_memtable(Memtable::new(capacity, self.builder.space)));
             MemtableUsage { capacity, ..MemtableUsage::default() }
         });
-        usage.byte_count += count_content_bytes(&content) as u64;
         let snapshot = self.snapshots.last_mut().expect("the active memtable has a snapshot");
         let length = snapshot.insert_row(key, content, version, self.builder.analyzer, &mut self.buffers);
         usage.row_count += 1;
+        usage.byte_count = snapshot.as_memtable().map_or(0, Memtable::get_byte_count);
         usage.size.live_rows += 1;
         usage.size.live_tokens += u64::from(length);
-        if usage.is_full() {
+        if self.policy.is_full(usage) {
             self.seal_memtable(None);
         }
         Ok(is_replacement)
@@ -109,7 +109,10 @@ impl State {
 
     pub fn patch_metadata(&mut self, key: HashedKey<'_>, patch: &Metadata, version: LogIndex) -> Result<bool> {
         let Some((index, row)) = find_live_row(&self.snapshots, key)? else { return Ok(false) };
-        let metadata = self.snapshots[index].read_metadata(row)?.merge_patch(patch);
+        let metadata = self.snapshots[index]
+            .read_metadata(row)?
+            .try_merge_patch(patch)
+            .map_err(|error| Corruption::new(format!("the metadata of row {row} is malformed: {error}")))?;
         self.get_size(index).record_patch(metadata.as_json().len());
         self.snapshots[index].patch_row(row, metadata, version);
         self.record_change();
@@ -235,20 +238,5 @@ impl State {
         };
         self.start_build(&build);
         self.layout.segments.insert(segments.start, LogicalSegment { size, build: Some(build) });
-    }
-}
-
-/// Returns the bytes of the text, the vector and the metadata.
-fn count_content_bytes(content: &Content) -> usize {
-    count_text_bytes(content.text.as_ref())
-        + content.vector.as_deref().map_or(0, size_of_val)
-        + content.metadata.as_json().len()
-}
-
-pub(super) fn count_text_bytes(text: Option<&Text>) -> usize {
-    match text {
-        None => 0,
-        Some(Text::Plain(text)) => text.len(),
-        Some(Text::Fields(fields)) => fields.iter().map(|(_, text)| text.len()).sum(),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_blockfile::{BlockFile, BlockFileWriter};
 use raftsearch_index::{Candidates, Checkpoint, IndexError, Query, Result, SearchPlan, verify_file};
-use raftsearch_model::Document;
+use raftsearch_model::{Document, Metadata};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
@@ -107,6 +107,7 @@ fn count_failed_reads(subject: &mut Subject) -> usize {
         failures.push(search(subject, &query).is_err());
         let (key, _) = subject.generator.draw_operation();
         failures.push(view.get_document(&key).is_err());
+        failures.push(subject.replica.index.patch_metadata(&key, &Metadata::default(), 1 << 20).is_err());
         failures.push(subject.replica.index.delete(&key).is_err());
     }
     subject.replica.index.purge();
