@@ -24,6 +24,11 @@ impl Timeouts {
         }
     }
 
+    /// The longest timeout of a slow peer. With the defaults, an election after it still meets a search's deadline.
+    fn get_max_ticks(self) -> u64 {
+        self.quorum_ticks * 3 / 4
+    }
+
     /// The silence after which a node reports to a peer that it does not hear it.
     fn get_report_ticks(self) -> u64 {
         self.election_ticks.div_ceil(2)
@@ -51,8 +56,8 @@ impl FailureDetector {
     /// partition is replaced as quickly as a paused one.
     pub fn record_frame(&mut self, tick: u64, is_idle: bool, is_unheard: bool) {
         let delay = tick.saturating_sub(self.due_tick);
-        // A delay above the quorum timeout is an outage, which says nothing about the peer's usual delays.
-        if delay <= self.timeouts.quorum_ticks && delay >= self.get_longest_delay(tick) {
+        // A longer delay is an outage, which says nothing about the peer's usual delays.
+        if delay <= self.timeouts.get_max_ticks() && delay >= self.get_longest_delay(tick) {
             self.longest_delay = (delay, tick + DELAY_MEMORY_QUORUM_TIMEOUTS * self.timeouts.quorum_ticks);
         }
         self.due_tick = tick + if is_idle { IDLE_INTERVAL_TICKS } else { 0 };
@@ -69,9 +74,9 @@ impl FailureDetector {
         if tick < expiry_tick { delay } else { 0 }
     }
 
-    /// Returns the election timeout, or up to the quorum timeout for a peer that has lately been slow.
+    /// Returns the election timeout, or a longer one for a peer that has lately been slow.
     pub fn get_timeout_ticks(&self, tick: u64) -> u64 {
-        (2 * self.get_longest_delay(tick)).min(self.timeouts.quorum_ticks).max(self.timeouts.election_ticks)
+        (2 * self.get_longest_delay(tick)).min(self.timeouts.get_max_ticks()).max(self.timeouts.election_ticks)
     }
 
     pub fn is_live(&self, tick: u64) -> bool {
@@ -107,7 +112,7 @@ mod tests {
     fn a_delay_lengthens_the_timeout_for_a_while() {
         assert_eq!(find_last_live_tick(&create_detector(0..=10), 10), 17);
         assert_eq!(find_last_live_tick(&create_detector([1, 7, 8]), 8), 20);
-        assert_eq!(find_last_live_tick(&create_detector([1, 20]), 20), 40);
+        assert_eq!(find_last_live_tick(&create_detector([1, 14]), 14), 29);
         assert_eq!(find_last_live_tick(&create_detector([1].into_iter().chain(7..=300)), 300), 307);
     }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 pub struct Tuning {
     /// The period of the driver's tick, which sends one heartbeat frame to each peer.
     pub heartbeat_interval: Duration,
-    /// The silence after which a peer is suspected. It grows up to `quorum_timeout` for a peer that has lately been slow.
-    /// A closed connection is suspected at once.
+    /// The silence after which a peer is suspected. For a peer that has lately been slow, it grows up to three quarters
+    /// of `quorum_timeout`. A closed connection is suspected at once.
     pub election_timeout: Duration,
     /// The delay between the turns of the followers of a suspected leader.
     pub campaign_interval: Duration,

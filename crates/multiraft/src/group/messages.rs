@@ -71,6 +71,10 @@ impl Group {
             Body::Append { .. } => self.handle_append(context, envelope),
             Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(envelope),
             Body::VoteRequest { last, .. } => {
+                if sender.replica == self.raft.leader_id && envelope.term > self.raft.term {
+                    // The leader itself campaigns, so it has stepped down.
+                    self.raft.leader_id = raft::INVALID_ID;
+                }
                 self.step(envelope);
                 self.campaign_if_log_is_newer(context, last);
             }
