@@ -48,3 +48,20 @@ With the `raw_value` feature, `serde_json::Value` treats a first key `$serde_jso
 with a fresh depth limit. Sorting can move such a key to the front, so metadata that parsed at the API could fail to
 parse on every replica. I first checked the normalized text for the key. That misses a key that was already first, which
 is expanded and disappears. Untrusted objects now go through a visitor that refuses the prefix.
+
+## Limits that did not hold
+
+I assumed that a limit on the body's size bounds a request's memory. Sending bad input to a three-node cluster and
+reading each node's peak resident size showed otherwise:
+
+| Request | Before | Now |
+|---|---|---|
+| A 30 MB search whose `sort` has 2.5 million elements | About 600 MB more before its 400 | 413 from a scan of the text, with no growth |
+| A 5 KB `mget` that names one 1 MiB document 1,000 times | A 1 GB response, and 1.9 GB more | 413 after 128 MiB, and 180 MB more |
+| A search whose hits hold 300 MiB | 200 through the shard's node; through any other, 503 at the deadline, because the reply exceeded a frame | 413 |
+| A 2 MB bulk request of a million malformed lines | 470 MB, while it reserved 2 MB | It reserves 130 MB; of 64 at once, 2 ran and 62 got a 429 |
+
+Of 64 simultaneous bulk requests of 30 MB, 9 ran and 55 got a 429. Each node peaked at 1.7 to 2.1 GB, replication and
+indexing included, so the 256 MiB of reservations stand for several times as much memory.
+
+One minute of random but well-formed writes and searches with extreme values (17,800 requests) gave no 5xx and no panic.

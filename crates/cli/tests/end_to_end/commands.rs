@@ -9,11 +9,11 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 /// Kills its process if a test fails.
-struct ChildGuard(Child);
+pub struct ChildGuard(pub Child);
 
 impl ChildGuard {
     /// Sends SIGTERM and checks that the process exits with status 0.
-    fn terminate(&mut self) {
+    pub fn terminate(&mut self) {
         assert!(Command::new("kill").arg(self.0.id().to_string()).status().unwrap().success());
         assert!(self.0.wait().unwrap().success());
     }
@@ -26,7 +26,7 @@ impl Drop for ChildGuard {
 }
 
 /// Returns the first of `count` consecutive free ports, outside the ranges of the launcher and of ephemeral ports.
-fn find_free_ports(first_candidate: u16, count: u16) -> u16 {
+pub fn find_free_ports(first_candidate: u16, count: u16) -> u16 {
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let start = first_candidate + (std::process::id() % 90) as u16 * 10;
     (start..10_000).find(|&first| (first..first + count).all(is_free)).unwrap()

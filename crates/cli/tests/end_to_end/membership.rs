@@ -1,12 +1,57 @@
 //! Joining and draining nodes.
 
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+
 use serde_json::{Value, json};
 
+use crate::commands::{ChildGuard, find_free_ports};
 use crate::harness::*;
 
 fn count_ready_replicas(shards: &[Value], node: u64) -> usize {
     let replicas = shards.iter().flat_map(|shard| shard["replicas"].as_array().unwrap());
     replicas.filter(|replica| replica["node"] == node && replica["state"] == "ready").count()
+}
+
+/// Forwards each connection of `listener` to `target`, and reports it on the returned channel.
+fn start_proxy(listener: TcpListener, target: SocketAddr) -> mpsc::Receiver<()> {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { continue };
+            for (mut source, mut sink) in [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
+            {
+                thread::spawn(move || std::io::copy(&mut source, &mut sink).and(sink.shutdown(Shutdown::Both)));
+            }
+            let _ = sender.send(());
+        }
+    });
+    receiver
+}
+
+#[test]
+fn peers_dial_the_advertised_address() {
+    let cluster = TestCluster::start(1);
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(5000, 2);
+    let [http_address, peer_address] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--id=2", &format!("--http-addr={http_address}"), &format!("--peer-addr={peer_address}")]);
+    command.arg(format!("--advertise-addr=localhost:{}", listener.local_addr().unwrap().port()));
+    command.arg(format!("--join={}", cluster.get_peer_address(1))).arg("--data-dir").arg(directory.path());
+    let proxied_connections = start_proxy(listener, peer_address);
+    let mut child = ChildGuard(command.stderr(Stdio::null()).spawn().unwrap());
+
+    wait_for("the node to listen", || TcpStream::connect(http_address).ok());
+    wait_for_success(|| Resource { url: format!("http://{http_address}") }.get("/ready"));
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 2}))[0];
+    collection.load(generate_tickets(10));
+    collection.wait_until_converged(2);
+    proxied_connections.try_recv().expect("node 1 has dialed the proxy");
+    child.terminate();
 }
 
 #[test]
