@@ -16,6 +16,7 @@ use raftsearch_oracle::{Call, Event, History, check_history};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::{Cluster, Member};
 
+pub(crate) const COLLECTION_NAME: &str = "main";
 /// How long after its deadline a response may reach the client.
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(5);
 /// How long a client waits for a call that has no timeout of its own.
@@ -25,8 +26,6 @@ pub(crate) const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Client<'a> {
     /// The cluster.
     pub cluster: &'a Cluster,
-    /// The collection's name.
-    pub collection: &'static str,
     /// The collection's settings.
     pub settings: CollectionSettings,
     /// The probability that the client disconnects before the response.
@@ -38,16 +37,15 @@ pub struct Client<'a> {
 impl<'a> Client<'a> {
     /// Creates the collection, through any node that can.
     pub async fn create_collection(cluster: &'a Cluster, request: &CollectionRequest) -> Result<Self, String> {
-        let collection = "main";
         let create = async || {
             let request = request.clone();
-            let call = |node: Node| async move { node.create_collection(collection, request).await };
+            let call = |node: Node| async move { node.create_collection(COLLECTION_NAME, request).await };
             require_success(cluster.choose_member().call(ADMINISTRATION_TIMEOUT, call).await)
         };
         let settings = cluster.wait_until(PROGRESS_TIMEOUT, create).await?;
         let history = RefCell::new(History::new(settings.clone()));
         let (cancel_probability, digests) = Default::default();
-        Ok(Self { cluster, collection, settings, cancel_probability, history, digests })
+        Ok(Self { cluster, settings, cancel_probability, history, digests })
     }
 
     /// Sends a request, checks that the response meets `timeout`, and records what `create_call` makes of it.
@@ -89,9 +87,9 @@ impl<'a> Client<'a> {
         operation: Operation,
         options: WriteOptions,
     ) -> Option<Result<WriteResult>> {
-        let (name, timeout) = (self.collection, options.timeout);
+        let timeout = options.timeout;
         let (operations, idempotency_key) = (vec![operation.clone()], options.idempotency_key.clone());
-        let request = |node: Node| async move { node.write(name, operation, options).await };
+        let request = |node: Node| async move { node.write(COLLECTION_NAME, operation, options).await };
         let create_call = |result: Option<Result<_>>| {
             let result = result.map(|result| Ok(vec![result]));
             Call::Write { operations, is_bulk: false, idempotency_key, result }
@@ -106,25 +104,25 @@ impl<'a> Client<'a> {
         operations: Vec<Operation>,
         options: WriteOptions,
     ) -> Option<Result<Vec<Result<WriteResult>>>> {
-        let (name, timeout) = (self.collection, options.timeout);
+        let timeout = options.timeout;
         let (sent, idempotency_key) = (operations.clone(), options.idempotency_key.clone());
-        let request = |node: Node| async move { node.write_bulk(name, sent, options).await };
+        let request = |node: Node| async move { node.write_bulk(COLLECTION_NAME, sent, options).await };
         let create_call = |result| Call::Write { operations, is_bulk: true, idempotency_key, result };
         self.send(member, timeout, request, create_call).await
     }
 
     /// Reads one document through `member`.
     pub async fn get_document(&self, member: &Member, key: DocumentKey, timeout: Duration) -> Option<Result<Document>> {
-        let (name, sent) = (self.collection, key.clone());
-        let request = |node: Node| async move { node.get_document(name, sent, timeout).await };
+        let sent = key.clone();
+        let request = |node: Node| async move { node.get_document(COLLECTION_NAME, sent, timeout).await };
         self.send(member, timeout, request, |result| Call::Get { key, result }).await
     }
 
     /// Searches through `member`, and asks for the positions and vectors that the checker needs.
     pub async fn search(&self, member: &Member, request: SearchRequest) -> Option<Result<SearchResponse>> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
-        let (name, timeout, sent) = (self.collection, request.timeout, request.clone());
-        let call = |node: Node| async move { node.search(name, sent).await };
+        let (timeout, sent) = (request.timeout, request.clone());
+        let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
         // A node that has not learned of the collection cannot name its shards.
         let knows_collection = member.is_ready() && member.has_served.get();
         let is_refusal = |error: &Error| !knows_collection && error.code == ErrorCode::ShardsUnreachable;
@@ -137,8 +135,7 @@ impl<'a> Client<'a> {
 
     /// Returns the state of the shards, and checks each digest against those seen earlier at the same log index.
     pub async fn get_shards(&self, member: &Member) -> Result<Vec<ShardStatus>, String> {
-        let name = self.collection;
-        let request = |node: Node| async move { node.get_shards(name, true).await };
+        let request = |node: Node| async move { node.get_shards(COLLECTION_NAME, true).await };
         let shards = require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)?;
         let mut digests = self.digests.borrow_mut();
         for (shard, replica) in shards.iter().flat_map(|status| status.replicas.iter().map(|one| (status.shard, one))) {

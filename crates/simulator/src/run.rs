@@ -6,7 +6,7 @@ use futures::future::join_all;
 use raftsearch_simulation::Simulation;
 
 use crate::collections::CollectionChurn;
-use crate::faults::FaultInjector;
+use crate::faults::{Fault, FaultInjector};
 use crate::workload::Workload;
 use crate::{Client, Cluster, Scenario, Violation};
 
@@ -102,6 +102,9 @@ async fn run_workload(
 
     injector.finish_drains().await?;
     workload.check_progress().await?;
+    if scenario.faults.contains(&Fault::Purge) {
+        injector.finish_purge().await?;
+    }
     if scenario.has_final_power_loss {
         tracing::info!("all nodes lose power");
         cluster.list_hosts().iter().for_each(|host| host.cut_power());

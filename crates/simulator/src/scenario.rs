@@ -60,7 +60,7 @@ impl Scenario {
         let replica_count = if replica_count <= founder_count { replica_count } else { founder_count.min(3) };
         let collection = CollectionRequest {
             metric: choose(generator, &[Metric::Cosine, Metric::Dot, Metric::L2]),
-            shards: Some(choose(generator, &[1, 1, 2, 2, 3, 4, 7])),
+            shards: Some(choose(generator, &[1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 4, 4, 7, 20])),
             replicas: Some(replica_count as u32),
             multi_tenant: generator.random(),
             ..CollectionRequest::new(choose(generator, &[1, 2, 5, 8, 33]))
@@ -101,6 +101,7 @@ impl Scenario {
 fn sample_tuning(generator: &mut Generator) -> Tuning {
     let mut tuning = Tuning::create_for_simulation();
     tuning.index.max_memtable_rows = choose(generator, &[2, 4, 8, 32]);
+    tuning.index.min_compressed_tokens = choose(generator, &[0, tuning.index.min_compressed_tokens]);
     let raft = &mut tuning.raft;
     raft.wal_segment_bytes = choose(generator, &[2 << 10, 4 << 10, 8 << 10]);
     raft.checkpoint_wal_bytes = choose(generator, &[2 << 10, 4 << 10, 16 << 10]);

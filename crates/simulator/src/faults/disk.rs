@@ -4,15 +4,28 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::{DiskOperation, Host};
+use raftsearch_simulation::{DiskOperation, Generator, Host};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::FaultInjector;
+use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::scenario::choose;
 use crate::{Member, convert_millis};
+
+/// Flips a bit, zeroes a range or truncates.
+fn corrupt_bytes(generator: &mut Generator, bytes: &mut Vec<u8>) {
+    // Zeros are mostly padding and unused space.
+    let offset = (0..bytes.len()).filter(|&offset| bytes[offset] != 0).choose(generator).unwrap_or(0);
+    match generator.random_range(0..8) {
+        0 => bytes.iter_mut().skip(offset).take(512).for_each(|byte| *byte = 0),
+        1 => bytes.truncate(offset),
+        _ => bytes[offset] ^= 1 << generator.random_range(0..8),
+    }
+}
 
 impl FaultInjector<'_> {
     /// Delays the jobs of one pool: log appends, checkpoints and transfers, searches, or index builds.
@@ -65,29 +78,39 @@ impl FaultInjector<'_> {
         member.is_damaged.get()
     }
 
-    /// Flips a bit of a file or zeroes a part of it, under a running node or before a restart.
-    pub(super) async fn corrupt_file(&self, member: &Rc<Member>) -> bool {
+    /// Damages one or many files, of any kind or of replicas, under a running node or before a restart.
+    pub(super) async fn corrupt_files(&self, member: &Rc<Member>) -> bool {
+        let (directory, file_count) =
+            choose(&mut self.cluster.get_generator(), &[("/", 1), ("/node/data/groups", 1), ("/node/data/groups", 20)]);
         let mut files = member.host.get_disk().list_files();
-        files.retain(|&(_, length)| length > 0);
-        let file = files.choose(&mut self.cluster.get_generator()).cloned();
-        let Some((path, _)) = file.filter(|_| self.mark_damaged(member)) else { return false };
-        let corrupt = |bytes: &mut Vec<u8>| {
-            let generator = &mut *self.cluster.get_generator();
-            // The zeros at the end of a file are mostly unused space.
-            let used_length = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 1;
-            let offset = generator.random_range(0..used_length);
-            match generator.random_range(0..5) {
-                0 => bytes[offset..used_length.min(offset + 512)].fill(0),
-                1 => bytes.truncate(offset),
-                _ => bytes[offset] ^= 1 << generator.random_range(0..8),
-            }
-            tracing::info!(node = member.id, ?path, offset, "corrupted a file");
-        };
-        member.host.get_disk().modify_file(&path, corrupt).expect("the file was just listed");
+        files.retain(|(path, length)| *length > 0 && path.starts_with(directory));
+        if files.is_empty() || !self.mark_damaged(member) {
+            return false;
+        }
+        let files: Vec<_> = files.choose_multiple(&mut self.cluster.get_generator(), file_count).collect();
+        for (path, _) in files {
+            tracing::info!(node = member.id, ?path, "corrupting a file");
+            let corrupt = |bytes: &mut Vec<u8>| corrupt_bytes(&mut self.cluster.get_generator(), bytes);
+            member.host.get_disk().modify_file(path, corrupt).expect("the file was just listed");
+        }
         if self.cluster.sample_event(0.7) {
             self.stop_member(member, Host::kill).await;
         }
         true
+    }
+
+    /// Has every replica rewrite its files and its log. It is no fault, but others interrupt it.
+    pub(super) async fn purge_collection(&self, member: &Member) -> Result<(), String> {
+        let request = |node: Node| async move { node.purge(COLLECTION_NAME, ADMINISTRATION_TIMEOUT).await };
+        require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)
+    }
+
+    /// Repeats a purge until it succeeds, which it rightly does not while a silent member may hold deleted documents.
+    pub async fn finish_purge(&self) -> Result<(), String> {
+        self.drain_destroyed_nodes().await?;
+        self.cluster
+            .wait_until(PROGRESS_TIMEOUT, async || self.purge_collection(&self.cluster.choose_member()).await)
+            .await
     }
 
     pub(super) async fn wipe_disk(&self, member: &Rc<Member>) -> bool {

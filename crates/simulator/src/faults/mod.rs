@@ -28,6 +28,7 @@ pub(crate) enum Fault {
     Kill,
     PowerLoss,
     ClusterPowerLoss,
+    InstantRestart,
     GracefulRestart,
     CrashAtDiskOperation,
     Pause,
@@ -49,13 +50,15 @@ pub(crate) enum Fault {
     Join,
     Drain,
     PermanentFailure,
+    Purge,
 }
 
 impl Fault {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
         Self::Kill,
         Self::PowerLoss,
         Self::ClusterPowerLoss,
+        Self::InstantRestart,
         Self::GracefulRestart,
         Self::CrashAtDiskOperation,
         Self::Pause,
@@ -77,6 +80,7 @@ impl Fault {
         Self::Join,
         Self::Drain,
         Self::PermanentFailure,
+        Self::Purge,
     ];
 
     /// Returns whether the fault can be confined to one node, and is over when that node has recovered.
@@ -174,6 +178,7 @@ impl<'a> FaultInjector<'a> {
             Fault::Kill => self.stop_member(member, Host::kill).await,
             Fault::PowerLoss => self.stop_member(member, Host::cut_power).await,
             Fault::ClusterPowerLoss => self.stop_members(&self.cluster.list_members(), Host::cut_power).await,
+            Fault::InstantRestart => is_injected = self.restart_instantly(member),
             Fault::GracefulRestart => self.restart_gracefully(member).await,
             Fault::CrashAtDiskOperation => is_injected = self.crash_at_disk_operation(member).await,
             Fault::Pause => self.pause_process(member).await,
@@ -188,11 +193,12 @@ impl<'a> FaultInjector<'a> {
             Fault::SlowDisk => self.slow_disk(member).await,
             Fault::FullDisk => self.fill_disks(member).await,
             Fault::IoError => self.fail_disk(member).await,
-            Fault::Corruption => is_injected = self.corrupt_file(member).await,
+            Fault::Corruption => is_injected = self.corrupt_files(member).await,
             Fault::Wipe => is_injected = self.wipe_disk(member).await,
             Fault::Join => is_injected = self.join_node(),
             Fault::Drain => is_injected = self.drain_node(member).await,
             Fault::PermanentFailure => is_injected = self.destroy_node(member).await,
+            Fault::Purge => is_injected = self.purge_collection(member).await.is_ok(),
             Fault::Rollback => unreachable!("it is handled above"),
         }
         tracing::info!(?fault, node = member.id, is_injected, "end");

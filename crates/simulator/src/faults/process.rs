@@ -25,6 +25,16 @@ impl FaultInjector<'_> {
         self.stop_members(std::slice::from_ref(member), stop).await;
     }
 
+    /// Restarts a node before its peers' timers and its own last frames have expired.
+    pub(super) fn restart_instantly(&self, member: &Member) -> bool {
+        let is_running = member.host.is_running();
+        if is_running {
+            choose(&mut self.cluster.get_generator(), &[Host::kill, Host::cut_power])(&member.host);
+            member.start();
+        }
+        is_running
+    }
+
     pub(super) async fn restart_gracefully(&self, member: &Rc<Member>) {
         member.call(PROGRESS_TIMEOUT, |node: Node| async move { node.shutdown().await }).await;
         self.stop_member(member, Host::kill).await;
