@@ -1,0 +1,66 @@
+# Heartbeats and the failure detector
+
+## Problem
+
+Writes must resume within 100 ms after a kill and 500 ms after a silent pause, without spurious elections on a saturated
+machine, and 512 idle groups may cost a node 2% of a core. The systems in the research use election timeouts of 1.5 to
+10 s.
+
+## Heartbeats
+
+| Option | Idle cost of 512 groups | Outcome |
+|---|---|---|
+| One message per group and follower | Not built. At 50 ms it is 13,600 messages/s sent by each of three nodes, against 40 frames/s | |
+| Library ticks at 100 ms, in memory, no network (prototype) | 2.2–2.5% of a core for three nodes | Too slow for 500 ms |
+| Node heartbeats only | Constant | Rejected. A follower stays attached to a former leader whose node is alive (<https://github.com/cockroachdb/cockroach/issues/315>), and every lost wake-up message needs a repair protocol |
+| One frame per peer that lists every group, each 50 ms | 3.4% per node | The first version |
+| The same, but an idle group is listed in every fifth frame | 1.7% per node; 1.0% with 12 groups | Chosen |
+
+Both figures come from `cargo run --release -p raftsearch-multiraft --example benchmark -- --groups 512`, once each, on a
+VM with a load average above 50. I had estimated 0.3% for the first version from instruction counts. That left out that
+each tick finds its data out of the cache, and that 20 wake-ups a second with their frames cost nearly 1% on this VM.
+
+Listing groups keeps the protocol stateless: any lost message is repaired by the next listing. Failover does not wait for
+a listing, because the silence of a whole node is detected per peer. The cost is still linear in the number of groups,
+about 0.15% of a core per 100.
+
+Peers that share no group get a frame each 500 ms. At 150 ms, 90 nodes without a collection used 4.4% of a core each. With
+300 nodes and 4,096 shards, a node still idles at 6.6%; clusters of that size would need gossip.
+
+## Timeouts
+
+Timeouts count the node's own ticks, and missed ticks are not made up. A paused node therefore suspects nobody when it
+resumes.
+
+| Version | Problem |
+|---|---|
+| A fixed 350 ms | 6 spurious timeouts during one bulk load on three saturated 2-core machines. A leader that could send but not receive kept its followers for 1.35 s |
+| Frames say "I hear nothing from you"; the timeout is twice the peer's longest delay of the last 10 s, up to 1 s | 5 of 84,000 simulator seeds failed a search: a second fault soon after a first was detected only at the search's own 1 s deadline |
+| The same, up to 750 ms; a longer silence counts as an outage, not as a delay | Chosen |
+
+For the one-way partition, the obvious fix is a leader that resigns after 350 ms without answers. But then a short stall
+of its followers causes an election. With the flag, the follower decides, and a follower that was only stalled sees the
+flag cleared by the next frame.
+
+A node's first stall above 350 ms still causes an election. That is the price of the 500 ms target.
+
+## Elections
+
+Followers take turns in an order that hashes the group, so a dead node's groups spread evenly and no random timeout is
+needed. A replica that sees a pre-vote with an older log campaigns at once. A candidate backs off randomly, and only after
+its vote is durable; otherwise elections on slow disks keep interrupting each other.
+
+Random jitter on retries was a mistake at first: it spread 512 campaigns over 20 ms, each with frames and syncs of its own.
+Creating the groups took 129–136 syncs and about 2,300 frames in simulation. Rounding campaign times to 5 ms brought it
+under the test's limit of 100 syncs.
+
+On real processes on a quiet machine, writes resumed 44 ms after `kill -9`. In a run on a shared one they resumed 381 ms
+after `SIGSTOP`. Linux frees a killed process's memory before it closes its sockets. With 3 GB resident on a loaded machine
+that took 0.34 s, so a large node's death is detected like a pause, by the timeout.
+
+## Slow disks
+
+A leader does not need its own sync to commit, but it applies only durable entries, so its slow disk delays every write.
+After one append of 1 s the node flags itself in every frame, transfers its leaderships and campaigns last. CockroachDB
+makes the heartbeat itself wait for a disk write; that would turn a disk that all nodes share into a cluster-wide outage.
+With the flag, nothing moves when no peer is better.
