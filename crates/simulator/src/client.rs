@@ -48,13 +48,13 @@ impl<'a> Client<'a> {
         Ok(Self { cluster, settings, cancel_probability, history, digests })
     }
 
-    /// Sends a request, checks that the response meets `timeout`, and records what `create_call` makes of it.
+    /// Sends a request, checks that the response meets `timeout`, and records what `create_calls` makes of it.
     async fn send<T, F>(
         &self,
         member: &Member,
         timeout: Duration,
         request: impl FnOnce(Node) -> F,
-        create_call: impl FnOnce(Option<Result<T>>) -> Call,
+        create_calls: impl FnOnce(Option<Result<T>>) -> Vec<Call>,
     ) -> Option<Result<T>>
     where
         T: Clone + Send + 'static,
@@ -70,13 +70,14 @@ impl<'a> Client<'a> {
         let response = runtime.timeout_at(deadline, member.call(cancel_after, request)).await;
         let result = response.clone().ok().flatten();
         member.has_served.update(|has_served| has_served || matches!(result, Some(Ok(_))));
-        let call = create_call(result.clone());
-        tracing::debug!(node = member.id, ?start, ?call);
+        let calls = create_calls(result.clone());
+        tracing::debug!(node = member.id, ?start, ?calls);
         if response.is_err() && !member.stalls.was_active_since(ended_stalls) {
-            let message = format!("node {} did not respond within {timeout:?} from {start:?}: {call:?}", member.id);
+            let message = format!("node {} did not respond within {timeout:?} from {start:?}: {calls:?}", member.id);
             self.cluster.report_violation("deadline", message);
         }
-        self.history.borrow_mut().push(Event { start, end: simulation.get_elapsed(), call });
+        let end = simulation.get_elapsed();
+        self.history.borrow_mut().events.extend(calls.into_iter().map(|call| Event { start, end, call }));
         result
     }
 
@@ -90,11 +91,11 @@ impl<'a> Client<'a> {
         let timeout = options.timeout;
         let (operations, idempotency_key) = (vec![operation.clone()], options.idempotency_key.clone());
         let request = |node: Node| async move { node.write(COLLECTION_NAME, operation, options).await };
-        let create_call = |result: Option<Result<_>>| {
+        let create_calls = |result: Option<Result<_>>| {
             let result = result.map(|result| Ok(vec![result]));
-            Call::Write { operations, is_bulk: false, idempotency_key, result }
+            vec![Call::Write { operations, is_bulk: false, idempotency_key, result }]
         };
-        self.send(member, timeout, request, create_call).await
+        self.send(member, timeout, request, create_calls).await
     }
 
     /// Sends a bulk write through `member`.
@@ -107,15 +108,46 @@ impl<'a> Client<'a> {
         let timeout = options.timeout;
         let (sent, idempotency_key) = (operations.clone(), options.idempotency_key.clone());
         let request = |node: Node| async move { node.write_bulk(COLLECTION_NAME, sent, options).await };
-        let create_call = |result| Call::Write { operations, is_bulk: true, idempotency_key, result };
-        self.send(member, timeout, request, create_call).await
+        let create_calls = |result| vec![Call::Write { operations, is_bulk: true, idempotency_key, result }];
+        self.send(member, timeout, request, create_calls).await
     }
 
     /// Reads one document through `member`.
     pub async fn get_document(&self, member: &Member, key: DocumentKey, timeout: Duration) -> Option<Result<Document>> {
         let sent = key.clone();
         let request = |node: Node| async move { node.get_document(COLLECTION_NAME, sent, timeout).await };
-        self.send(member, timeout, request, |result| Call::Get { key, result }).await
+        self.send(member, timeout, request, |result| vec![Call::Get { key, result }]).await
+    }
+
+    /// Reads many documents in one request, which is recorded as a read of each.
+    pub(crate) async fn get_documents(
+        &self,
+        member: &Member,
+        keys: Vec<DocumentKey>,
+        timeout: Duration,
+    ) -> Option<Error> {
+        let sent = keys.clone();
+        let request = |node: Node| async move {
+            Ok(node.get_documents(COLLECTION_NAME, sent, timeout).await?.into_iter().flatten().collect())
+        };
+        self.send(member, timeout, request, |result| create_reads(keys, result)).await?.err()
+    }
+
+    /// Exports a shard, which is recorded as a read of each of its `keys`.
+    pub(crate) async fn export_shard(&self, member: &Member, shard: ShardId, mut keys: Vec<DocumentKey>) {
+        keys.retain(|key| key.compute_shard(self.settings.shards) == shard);
+        let request = |node: Node| async move {
+            let (mut documents, mut cursor) = (Vec::new(), None);
+            loop {
+                let page = node.export_shard(COLLECTION_NAME, shard, None, cursor.as_deref()).await?;
+                documents.extend(page.documents.changed);
+                cursor = page.next;
+                if cursor.is_none() {
+                    return Ok(documents);
+                }
+            }
+        };
+        self.send(member, PROGRESS_TIMEOUT, request, |result| create_reads(keys, result)).await;
     }
 
     /// Searches through `member`, and asks for the positions and vectors that the checker needs.
@@ -126,11 +158,10 @@ impl<'a> Client<'a> {
         // A node that has not learned of the collection cannot name its shards.
         let knows_collection = member.is_ready() && member.has_served.get();
         let is_refusal = |error: &Error| !knows_collection && error.code == ErrorCode::ShardsUnreachable;
-        let create_call = |result: Option<Result<_>>| Call::Search {
-            request,
-            result: result.filter(|result| !result.as_ref().is_err_and(is_refusal)),
+        let create_calls = |result: Option<Result<_>>| {
+            vec![Call::Search { request, result: result.filter(|result| !result.as_ref().is_err_and(is_refusal)) }]
         };
-        self.send(member, timeout, call, create_call).await
+        self.send(member, timeout, call, create_calls).await
     }
 
     /// Returns the state of the shards, and checks each digest against those seen earlier at the same log index.
@@ -161,6 +192,16 @@ impl<'a> Client<'a> {
             self.cluster.report_violation(&format!("{:?}", violation.kind), message);
         }
     }
+}
+
+/// Returns the reads of `keys` that a response with all of their documents amounts to.
+fn create_reads(keys: Vec<DocumentKey>, result: Option<Result<Vec<Document>>>) -> Vec<Call> {
+    let Some(Ok(documents)) = result else { return Vec::new() };
+    let create_read = |key: DocumentKey| {
+        let document = documents.iter().find(|document| document.key == key).cloned();
+        Call::Get { key, result: Some(document.ok_or_else(|| Error::new(ErrorCode::NotFound, "it was left out"))) }
+    };
+    keys.into_iter().map(create_read).collect()
 }
 
 /// Turns an error response, and the lack of a response, into a description.

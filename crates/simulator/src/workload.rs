@@ -195,7 +195,16 @@ impl<'a> Workload<'a> {
         let kind = self.generator.borrow_mut().random_range(0..100);
         let error = match kind {
             0..48 => return self.send_write(member, timeout, kind >= 40).await,
-            48..58 => {
+            48..50 => {
+                let keys = (0..4).map(|_| self.choose_key(&mut self.generator.borrow_mut())).collect();
+                self.client.get_documents(member, keys, timeout).await
+            }
+            50 => {
+                let shard = self.generator.borrow_mut().random_range(0..self.client.settings.shards);
+                self.client.export_shard(member, shard, self.keys.clone()).await;
+                None
+            }
+            51..58 => {
                 let key = self.choose_key(&mut self.generator.borrow_mut());
                 self.client.get_document(member, key, timeout).await.and_then(Result::err)
             }
