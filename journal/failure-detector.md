@@ -36,7 +36,8 @@ resumes.
 |---|---|
 | A fixed 350 ms | 6 spurious timeouts during one bulk load on three saturated 2-core machines. A leader that could send but not receive kept its followers for 1.35 s |
 | Frames say "I hear nothing from you"; the timeout is twice the peer's longest delay of the last 10 s, up to 1 s | 5 of 84,000 simulator seeds failed a search: a second fault soon after a first was detected only at the search's own 1 s deadline |
-| The same, up to 750 ms; a longer silence counts as an outage, not as a delay | Chosen |
+| The same, up to 750 ms; a longer silence counts as an outage, not as a delay | One short pause still made the next failover miss 500 ms |
+| The same, from the fourth-longest delay | Chosen. A saturated node stalls often, and separate faults do not |
 
 For the one-way partition, the obvious fix is a leader that resigns after 350 ms without answers. But then a short stall
 of its followers causes an election. With the flag, the follower decides, and a follower that was only stalled sees the

@@ -36,7 +36,7 @@ impl ClusterState {
                 return Ok(self.set_alias(alias, collection, base_index, index));
             }
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
-            Command::RenewTargets => self.renew_targets(get_epoch(index) << EPOCH_SHIFT),
+            Command::FinishRecovery => self.finish_recovery(index),
             Command::SetMetadataVoters { base_version, voters } => {
                 if base_version == self.metadata_target.version && self.are_members(&voters) {
                     self.set_metadata_voters(voters);
@@ -117,9 +117,11 @@ impl ClusterState {
         Outcome::Done
     }
 
-    fn renew_targets(&mut self, min_version: u64) {
+    fn finish_recovery(&mut self, index: LogIndex) {
+        let epoch_start = get_epoch(index) << EPOCH_SHIFT;
+        (self.next_group, self.last_drop_index) = (self.next_group.max(epoch_start), index);
         for placement in self.collections.values_mut().flat_map(|collection| &mut Arc::make_mut(collection).shards) {
-            placement.target.version = min_version.max(placement.target.version + 1);
+            placement.target.version = epoch_start.max(placement.target.version + 1);
         }
     }
 

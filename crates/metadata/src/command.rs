@@ -86,8 +86,9 @@ pub enum Command {
         /// The new voters.
         voters: Vec<NodeId>,
     },
-    /// Raises every shard's target version above any that a forced recovery of this group may have lost.
-    RenewTargets,
+    /// Supersedes what a forced recovery of this group may have lost: it raises every shard's target version, and makes
+    /// the groups of lost collections count as dropped.
+    FinishRecovery,
     /// Creates, moves or removes an alias.
     SetAlias {
         /// The alias.

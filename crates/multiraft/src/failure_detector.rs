@@ -6,8 +6,10 @@ use crate::Tuning;
 
 /// A peer that has had no control message for this many ticks is idle, and gets a frame only once in as many.
 pub(crate) const IDLE_INTERVAL_TICKS: u64 = 10;
-/// A delay of a peer lengthens its timeout for this many quorum timeouts.
+/// A delay of a peer is remembered for this many quorum timeouts.
 const DELAY_MEMORY_QUORUM_TIMEOUTS: u64 = 10;
+/// A peer counts as slow after this many delays. Fewer are separate faults, which must not slow down the next failover.
+const REPEATED_DELAY_COUNT: usize = 4;
 
 /// The timeouts of [`Tuning`], in ticks.
 #[derive(Clone, Copy)]
@@ -43,13 +45,13 @@ pub(crate) struct FailureDetector {
     contact_tick: u64,
     /// Whether the peer's last frame said that it hears nothing from this node.
     is_unheard: bool,
-    /// The longest recent delay of a frame, and the tick at which it is forgotten.
-    longest_delay: (u64, u64),
+    /// The longest recent delays of frames, each with the tick at which it is forgotten.
+    longest_delays: [(u64, u64); REPEATED_DELAY_COUNT],
 }
 
 impl FailureDetector {
     pub fn new(timeouts: Timeouts, tick: u64) -> Self {
-        Self { timeouts, due_tick: tick, contact_tick: tick, is_unheard: false, longest_delay: (0, 0) }
+        Self { timeouts, due_tick: tick, contact_tick: tick, is_unheard: false, longest_delays: Default::default() }
     }
 
     /// Records a frame. A peer that sends but does not receive counts as silent, so that a leader behind a one-way
@@ -57,8 +59,14 @@ impl FailureDetector {
     pub fn record_frame(&mut self, tick: u64, is_idle: bool, is_unheard: bool) {
         let delay = tick.saturating_sub(self.due_tick);
         // A longer delay is an outage, which says nothing about the peer's usual delays.
-        if delay <= self.timeouts.get_max_ticks() && delay >= self.get_longest_delay(tick) {
-            self.longest_delay = (delay, tick + DELAY_MEMORY_QUORUM_TIMEOUTS * self.timeouts.quorum_ticks);
+        if (2..=self.timeouts.get_max_ticks()).contains(&delay)
+            && let Some(shortest) = self
+                .longest_delays
+                .iter_mut()
+                .min_by_key(|&&mut (delay, expiry_tick)| (tick < expiry_tick, delay, expiry_tick))
+            && (delay >= shortest.0 || tick >= shortest.1)
+        {
+            *shortest = (delay, tick + DELAY_MEMORY_QUORUM_TIMEOUTS * self.timeouts.quorum_ticks);
         }
         self.due_tick = tick + if is_idle { IDLE_INTERVAL_TICKS } else { 0 };
         if !is_unheard {
@@ -69,14 +77,15 @@ impl FailureDetector {
         self.is_unheard = is_unheard;
     }
 
-    fn get_longest_delay(&self, tick: u64) -> u64 {
-        let (delay, expiry_tick) = self.longest_delay;
-        if tick < expiry_tick { delay } else { 0 }
+    /// Returns the longest delay that the peer has lately reached [`REPEATED_DELAY_COUNT`] times.
+    fn get_repeated_delay(&self, tick: u64) -> u64 {
+        let delays = self.longest_delays.iter().map(|&(delay, expiry_tick)| if tick < expiry_tick { delay } else { 0 });
+        delays.min().unwrap_or(0)
     }
 
     /// Returns the election timeout, or a longer one for a peer that has lately been slow.
     pub fn get_timeout_ticks(&self, tick: u64) -> u64 {
-        (2 * self.get_longest_delay(tick)).min(self.timeouts.get_max_ticks()).max(self.timeouts.election_ticks)
+        (2 * self.get_repeated_delay(tick)).min(self.timeouts.get_max_ticks()).max(self.timeouts.election_ticks)
     }
 
     pub fn is_live(&self, tick: u64) -> bool {
@@ -109,16 +118,17 @@ mod tests {
     }
 
     #[test]
-    fn a_delay_lengthens_the_timeout_for_a_while() {
+    fn repeated_delays_lengthen_the_timeout_for_a_while() {
         assert_eq!(find_last_live_tick(&create_detector(0..=10), 10), 17);
-        assert_eq!(find_last_live_tick(&create_detector([1, 7, 8]), 8), 20);
-        assert_eq!(find_last_live_tick(&create_detector([1, 14]), 14), 29);
-        assert_eq!(find_last_live_tick(&create_detector([1].into_iter().chain(7..=300)), 300), 307);
+        assert_eq!(find_last_live_tick(&create_detector([6, 12, 18, 24]), 24), 36);
+        assert_eq!(find_last_live_tick(&create_detector([14, 28, 42, 56]), 56), 71);
+        assert_eq!(find_last_live_tick(&create_detector([6, 12, 18].into_iter().chain(24..=300)), 300), 307);
     }
 
     #[test]
-    fn an_outage_does_not_lengthen_the_timeout() {
-        assert_eq!(find_last_live_tick(&create_detector([1, 50]), 50), 57);
+    fn outages_and_a_few_delays_do_not_lengthen_the_timeout() {
+        assert_eq!(find_last_live_tick(&create_detector([20, 40, 60, 80]), 80), 87);
+        assert_eq!(find_last_live_tick(&create_detector([14, 28, 42]), 42), 49);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct Tuning {
     /// The period of the driver's tick, which sends one heartbeat frame to each peer.
     pub heartbeat_interval: Duration,
-    /// The silence after which a peer is suspected. For a peer that has lately been slow, it grows up to three quarters
+    /// The silence after which a peer is suspected. For a peer that was repeatedly slow, it grows up to three quarters
     /// of `quorum_timeout`. A closed connection is suspected at once.
     pub election_timeout: Duration,
     /// The delay between the turns of the followers of a suspected leader.

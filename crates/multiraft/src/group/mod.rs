@@ -61,7 +61,7 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub now: Instant,
     pub tick: u64,
-    /// The last tick in which a peer's liveness or this node's health changed, which wakes all groups.
+    /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.
     pub disturbance_tick: u64,
     pub election_ticks: u64,
     pub quorum_ticks: u64,

@@ -73,17 +73,37 @@ fn writes_resume_within_500_ms_after_a_one_way_partition() {
 }
 
 #[test]
-fn a_leader_with_growing_stalls_is_not_deposed() {
+fn a_leader_with_repeated_growing_stalls_is_not_deposed() {
     run_group(Tuning::default(), async |cluster| {
         let commit_index = cluster.get_replica(1, GROUP).get_commit_index();
-        for stall_ms in [100, 230, 360, 100, 550, 700, 50, 600] {
+        for stall_ms in [100, 230, 360, 100, 550, 700, 50, 600].into_iter().flat_map(|stall_ms| [stall_ms; 4]) {
             cluster.get_host(1).pause();
             cluster.sleep(stall_ms).await;
             cluster.get_host(1).resume();
-            cluster.sleep(430).await;
+            cluster.sleep(130).await;
         }
         assert_eq!(cluster.get_replica(1, GROUP).get_commit_index(), commit_index);
     });
+}
+
+#[test]
+fn writes_resume_within_500_ms_after_each_of_several_pauses() {
+    for pause_ms in [300, 600, 900] {
+        run_group(Tuning::default(), async |cluster| {
+            for _ in 0..3 {
+                cluster.get_host(1).pause();
+                cluster.sleep(pause_ms).await;
+                cluster.get_host(1).resume();
+                cluster.sleep(100).await;
+                cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
+            }
+            cluster.sleep(100).await;
+            cluster.get_host(1).pause();
+            let start = cluster.simulation.get_elapsed();
+            cluster.write_through(&[2, 3], GROUP, 8).await;
+            assert!(cluster.simulation.get_elapsed() - start <= milliseconds(500));
+        });
+    }
 }
 
 /// <https://github.com/cockroachdb/cockroach/issues/35063>

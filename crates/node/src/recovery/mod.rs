@@ -158,7 +158,7 @@ pub(crate) async fn recover_groups(
     });
     let groups = join_all(executions).await.into_iter().collect::<Result<Vec<_>>>()?;
     if !groups.is_empty() {
-        member.propose_command(Command::RenewTargets, deadline).await?;
+        member.propose_command(Command::FinishRecovery, deadline).await?;
     }
     Ok(RecoveryReport { executed: true, groups })
 }
