@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-cpus", type=parse_cpus, default="0-7")
     parser.add_argument("--driver-cpus", type=parse_cpus, default="8-11")
     parser.add_argument("--first-port", type=int, default=9400, help="the first of 9 loopback ports for a peer")
-    parser.add_argument("--warmup", type=float, default=45, help="seconds of full load before measuring a peer")
+    parser.add_argument("--warmup", type=float, default=90, help="seconds of full load before each mix of a peer")
     parser.add_argument("--duration", type=float, default=8, help="seconds per measured rate")
     parser.add_argument("--load-only", action="store_true", help="keep the loaded peer for the next run to measure")
     return parser.parse_args()
@@ -96,9 +96,9 @@ def measure_peer(name: str, directory: Path, arguments: argparse.Namespace) -> J
         load_path.unlink()
         with start_driver(peer, workload, worker_cpus, server_ids) as driver:
             result["recall"] = driver.measure_recall() if peer.has_vectors else None
-            driver.measure_point(None, 0, arguments.warmup)
             for mix, write_ratio in WRITE_RATIOS.items():
                 if peer.has_writes or write_ratio == 0:
+                    driver.measure_point(None, write_ratio, arguments.warmup)
                     result[mix] = measure_curve(driver, write_ratio, arguments.duration)
     return result
 
