@@ -39,6 +39,8 @@ pub struct Tuning {
     pub replacement_delay: Duration,
     /// The replicas that one node receives at once during rebalancing.
     pub max_incoming_replicas: usize,
+    /// The time in which the checksums of all local segments are verified once.
+    pub scrub_interval: Duration,
 }
 
 impl Default for Tuning {
@@ -48,6 +50,7 @@ impl Default for Tuning {
             index: IndexOptions::default(),
             replacement_delay: Duration::from_secs(600),
             max_incoming_replicas: 8,
+            scrub_interval: Duration::from_secs(6 * 3600),
         }
     }
 }
@@ -60,6 +63,7 @@ impl Tuning {
             raft: raftsearch_multiraft::Tuning::create_for_small_logs(),
             index: IndexOptions { max_memtable_rows: 6, ..IndexOptions::default() },
             replacement_delay: Duration::from_secs(3),
+            scrub_interval: Duration::from_secs(10),
             ..Self::default()
         }
     }

@@ -5,6 +5,7 @@ mod controller;
 mod maintenance;
 mod reconciler;
 mod registration;
+mod scrub;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             controller::control_cluster(member),
             maintenance::report_configurations(member),
             maintenance::maintain_replicas(member),
+            scrub::scrub_replicas(member),
             async {
                 wait_until_ready(member).await;
                 is_ready.store(true, Ordering::Relaxed);
