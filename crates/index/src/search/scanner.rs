@@ -60,9 +60,21 @@ impl Scanner {
         if let Some(mask) = mask {
             self.retain_rows(|_, row| get_bit(mask, row.posting.get_row()));
         }
-        for (index, list) in optional.iter().enumerate().rev() {
-            if self.row_count > 0 {
-                self.add_optional_list(list, impacts, get_minimum(&optional[..index]));
+        let mut remaining = optional;
+        while !remaining.is_empty() && self.row_count > 0 {
+            // Each pass over the rows serves as many lists as have fewer postings together.
+            let mut posting_count = 0;
+            let start = remaining.iter().rposition(|list| {
+                posting_count += list.postings.len();
+                posting_count > self.row_count
+            });
+            let lists;
+            (remaining, lists) = remaining.split_at(start.map_or(0, |index| (index + 1).min(remaining.len() - 1)));
+            match lists {
+                [list] if list.postings.len() > self.row_count => {
+                    self.add_long_list(list, impacts, get_minimum(remaining))
+                }
+                _ => self.add_lists(lists, impacts, get_minimum(remaining)),
             }
         }
         &self.rows[..self.row_count]
@@ -74,11 +86,7 @@ impl Scanner {
         self.row_count = 0;
         // The first list tends to be the longest. It is read once, and the other lists are summed into its rows.
         let Some((first, others)) = lists.split_first() else { return };
-        for list in others {
-            for posting in list.postings {
-                self.accumulators[posting.get_row() as usize] += list.idf * impacts.get_upper_bound(posting);
-            }
-        }
+        self.accumulate_lists(others, impacts);
         let mut count = 0;
         let mut push_row = |posting: Posting, bound: f32| {
             self.rows[count.min(ROW_COUNT)] = BoundedRow { posting, bound };
@@ -102,9 +110,9 @@ impl Scanner {
         self.row_count = count.min(ROW_COUNT);
     }
 
-    /// Adds `list` to the rows' bounds, and keeps those that then reach `minimum`.
+    /// Like [`Scanner::add_lists`], but reads only parts of `list` if few rows remain.
     #[inline(always)]
-    fn add_optional_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, minimum: f32) {
+    fn add_long_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, minimum: f32) {
         if !list.bitmap.is_empty() {
             self.retain_rows(|_, BoundedRow { posting, bound }| {
                 let word = list.bitmap.get(posting.get_row() as usize / 64).map_or(0, |&word| u64::from_le_bytes(word));
@@ -122,15 +130,30 @@ impl Scanner {
                 },
             );
         }
-        for posting in list.postings {
-            self.accumulators[posting.get_row() as usize] = impacts.get_upper_bound(posting);
-        }
+        self.add_lists(std::slice::from_ref(list), impacts, minimum);
+    }
+
+    /// Adds `lists` to the rows' bounds, and keeps the rows that then reach `minimum`.
+    #[inline(always)]
+    fn add_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable, minimum: f32) {
+        self.accumulate_lists(lists, impacts);
         self.retain_rows(|accumulators, row| {
-            row.bound += list.idf * accumulators[row.posting.get_row() as usize];
+            row.bound += accumulators[row.posting.get_row() as usize];
             row.bound >= minimum
         });
-        for posting in list.postings {
-            self.accumulators[posting.get_row() as usize] = 0.0;
+        for list in lists {
+            for posting in list.postings {
+                self.accumulators[posting.get_row() as usize] = 0.0;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn accumulate_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable) {
+        for list in lists {
+            for posting in list.postings {
+                self.accumulators[posting.get_row() as usize] += list.idf * impacts.get_upper_bound(posting);
+            }
         }
     }
 
