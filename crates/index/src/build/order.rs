@@ -14,7 +14,10 @@ use crate::source::{Snapshot, Source};
 /// In a row map: the row is deleted.
 pub(crate) const NO_ROW: u32 = u32::MAX;
 
-/// The live rows of one tenant in one memtable, or in one partition of a segment. There is at least one.
+/// A piece of a memtable ends at this many tokens, which bounds the memory of sorting them.
+const MAX_PIECE_TOKENS: u32 = 1 << 16;
+
+/// Adjacent live rows of one tenant from one memtable, or those of one partition of a segment. There is at least one.
 pub(super) struct Piece<'a> {
     /// The index of the input.
     pub input: usize,
@@ -158,8 +161,19 @@ fn group_by_tenant<'a>(snapshot: &'a Snapshot, mut emit: impl FnMut(&'a str, Inp
                 tenant_rows.resize_with(tenant_rows.len().max(tenant + 1), Vec::new);
                 tenant_rows[tenant].push(row);
             }
-            for (tenant, rows) in (0..).zip(tenant_rows) {
-                emit(memtable.rows.get_tenant_name(tenant), InputRows::Listed(rows));
+            for (tenant, mut rows) in (0..).zip(tenant_rows) {
+                while !rows.is_empty() {
+                    let mut token_count = 0;
+                    let last = rows.iter().position(|&row| {
+                        token_count += memtable.rows.get_length(row);
+                        token_count >= MAX_PIECE_TOKENS
+                    });
+                    let later_rows = rows.split_off(last.map_or(rows.len(), |last| last + 1));
+                    emit(
+                        memtable.rows.get_tenant_name(tenant),
+                        InputRows::Listed(std::mem::replace(&mut rows, later_rows)),
+                    );
+                }
             }
         }
     }
