@@ -20,7 +20,7 @@ use crate::bitmap::get_bit;
 const MAX_PENDING_ROWS: usize = 4096;
 
 /// The least number of rows that are scored exactly together.
-const MIN_BATCH_ROWS: usize = 256;
+const MIN_BATCH_ROWS: usize = 192;
 
 thread_local! {
     static SCANNER: Cell<Option<Box<Scanner>>> = const { Cell::new(None) };
@@ -158,7 +158,16 @@ impl<'a> Ranker<'a> {
     fn score_pending_rows(&mut self) -> Result<(), Corruption> {
         let mut pending_rows = std::mem::take(&mut self.pending_rows);
         pending_rows.retain(|pending| pending.upper_bound >= self.threshold.value);
-        for batch in pending_rows.chunks(self.limit.saturating_mul(3).max(MIN_BATCH_ROWS)) {
+        let batch_length = self.limit.saturating_mul(2).max(MIN_BATCH_ROWS);
+        if pending_rows.len() > batch_length {
+            // The most promising rows raise the threshold to an exact score, which excludes most others.
+            let mut bounds: Vec<_> =
+                pending_rows.iter().map(|pending| Reverse(pending.upper_bound.to_bits())).collect();
+            let cutoff = f32::from_bits(bounds.select_nth_unstable(batch_length).1.0);
+            self.score_batch(&pending_rows.extract_if(.., |pending| pending.upper_bound > cutoff).collect::<Vec<_>>())?;
+            pending_rows.retain(|pending| pending.upper_bound >= self.threshold.value);
+        }
+        for batch in pending_rows.chunks(batch_length) {
             self.score_batch(batch)?;
         }
         Ok(())
