@@ -206,14 +206,16 @@ impl<'a> Evaluation<'a> {
     fn check_omissions(&self) -> Result<(), Mismatch> {
         let (Some(first), Some(last)) = (self.case.hits.first(), self.case.hits.last()) else { return Ok(()) };
         let (mut certainly_above_last, mut possibly_above_first) = (Vec::new(), 0);
-        for ExpectedHit { id, .. } in self.fuse_rankings().into_iter().filter(|hit| !self.is_returned(&hit.id)) {
-            let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(&id), self.get_vector_ranks(&id));
+        // Rounding may move a document into a window, so those just past the windows count too.
+        let ids: BTreeSet<_> = self.keyword.iterate_ids().chain(self.vector.iterate_ids()).collect();
+        for id in ids.into_iter().filter(|id| !self.is_returned(id)) {
+            let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(id), self.get_vector_ranks(id));
             let worst_vector_rank = if self.is_exact() { *vector_ranks.end() } else { usize::MAX };
             let lowest = self.compute_contribution(*keyword_ranks.end()) + self.compute_contribution(worst_vector_rank);
             let highest =
                 self.compute_contribution(*keyword_ranks.start()) + self.compute_contribution(*vector_ranks.start());
             possibly_above_first += usize::from(highest >= first.score);
-            if compare_ranked((lowest, &id), (last.score, &last.document.key.id)).is_lt() {
+            if compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt() {
                 certainly_above_last.push(id);
             }
         }

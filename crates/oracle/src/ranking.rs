@@ -56,6 +56,11 @@ impl Ranking {
         &self.entries[..self.window.min(self.entries.len())]
     }
 
+    /// Returns the ids inside the window and of the entries that are kept past it.
+    pub(crate) fn iterate_ids(&self) -> impl Iterator<Item = &str> {
+        self.entries.iter().map(|entry| entry.id.as_str())
+    }
+
     /// Returns the ranks, from 1, that a right implementation may give `id`. Scores that are close but come from
     /// different inputs may be ordered either way. A document past the kept entries has the ranks beyond them.
     pub(crate) fn get_possible_ranks(&self, id: &str) -> RangeInclusive<usize> {

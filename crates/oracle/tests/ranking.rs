@@ -100,6 +100,18 @@ fn fusion_counts_only_ranks_inside_the_window() {
 }
 
 #[test]
+fn rounding_may_move_a_document_into_a_window_and_onto_an_earlier_page() {
+    let mut documents = create_documents();
+    for (document, length) in documents.iter_mut().zip([1.0, 1.0, 1.0, 2.0]) {
+        document.content.vector = Some(vec![length, 0.0]);
+    }
+    let request = SearchRequest { rank_window: 3, limit: 2, ..create_request(Some("absent"), Some([1.0, 0.0])) };
+    let mut hits = compute_hits(&request, &documents);
+    (hits[0].score, hits[1].score) = (1.0 / 62.0, 1.0 / 63.0);
+    create_oracle().check(&SearchRequest { offset: 1, ..request }, &documents, &hits).unwrap();
+}
+
+#[test]
 fn metrics_follow_their_definitions() {
     let scores =
         [Metric::Cosine, Metric::Dot, Metric::L2].map(|metric| compute_vector_score(metric, &[3.0, 4.0], &[0.0, 2.0]));
