@@ -38,8 +38,8 @@ The first plan gave a corrupt replica a new id, like an empty disk. But its log 
 giving them up costs a vote when one may be needed. It now keeps both, verifies its own files and fetches only the bad
 ones. A file that arrives damaged makes the source verify its copy, so corruption does not spread.
 
-A damaged replica cannot be checkpointed. Without a peer it pins the WAL. Reading its entries back and writing them again
-would fix that, and is not built.
+A damaged replica cannot be checkpointed. Without a peer it would pin the WAL for good, so its entries are read back
+and written again, like those of a group that cannot commit.
 
 ## Cost to searches
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use clap::Parser;
 use futures::future::{join_all, try_join_all};
 use raftsearch_multiraft::{
-    Checkpoint, GroupId, MultiRaft, MultiRaftConfig, Reader, StateMachine, StateMachineFactory, Tuning,
+    Checkpoint, GroupId, MultiRaft, MultiRaftConfig, Reader, ReplicaHandle, StateMachine, StateMachineFactory, Tuning,
 };
 use raftsearch_runtime::BoxFuture;
 use raftsearch_runtime::system::create_runtime;
@@ -26,6 +26,9 @@ const NODE_COUNT: u64 = 3;
 struct Options {
     #[arg(long, default_value_t = 12)]
     groups: u64,
+    /// Give each group three nodes of its own, and so its own WALs, connections and heartbeats.
+    #[arg(long)]
+    separate: bool,
     /// The numbers of proposals in flight to measure.
     #[arg(long, value_delimiter = ',', default_value = "1,64,512")]
     concurrency: Vec<u64>,
@@ -106,11 +109,10 @@ async fn create_groups(nodes: &[MultiRaft], group_count: u64) {
 }
 
 /// Returns the latency of each committed proposal, and the number of failed ones.
-async fn run_proposer(nodes: Vec<MultiRaft>, group_count: u64, entry: Bytes, end: Instant) -> (Vec<Duration>, usize) {
+async fn run_proposer(leaders: Arc<[Arc<ReplicaHandle>]>, entry: Bytes, end: Instant) -> (Vec<Duration>, usize) {
     let (mut latencies, mut failure_count) = (Vec::new(), 0);
     while Instant::now() < end {
-        let group = rand::random_range(0..group_count);
-        let replica = nodes[(group % NODE_COUNT) as usize].get_replica(GroupId(group)).expect("the group was created");
+        let replica = &leaders[rand::random_range(0..leaders.len())];
         let start = Instant::now();
         match replica.propose(entry.clone()).await {
             Ok(_) => latencies.push(start.elapsed()),
@@ -121,9 +123,11 @@ async fn run_proposer(nodes: Vec<MultiRaft>, group_count: u64, entry: Bytes, end
 }
 
 async fn measure_proposals(nodes: &[MultiRaft], options: &Options, concurrency: u64) -> anyhow::Result<()> {
+    let replicas =
+        nodes.iter().flat_map(|node| node.list_groups().into_iter().filter_map(|group| node.get_replica(group)));
+    let leaders: Arc<[_]> = replicas.filter(|replica| replica.is_leader()).collect();
     let (end, cpu_start) = (Instant::now() + Duration::from_secs(options.seconds), read_cpu_seconds());
-    let spawn_proposer =
-        |_| tokio::spawn(run_proposer(nodes.to_vec(), options.groups, vec![1; options.entry_bytes].into(), end));
+    let spawn_proposer = |_| tokio::spawn(run_proposer(leaders.clone(), vec![1; options.entry_bytes].into(), end));
     let results = try_join_all((0..concurrency).map(spawn_proposer)).await?;
     let cpu_seconds = read_cpu_seconds() - cpu_start;
     let failure_count: usize = results.iter().map(|(_, count)| count).sum();
@@ -145,9 +149,14 @@ fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let directory = tempfile::tempdir()?;
     tokio::runtime::Runtime::new()?.block_on(async {
-        let nodes = start_nodes(directory.path()).await?;
+        let cluster_count = if options.separate { options.groups } else { 1 };
+        let mut nodes = Vec::new();
+        for cluster in 0..cluster_count {
+            nodes.extend(start_nodes(&directory.path().join(cluster.to_string())).await?);
+        }
         let start = Instant::now();
-        create_groups(&nodes, options.groups).await;
+        join_all(nodes.chunks(NODE_COUNT as usize).map(|nodes| create_groups(nodes, options.groups / cluster_count)))
+            .await;
         println!("{} groups are ready after {:.0?}", options.groups, start.elapsed());
         tokio::time::sleep(Duration::from_secs(1)).await;
         let cpu_start = read_cpu_seconds();

@@ -122,6 +122,14 @@ impl ReplicaLog {
         self.cache.push_back(entry);
     }
 
+    /// Puts back the data of the entries that directly precede the cache.
+    pub fn extend_cache_backward(&mut self, entries: Vec<LogEntry>) {
+        for entry in entries.into_iter().rev() {
+            self.cache_bytes += entry.get_size();
+            self.cache.push_front(entry);
+        }
+    }
+
     /// Drops the data of the entries through `index`.
     pub fn evict_through(&mut self, index: LogIndex) {
         while self.get_first_cached_index() <= index

@@ -29,7 +29,7 @@ pub(crate) struct Proposal {
     pub _reservation: Reservation,
 }
 
-/// Entries that the leader of `term` has read from the WAL for `replica`.
+/// Entries that were read from the WAL for `replica`: a follower of the leader of `term`, or the reader itself.
 pub(crate) struct WalRead {
     pub group: GroupId,
     pub term: u64,

@@ -155,7 +155,7 @@ impl Group {
     /// Evicts the entries that were applied one tick ago, unless a replicating follower still needs them.
     pub fn evict_entries(&mut self, horizons: &Horizons) {
         let mut index = std::mem::replace(&mut self.evictable_index, self.handle.get_applied_index());
-        if index < self.raft.store().get_first_cached_index() {
+        if index < self.raft.store().get_first_cached_index() || self.handle.is_damaged() {
             return;
         }
         if self.is_leader() && !horizons.is_cache_full {
@@ -233,6 +233,8 @@ impl Group {
             for (index, entry) in self.raft.store().iter_cached(first_index) {
                 self.write_entry(context, index, entry);
             }
+        } else if is_old(self) && self.handle.is_damaged() {
+            self.reload_evicted_entries(context);
         }
     }
 }

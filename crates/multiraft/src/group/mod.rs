@@ -127,6 +127,8 @@ pub(crate) struct Group {
     abandon_tick: Option<u64>,
     /// The applied index at the previous tick.
     evictable_index: LogIndex,
+    /// Whether the evicted entries were requested from the WAL after the replica was damaged.
+    has_reloaded_entries: bool,
 }
 
 impl Group {
@@ -168,6 +170,7 @@ impl Group {
             reads: Vec::new(),
             abandon_tick: None,
             evictable_index: 0,
+            has_reloaded_entries: false,
         };
         group.dispatch_committed(context);
         group.schedule_first_campaign(context);

@@ -155,9 +155,32 @@ impl Group {
                 is_below_limit
             })
             .collect();
-        let (group, term) = (self.id, self.raft.term);
-        let Some(follower) = self.find_follower(term, replica).filter(|_| !locations.is_empty()) else { return };
+        let Some(follower) = self.find_follower(self.raft.term, replica).filter(|_| !locations.is_empty()) else {
+            return;
+        };
         follower.is_reading = true;
+        self.spawn_wal_read(context, replica, first_index, locations);
+    }
+
+    /// Reads the evicted entries above the checkpoint of a damaged replica back into memory. No checkpoint can replace
+    /// them, so they must be written again before the WAL can advance.
+    pub(super) fn reload_evicted_entries(&mut self, context: &mut Context) {
+        let (log, first_index) = (self.raft.store(), self.get_checkpoint().index + 1);
+        let locations =
+            (first_index..log.get_first_cached_index()).map_while(|index| log.get_location(index)).collect();
+        if !std::mem::replace(&mut self.has_reloaded_entries, true) {
+            self.spawn_wal_read(context, self.raft.id, first_index, locations);
+        }
+    }
+
+    fn spawn_wal_read(
+        &self,
+        context: &mut Context,
+        replica: ReplicaId,
+        first_index: LogIndex,
+        locations: Vec<RecordLocation>,
+    ) {
+        let (group, term) = (self.id, self.raft.term);
         context.wal_read_count += 1;
         let (shared, wal) = (context.shared.clone(), context.writer.get_log().clone());
         let job = move || {
@@ -177,6 +200,15 @@ impl Group {
     }
 
     pub fn finish_wal_read(&mut self, read: WalRead) {
+        if read.replica == self.raft.id {
+            let log = self.raft.mut_store();
+            if read.first_index > log.get_start_index()
+                && read.first_index + read.entries.len() as u64 == log.get_first_cached_index()
+            {
+                log.extend_cache_backward(read.entries);
+            }
+            return;
+        }
         let Some(follower) = self.find_follower(read.term, read.replica) else { return };
         follower.is_reading = false;
         let Some(progress) = self.raft.mut_prs().get_mut(read.replica) else { return };

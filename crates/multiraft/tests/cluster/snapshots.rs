@@ -115,6 +115,22 @@ fn a_damaged_replica_is_repaired_from_its_peers() {
 }
 
 #[test]
+fn a_damaged_replica_without_a_peer_does_not_pin_the_wal() {
+    run_group(Tuning::create_for_small_logs(), async |cluster| {
+        let damaged = GroupId(2);
+        cluster.create_group(damaged, &[1], 1);
+        cluster.write_many(damaged, 10).await;
+        cluster.sleep(500).await;
+        cluster.get_replica(1, damaged).report_corruption();
+        cluster.write_many(GROUP, 3000).await;
+        assert!(cluster.count_file_bytes(1, "wal") < MAX_WAL_BYTES);
+        cluster.get_host(1).cut_power();
+        cluster.start(1);
+        cluster.wait_until_converged(damaged, &[1]).await;
+    });
+}
+
+#[test]
 fn a_damaged_source_is_not_copied_and_gets_repaired() {
     run_group(Tuning::create_for_small_logs(), async |cluster| {
         cluster.get_host(3).kill();
