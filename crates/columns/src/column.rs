@@ -49,7 +49,7 @@ impl Entries<'_> {
 }
 
 /// Returns the indexes of the set bits of `mask`, in ascending order.
-pub fn iterate_set_bits(mask: &[u64]) -> impl Iterator<Item = usize> {
+fn iterate_set_bits(mask: &[u64]) -> impl Iterator<Item = usize> {
     mask.iter().enumerate().flat_map(|(word_index, &word)| {
         let remainders = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
         remainders.take_while(|&word| word != 0).map(move |word| word_index * 64 + word.trailing_zeros() as usize)
@@ -162,7 +162,7 @@ impl<'a> Column<'a> {
 
 /// Returns the first index of `range` for which the fallible `is_before` is false.
 #[inline]
-pub(crate) fn find_partition_point(
+pub fn find_partition_point(
     mut range: Range<u32>,
     mut is_before: impl FnMut(u32) -> Result<bool, Corruption>,
 ) -> Result<u32, Corruption> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::Scalar;
-use raftsearch_model::limits::MAX_FACET_VALUES;
+use raftsearch_model::limits::{MAX_FACET_BYTES, MAX_FACET_VALUES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -24,9 +24,13 @@ impl FacetKey {
 }
 
 /// The number of rows that have each value. A row counts once for each distinct scalar, and objects are not counted.
-/// It stops growing at one value more than [`MAX_FACET_VALUES`].
+/// It stops growing once it exceeds [`MAX_FACET_VALUES`] or [`MAX_FACET_BYTES`], and so does any sum that includes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FacetCounts(BTreeMap<Vec<u8>, u64>);
+pub struct FacetCounts {
+    counts: BTreeMap<Vec<u8>, u64>,
+    /// The bytes of the distinct values.
+    byte_count: usize,
+}
 
 impl FacetCounts {
     /// Counts the values of `key` in `row`.
@@ -68,27 +72,32 @@ impl FacetCounts {
 
     /// Adds the counts of other rows.
     pub fn add_counts(&mut self, other: &Self) {
-        other.0.iter().for_each(|(value, &count)| self.add_value(value, count));
+        other.counts.iter().for_each(|(value, &count)| self.add_value(value, count));
     }
 
-    /// Returns the `limit` most frequent values, with ties in ascending order of value, or `None` if there are more
-    /// than [`MAX_FACET_VALUES`] distinct values.
+    /// Returns the `limit` most frequent values, with ties in ascending order of value, or `None` if the values
+    /// exceed a limit.
     pub fn select_most_frequent(&self, limit: usize) -> Option<Vec<(Scalar, u64)>> {
-        if self.0.len() > MAX_FACET_VALUES {
+        if self.exceeds_limits() {
             return None;
         }
-        let mut counts: Vec<_> = self.0.iter().collect();
+        let mut counts: Vec<_> = self.counts.iter().collect();
         counts.sort_by(|left, right| right.1.cmp(left.1));
         Some(
             counts.into_iter().filter_map(|(value, &count)| Some((decode_scalar(value)?, count))).take(limit).collect(),
         )
     }
 
+    fn exceeds_limits(&self) -> bool {
+        self.counts.len() > MAX_FACET_VALUES || self.byte_count > MAX_FACET_BYTES
+    }
+
     fn add_value(&mut self, value: &[u8], count: u64) {
-        if let Some(total) = self.0.get_mut(value) {
+        if let Some(total) = self.counts.get_mut(value) {
             *total += count;
-        } else if value != [Tag::Container as u8] && self.0.len() <= MAX_FACET_VALUES {
-            self.0.insert(value.to_vec(), count);
+        } else if value != [Tag::Container as u8] && !self.exceeds_limits() {
+            self.byte_count += value.len();
+            self.counts.insert(value.to_vec(), count);
         }
     }
 }

@@ -23,7 +23,7 @@ mod sort;
 mod value;
 mod writer;
 
-pub use column::iterate_set_bits;
+pub use column::find_partition_point;
 pub use facet::{FacetCounts, FacetKey};
 pub use filter::CompiledFilter;
 pub use reader::ColumnsReader;

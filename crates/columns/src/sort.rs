@@ -14,8 +14,10 @@ use crate::{ColumnsReader, CompiledFilter, ParsedRow};
 const MAX_VALUE_BYTES: usize = 1024;
 const PRESENT: u8 = 0;
 const ABSENT: u8 = 1;
+/// The last byte of every key. `memcmp` on the dangling pointer of an empty `Vec` takes over 100 ns on some CPUs.
+const END: u8 = 0;
 
-/// A compiled list of [`SortField`]s. Without fields, every key is empty.
+/// A compiled list of [`SortField`]s. Without fields, all keys are equal.
 #[derive(Clone, Debug)]
 pub struct SortOrder {
     fields: Vec<Field>,
@@ -48,6 +50,7 @@ impl SortOrder {
             let entries = row.iterate_entries().filter(|(column, _)| field.columns.contains(column));
             field.append_value(entries.fold(None, |best, (_, value)| field.choose_value(best, value)), key);
         }
+        key.push(END);
     }
 
     /// Replaces `key` with the sort key of `row` of `reader`.
@@ -65,6 +68,7 @@ impl SortOrder {
             }
             field.append_value(best?, key);
         }
+        key.push(END);
         Ok(())
     }
 

@@ -1,12 +1,12 @@
-//! Both forms of filter evaluation against a direct evaluation on JSON.
+//! Filters, sort keys and facets, on parsed rows and on columns, against a direct evaluation on JSON.
 
 use std::cmp::Ordering;
 
 use proptest::prelude::*;
 use proptest::sample::select;
 use raftsearch_blockfile::Section;
-use raftsearch_columns::{ColumnsReader, ColumnsWriter, CompiledFilter, ParsedRow};
-use raftsearch_model::{Filter, Metadata, Predicate, Scalar};
+use raftsearch_columns::{ColumnsReader, ColumnsWriter, CompiledFilter, FacetCounts, FacetKey, ParsedRow, SortOrder};
+use raftsearch_model::{Direction, Filter, Metadata, Predicate, Scalar, SortField};
 use serde_json::{Value, json};
 
 /// Timestamps and their order as instants, which differs from their order as text.
@@ -177,6 +177,57 @@ fn every_pair_of_boundary_values_compares_exactly() {
     check_filters(&rows, &list_comparisons("a", &list_scalars()));
 }
 
+fn compute_sort_key(order: &SortOrder, row: &Value) -> Vec<u8> {
+    let mut key = Vec::new();
+    order.compute_key(&ParsedRow::new(&convert_metadata(row)), &mut key);
+    key
+}
+
+#[test]
+fn sort_keys_order_types_and_then_values() {
+    let rank_type = |scalar: &Scalar| match scalar {
+        Scalar::Null => 0,
+        Scalar::Boolean(_) => 1,
+        Scalar::Integer(_) | Scalar::Float(_) => 2,
+        Scalar::String(text) => 4 - u8::from(TIMESTAMPS.iter().any(|entry| entry.0 == text)),
+    };
+    for direction in [Direction::Ascending, Direction::Descending] {
+        let order = SortOrder::new(&[SortField { key: "a".into(), direction }]);
+        let values = list_scalars().into_iter();
+        let keys: Vec<_> = values
+            .map(|value| (compute_sort_key(&order, &json!({"a": value})), convert_scalar(&value).unwrap()))
+            .collect();
+        for (left_key, left) in &keys {
+            assert!(*left_key < compute_sort_key(&order, &json!({})));
+            for (right_key, right) in &keys {
+                let expected =
+                    rank_type(left).cmp(&rank_type(right)).then_with(|| compare_scalars(left, right, true).unwrap());
+                let expected = if direction == Direction::Ascending { expected } else { expected.reverse() };
+                assert_eq!(left_key.cmp(right_key), expected, "{left:?} and {right:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn facets_return_the_values_that_were_written_up_to_their_limits() {
+    let count_values = |values: Value| {
+        let mut counts = FacetCounts::default();
+        counts.add_parsed_row(FacetKey::new("a"), &ParsedRow::new(&convert_metadata(&json!({"a": values}))));
+        counts.select_most_frequent(1)
+    };
+    for value in list_scalars() {
+        let (returned, count) = count_values(json!([value, value])).unwrap().remove(0);
+        assert_eq!(
+            (compare_scalars(&returned, &convert_scalar(&value).unwrap(), false), count),
+            (Some(Ordering::Equal), 1)
+        );
+    }
+    assert!(count_values((0..100_000).collect()).is_some());
+    assert!(count_values((0..100_001).collect()).is_none());
+    assert!(count_values((0..5).map(|number| number.to_string().repeat(1 << 20)).collect()).is_none());
+}
+
 #[test]
 fn ordinals_of_every_width_are_evaluated() {
     for value_count in [255, 256, 65_535, 65_536] {
@@ -240,6 +291,29 @@ fn generate_filter() -> impl Strategy<Value = Filter> {
 }
 
 proptest! {
+    #[test]
+    fn columns_give_the_sort_keys_and_facets_of_parsed_rows(mut rows in generate_rows(), is_descending: bool) {
+        rows.extend(["a", "b"].map(|suffix| json!({"a": "y".repeat(2000) + suffix})));
+        let reader = ColumnsReader::open(Section::from_bytes(write_section(&rows))).unwrap();
+        let direction = if is_descending { Direction::Descending } else { Direction::Ascending };
+        let order = SortOrder::new(&["a", "a.b"].map(|key| SortField { key: key.into(), direction }));
+        let keys: Vec<_> = rows.iter().map(|row| compute_sort_key(&order, row)).collect();
+        let (mut key, mut mask) = (Vec::new(), vec![0; rows.len().div_ceil(64)]);
+        let (mut expected_counts, mut counts) = (FacetCounts::default(), FacetCounts::default());
+        for row in (0..rows.len()).rev().step_by(2) {
+            order.read_key(&reader, row as u32, &mut key).unwrap();
+            prop_assert_eq!(&key, &keys[row]);
+            if let Some(filter) = order.create_cutoff_filter(&key) {
+                let mut earlier_rows = (0..).zip(&keys).filter(|(_, other)| **other <= key);
+                prop_assert!(earlier_rows.all(|(other, _)| reader.matches(&filter, other).unwrap()));
+            }
+            expected_counts.add_parsed_row(FacetKey::new("a"), &ParsedRow::new(&convert_metadata(&rows[row])));
+            mask[row / 64] |= 1 << (row % 64);
+        }
+        counts.add_rows(FacetKey::new("a"), &reader, 0..rows.len() as u32, &mask).unwrap();
+        prop_assert_eq!(counts, expected_counts);
+    }
+
     #[test]
     fn random_filters_agree_with_json(rows in generate_rows(), filters in prop::collection::vec(generate_filter(), 20)) {
         check_filters(&rows, &filters);

@@ -60,6 +60,8 @@ pub const MAX_SORT_FIELDS: usize = 8;
 pub const MAX_FACETS: usize = 32;
 /// The distinct values of a facet's key among the counted documents.
 pub const MAX_FACET_VALUES: usize = 100_000;
+/// The total size of those values.
+pub const MAX_FACET_BYTES: usize = 4 << 20;
 /// The size of a highlight tag.
 pub const MAX_HIGHLIGHT_TAG_BYTES: usize = 128;
 /// The entries of a search's `include_fields`.

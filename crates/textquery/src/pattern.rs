@@ -36,6 +36,8 @@ impl TermPattern {
 pub struct TermMatcher<'a> {
     pattern: &'a TermPattern,
     characters: Vec<char>,
+    /// Bit `c % 64` for each of `characters`.
+    character_set: u64,
     /// The start of the previous term, as far as the table was computed.
     previous: Vec<char>,
     /// Row `i` holds the distances from `previous[..i]` to each prefix of `characters`.
@@ -49,7 +51,24 @@ impl<'a> TermMatcher<'a> {
     pub fn new(pattern: &'a TermPattern) -> Self {
         let characters: Vec<char> = pattern.term.chars().collect();
         let table = (0..=characters.len()).map(|distance| distance as u16).collect();
-        Self { pattern, characters, previous: Vec::new(), table, is_dead_end: false }
+        let character_set = characters.iter().fold(0, |set, &character| set | 1 << (u32::from(character) % 64));
+        Self { pattern, characters, character_set, previous: Vec::new(), table, is_dead_end: false }
+    }
+
+    /// Returns false for most terms that do not match, at a fraction of the cost of [`TermMatcher::matches`]. An edit
+    /// changes the length by at most one, and adds at most one character and removes at most one.
+    #[inline]
+    pub fn may_match(&self, term: &[u8]) -> bool {
+        let (mut set, mut all_bits) = (0_u64, 0);
+        for &byte in term {
+            (set, all_bits) = (set | 1 << (byte % 64), all_bits | byte);
+        }
+        let remove_edits = |set: u64| (0..self.pattern.max_edits).fold(set, |set, _| set & set.wrapping_sub(1));
+        let is_near = (term.len().abs_diff(self.characters.len()) <= self.pattern.max_edits.into())
+            & (remove_edits(set & !self.character_set) | remove_edits(self.character_set & !set) == 0);
+        is_near
+            || !all_bits.is_ascii()
+            || self.pattern.prefix.as_ref().is_some_and(|prefix| term.starts_with(prefix.as_bytes()))
     }
 
     /// Returns whether `term` is in the pattern's set.
@@ -107,9 +126,9 @@ mod tests {
     proptest! {
         #[test]
         fn near_misses_are_those_of_the_reference_distance(
-            term in "[abé]{1,6}",
+            term in "[abé]{1,6}|[a-e]{1,6}",
             max_edits in 0..3u8,
-            candidates in prop::collection::vec("[abé]{1,8}", 200),
+            candidates in prop::collection::vec("[abé]{1,8}|[a-e]{1,6}", 200),
         ) {
             let pattern = TermPattern { term, prefix: None, max_edits, field: None };
             let mut matcher = TermMatcher::new(&pattern);
@@ -119,6 +138,7 @@ mod tests {
                 let expected = candidate.chars().next() == pattern.term.chars().next()
                     && strsim::osa_distance(candidate, &pattern.term) <= max_edits.into();
                 prop_assert_eq!(matcher.matches(candidate), expected, "{}", candidate);
+                prop_assert!(matcher.may_match(candidate.as_bytes()) || !expected);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use raftsearch_columns::FacetCounts;
 use raftsearch_index::{Neighbor, Summary};
-use raftsearch_model::limits::MAX_FACET_VALUES;
+use raftsearch_model::limits::{MAX_FACET_BYTES, MAX_FACET_VALUES};
 use raftsearch_model::{Cursor, Error, ErrorCode, Facet, Result, SearchRequest};
 use raftsearch_runtime::HashMap;
 
@@ -41,8 +41,8 @@ pub(super) fn count_facets(parts: &[Part], rankings: &Rankings, request: &Search
             .for_each(|counts| total.add_counts(counts));
         let counts = total.select_most_frequent(facet.limit).ok_or_else(|| {
             let message = format!(
-                "`facets` has the key \"{:.64}\", which has more than the limit of {MAX_FACET_VALUES} distinct values \
-                 among the matching documents",
+                "`facets` has the key \"{:.64}\", whose distinct values among the matching documents exceed the limit of \
+                 {MAX_FACET_VALUES} values or {MAX_FACET_BYTES} bytes",
                 facet.key
             );
             Error::new(ErrorCode::TooLarge, message)

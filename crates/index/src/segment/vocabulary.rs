@@ -1,8 +1,10 @@
 //! The sorted terms of all of a segment's partitions. A term's index is its ordinal.
 
 use std::io::{self, Write};
+use std::ops::Range;
 
 use raftsearch_blockfile::{BlockFile, BlockFileWriter, Corruption, Section};
+use raftsearch_columns::find_partition_point;
 
 use super::format::section;
 
@@ -63,26 +65,17 @@ impl Vocabulary {
         self.hashes.read_slice(0, self.get_term_count())
     }
 
-    /// Calls `visit` in ascending order for each term that starts with `prefix`.
-    pub fn visit_prefix(&self, prefix: &str, mut visit: impl FnMut(&str)) -> Result<(), Corruption> {
-        let prefix = prefix.as_bytes();
-        let mut blocks = 0..self.get_term_count().div_ceil(TERMS_PER_OFFSET);
-        while blocks.len() > 1 {
-            let middle = blocks.start.midpoint(blocks.end);
-            let first_term = self.iterate_terms((middle * TERMS_PER_OFFSET) as u32).next().transpose()?;
-            blocks =
-                if first_term.is_some_and(|term| term <= prefix) { middle..blocks.end } else { blocks.start..middle };
-        }
-        for term in self.iterate_terms((blocks.start * TERMS_PER_OFFSET) as u32) {
-            match term? {
-                term if term.starts_with(prefix) => {
-                    visit(str::from_utf8(term).map_err(|error| self.terms.create_error(error))?)
-                }
-                term if term > prefix => break,
-                _ => {}
-            }
-        }
-        Ok(())
+    /// Returns the ordinals of the terms that start with `prefix`.
+    pub fn find_prefix(&self, prefix: &[u8]) -> Result<Range<u32>, Corruption> {
+        let find_first = |is_before: &dyn Fn(&[u8]) -> bool| {
+            find_partition_point(0..self.get_term_count() as u32, |ordinal| self.read_term(ordinal).map(is_before))
+        };
+        Ok(find_first(&|term| term < prefix)?..find_first(&|term| term < prefix || term.starts_with(prefix))?)
+    }
+
+    pub fn read_term(&self, ordinal: u32) -> Result<&[u8], Corruption> {
+        let term = self.iterate_terms(ordinal).next();
+        term.unwrap_or_else(|| Err(self.terms.create_error(format_args!("term {ordinal} does not exist"))))
     }
 
     /// Returns the terms from `first_ordinal` on, in ascending order.

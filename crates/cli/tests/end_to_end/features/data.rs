@@ -74,6 +74,24 @@ fn deletions_by_query_and_by_tenant_spare_all_else() {
 }
 
 #[test]
+fn a_deletion_by_query_spares_documents_that_stop_matching_meanwhile() {
+    let cluster = TestCluster::get_shared();
+    let nodes = load_tenants(&cluster, &[("a", 6000)]);
+    let patch_ticket = |number: usize| {
+        // Half of the patches leave the document matching, under a new version.
+        let patch = json!({"metadata": {"open": number % 3 == 1}});
+        nodes[1].patch(&format!("/documents/{number:05}?tenant=a"), patch).status == 200 && number % 3 == 1
+    };
+    let reopened_count = std::thread::scope(|scope| {
+        let editor = scope.spawn(|| (0..600).filter(|&number| number % 3 > 0 && patch_ticket(number)).count());
+        nodes[0].post("/delete_by_query", json!({"tenant": "a", "filter": {"open": false}})).expect_success();
+        editor.join().unwrap()
+    });
+    assert_eq!(count_documents(&nodes[2], json!({"tenant": "a", "filter": {"open": false}})), 0);
+    assert_eq!(count_documents(&nodes[2], json!({"tenant": "a"})), 2000 + reopened_count);
+}
+
+#[test]
 fn an_alias_moves_on_all_nodes_at_once() {
     let cluster = TestCluster::get_shared();
     let collections = [1, 2].map(|count| load_tenants(&cluster, &[("a", count)]).remove(0));

@@ -143,17 +143,40 @@ fn expand_pattern(scope: &Scope<'_>, pattern: &TermPattern, analyzer: Analyzer) 
     let mut hashes = vec![hash_term(&pattern.term)];
     for prefix in pattern.list_scan_prefixes() {
         let mut matcher = TermMatcher::new(pattern);
-        let visit_term = |term: &str| {
-            if term != pattern.term && matcher.matches(term) {
+        let mut visit_term = |term: &[u8]| {
+            if let Some(term) = matcher.may_match(term).then(|| str::from_utf8(term).ok()).flatten()
+                && term != pattern.term
+                && matcher.matches(term)
+            {
                 hashes.push(hash_term(term));
             }
         };
         match scope.tenant_rows {
-            TenantRows::Segment(segment, _) => segment.vocabulary.visit_prefix(prefix, visit_term)?,
+            TenantRows::Segment(segment, first) => visit_segment_terms(segment, first, prefix, visit_term)?,
             TenantRows::Memtable(memtable, tenant) => {
+                let visit_term = |term: &str| visit_term(term.as_bytes());
                 memtable.vocabulary.visit_prefix(memtable, tenant, scope.rows.end, analyzer, prefix, visit_term);
             }
         }
     }
     Ok(hashes)
+}
+
+/// Calls `visit` once for each of the tenant's terms that starts with `prefix`, and possibly for those of other tenants.
+fn visit_segment_terms(
+    segment: &Segment,
+    first: &Partition,
+    prefix: &str,
+    mut visit: impl FnMut(&[u8]),
+) -> Result<(), Corruption> {
+    let ordinals = segment.vocabulary.find_prefix(prefix.as_bytes())?;
+    // The vocabulary has the terms of all tenants. Scanning a bucket of the tenant's own dictionary costs about as much
+    // as testing one of them.
+    if first.row_count == first.remaining_row_count && (first.bucket_count as usize) < ordinals.len() {
+        let mut entries = Vec::new();
+        segment.get_dictionary(first).read_entries(&mut entries)?;
+        let mut own_ordinals = entries.iter().map(|entry| entry.ordinal).filter(|ordinal| ordinals.contains(ordinal));
+        return own_ordinals.try_for_each(|ordinal| segment.vocabulary.read_term(ordinal).map(&mut visit));
+    }
+    segment.vocabulary.iterate_terms(ordinals.start).take(ordinals.len()).try_for_each(|term| term.map(&mut visit))
 }
