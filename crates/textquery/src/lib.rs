@@ -16,7 +16,7 @@ use raftsearch_model::FieldWeights;
 use serde::{Deserialize, Serialize};
 
 pub use highlight::Highlighter;
-pub use pattern::{TermMatcher, TermPattern};
+pub use pattern::{TermMatcher, TermPattern, TermSignature};
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.
 const WEIGHT_UNIT: u32 = 100;

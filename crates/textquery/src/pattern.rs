@@ -22,12 +22,34 @@ impl TermPattern {
         self.prefix.is_some() || self.max_edits > 0
     }
 
-    /// Returns strings of which every matching term other than `term` starts with exactly one.
-    pub fn list_scan_prefixes(&self) -> impl Iterator<Item = &str> {
-        let first_character = (self.max_edits > 0).then(|| &self.term[..self.term.ceil_char_boundary(1)]);
-        let prefix =
-            self.prefix.as_deref().filter(|prefix| first_character.is_none_or(|first| !prefix.starts_with(first)));
-        first_character.into_iter().chain(prefix)
+    /// Returns what every near miss starts with, if the pattern has any.
+    pub fn get_fuzzy_prefix(&self) -> Option<&str> {
+        (self.max_edits > 0).then(|| &self.term[..self.term.ceil_char_boundary(1)])
+    }
+}
+
+/// A term's length and set of characters in 32 bits, which rule out most near misses without reading the term.
+#[derive(Clone, Copy, Debug)]
+pub struct TermSignature(u32);
+
+impl TermSignature {
+    const SET_BITS: u32 = 27;
+    const MAX_LENGTH: u32 = u32::MAX >> Self::SET_BITS;
+
+    /// Computes the signature of `term`.
+    pub fn new(term: &str) -> Self {
+        let set = term.chars().fold(0, |set, character| set | 1 << (u32::from(character) % Self::SET_BITS));
+        Self(set | Self::MAX_LENGTH.min(term.chars().count() as u32) << Self::SET_BITS)
+    }
+
+    /// Returns false only if the two terms are more than `max_edits` apart. An edit changes the length by at most one,
+    /// and adds at most one character and removes at most one.
+    #[inline]
+    pub fn may_be_near(self, other: Self, max_edits: u8) -> bool {
+        let count_missing =
+            |set: u32, other_set: u32| ((set & !other_set) << (u32::BITS - Self::SET_BITS)).count_ones();
+        let length_difference = (self.0 >> Self::SET_BITS).abs_diff(other.0 >> Self::SET_BITS);
+        length_difference.max(count_missing(self.0, other.0)).max(count_missing(other.0, self.0)) <= max_edits.into()
     }
 }
 
@@ -36,8 +58,6 @@ impl TermPattern {
 pub struct TermMatcher<'a> {
     pattern: &'a TermPattern,
     characters: Vec<char>,
-    /// Bit `c % 64` for each of `characters`.
-    character_set: u64,
     /// The start of the previous term, as far as the table was computed.
     previous: Vec<char>,
     /// Row `i` holds the distances from `previous[..i]` to each prefix of `characters`.
@@ -51,24 +71,7 @@ impl<'a> TermMatcher<'a> {
     pub fn new(pattern: &'a TermPattern) -> Self {
         let characters: Vec<char> = pattern.term.chars().collect();
         let table = (0..=characters.len()).map(|distance| distance as u16).collect();
-        let character_set = characters.iter().fold(0, |set, &character| set | 1 << (u32::from(character) % 64));
-        Self { pattern, characters, character_set, previous: Vec::new(), table, is_dead_end: false }
-    }
-
-    /// Returns false for most terms that do not match, at a fraction of the cost of [`TermMatcher::matches`]. An edit
-    /// changes the length by at most one, and adds at most one character and removes at most one.
-    #[inline]
-    pub fn may_match(&self, term: &[u8]) -> bool {
-        let (mut set, mut all_bits) = (0_u64, 0);
-        for &byte in term {
-            (set, all_bits) = (set | 1 << (byte % 64), all_bits | byte);
-        }
-        let remove_edits = |set: u64| (0..self.pattern.max_edits).fold(set, |set, _| set & set.wrapping_sub(1));
-        let is_near = (term.len().abs_diff(self.characters.len()) <= self.pattern.max_edits.into())
-            & (remove_edits(set & !self.character_set) | remove_edits(self.character_set & !set) == 0);
-        is_near
-            || !all_bits.is_ascii()
-            || self.pattern.prefix.as_ref().is_some_and(|prefix| term.starts_with(prefix.as_bytes()))
+        Self { pattern, characters, previous: Vec::new(), table, is_dead_end: false }
     }
 
     /// Returns whether `term` is in the pattern's set.
@@ -138,7 +141,7 @@ mod tests {
                 let expected = candidate.chars().next() == pattern.term.chars().next()
                     && strsim::osa_distance(candidate, &pattern.term) <= max_edits.into();
                 prop_assert_eq!(matcher.matches(candidate), expected, "{}", candidate);
-                prop_assert!(matcher.may_match(candidate.as_bytes()) || !expected);
+                prop_assert!(TermSignature::new(candidate).may_be_near(TermSignature::new(&pattern.term), max_edits) || !expected);
             }
         }
     }

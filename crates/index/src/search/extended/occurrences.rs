@@ -2,7 +2,7 @@
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_blockfile::Corruption;
-use raftsearch_textquery::{TermMatcher, TermPattern};
+use raftsearch_textquery::{TermMatcher, TermPattern, TermSignature};
 
 use crate::bitmap::{get_bit, iterate_bits};
 use crate::hashing::hash_term;
@@ -141,42 +141,36 @@ impl<'a> Expansions<'a> {
 
 fn expand_pattern(scope: &Scope<'_>, pattern: &TermPattern, analyzer: Analyzer) -> Result<Vec<u64>, Corruption> {
     let mut hashes = vec![hash_term(&pattern.term)];
-    for prefix in pattern.list_scan_prefixes() {
-        let mut matcher = TermMatcher::new(pattern);
-        let mut visit_term = |term: &[u8]| {
-            if let Some(term) = matcher.may_match(term).then(|| str::from_utf8(term).ok()).flatten()
-                && term != pattern.term
-                && matcher.matches(term)
-            {
-                hashes.push(hash_term(term));
+    if !pattern.is_expanded() {
+        return Ok(hashes);
+    }
+    let mut matcher = TermMatcher::new(pattern);
+    match scope.tenant_rows {
+        TenantRows::Segment(Segment { vocabulary, .. }, _) => {
+            if let Some(prefix) = &pattern.prefix {
+                for ordinal in vocabulary.find_prefix(prefix)? {
+                    hashes.push(vocabulary.read_hash(ordinal)?);
+                }
             }
-        };
-        match scope.tenant_rows {
-            TenantRows::Segment(segment, first) => visit_segment_terms(segment, first, prefix, visit_term)?,
-            TenantRows::Memtable(memtable, tenant) => {
-                let visit_term = |term: &str| visit_term(term.as_bytes());
+            if let Some(prefix) = pattern.get_fuzzy_prefix() {
+                let (ordinals, signature) = (vocabulary.find_prefix(prefix)?, TermSignature::new(&pattern.term));
+                let signatures = &vocabulary.load_signatures()?[..ordinals.end as usize];
+                for ordinal in
+                    ordinals.filter(|&ordinal| signatures[ordinal as usize].may_be_near(signature, pattern.max_edits))
+                {
+                    let term = vocabulary.read_term(ordinal)?;
+                    hashes.extend(matcher.matches(term).then(|| hash_term(term)));
+                }
+            }
+        }
+        TenantRows::Memtable(memtable, tenant) => {
+            for prefix in pattern.prefix.as_deref().into_iter().chain(pattern.get_fuzzy_prefix()) {
+                let visit_term = |term: &str| hashes.extend(matcher.matches(term).then(|| hash_term(term)));
                 memtable.vocabulary.visit_prefix(memtable, tenant, scope.rows.end, analyzer, prefix, visit_term);
             }
         }
     }
+    hashes.sort_unstable();
+    hashes.dedup();
     Ok(hashes)
-}
-
-/// Calls `visit` once for each of the tenant's terms that starts with `prefix`, and possibly for those of other tenants.
-fn visit_segment_terms(
-    segment: &Segment,
-    first: &Partition,
-    prefix: &str,
-    mut visit: impl FnMut(&[u8]),
-) -> Result<(), Corruption> {
-    let ordinals = segment.vocabulary.find_prefix(prefix.as_bytes())?;
-    // The vocabulary has the terms of all tenants. Scanning a bucket of the tenant's own dictionary costs about as much
-    // as testing one of them.
-    if first.row_count == first.remaining_row_count && (first.bucket_count as usize) < ordinals.len() {
-        let mut entries = Vec::new();
-        segment.get_dictionary(first).read_entries(&mut entries)?;
-        let mut own_ordinals = entries.iter().map(|entry| entry.ordinal).filter(|ordinal| ordinals.contains(ordinal));
-        return own_ordinals.try_for_each(|ordinal| segment.vocabulary.read_term(ordinal).map(&mut visit));
-    }
-    segment.vocabulary.iterate_terms(ordinals.start).take(ordinals.len()).try_for_each(|term| term.map(&mut visit))
 }
