@@ -26,6 +26,9 @@ struct Arguments {
     /// The searches in flight.
     #[arg(long, default_value_t = 8)]
     concurrency: usize,
+    /// Times only the options whose names contain this.
+    #[arg(long, default_value = "")]
+    only: String,
 }
 
 /// Returns each option's name and its variant of the workload's keyword search number `index`.
@@ -80,6 +83,9 @@ async fn main() -> anyhow::Result<()> {
         (0..arguments.searches).map(|index| list_searches(&corpus, index)).collect::<Result<_, _>>()?;
     println!("| Option | Searches/s | p50 ms | p99 ms |\n|---|---|---|---|");
     for (option, (name, _)) in list_searches(&corpus, 0)?.into_iter().enumerate() {
+        if !name.contains(&arguments.only) {
+            continue;
+        }
         let start = Instant::now();
         let mut tasks = tokio::task::JoinSet::new();
         for first in 0..arguments.concurrency {

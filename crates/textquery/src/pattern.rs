@@ -46,10 +46,12 @@ impl TermSignature {
     /// and adds at most one character and removes at most one.
     #[inline]
     pub fn may_be_near(self, other: Self, max_edits: u8) -> bool {
-        let count_missing =
-            |set: u32, other_set: u32| ((set & !other_set) << (u32::BITS - Self::SET_BITS)).count_ones();
+        // Clearing the lowest bit is cheaper than counting bits on a CPU that may lack an instruction for it.
+        let remove_edit = |set: u32, edit: u8| set & set.wrapping_sub(u32::from(edit <= max_edits));
+        let find_excess = |set: u32| remove_edit(remove_edit(set << (u32::BITS - Self::SET_BITS), 1), 2);
         let length_difference = (self.0 >> Self::SET_BITS).abs_diff(other.0 >> Self::SET_BITS);
-        length_difference.max(count_missing(self.0, other.0)).max(count_missing(other.0, self.0)) <= max_edits.into()
+        let has_no_excess = find_excess(self.0 & !other.0) | find_excess(other.0 & !self.0) == 0;
+        (length_difference <= max_edits.into()) & (has_no_excess | (max_edits > 2))
     }
 }
 

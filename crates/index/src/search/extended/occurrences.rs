@@ -146,18 +146,20 @@ fn expand_pattern(scope: &Scope<'_>, pattern: &TermPattern, analyzer: Analyzer) 
     }
     let mut matcher = TermMatcher::new(pattern);
     match scope.tenant_rows {
-        TenantRows::Segment(Segment { vocabulary, .. }, _) => {
+        TenantRows::Segment(segment, first) => {
+            let vocabulary = &segment.vocabulary;
             if let Some(prefix) = &pattern.prefix {
-                for ordinal in vocabulary.find_prefix(prefix)? {
+                for ordinal in list_ordinals(segment, first, prefix)? {
                     hashes.push(vocabulary.read_hash(ordinal)?);
                 }
             }
             if let Some(prefix) = pattern.get_fuzzy_prefix() {
-                let (ordinals, signature) = (vocabulary.find_prefix(prefix)?, TermSignature::new(&pattern.term));
-                let signatures = &vocabulary.load_signatures()?[..ordinals.end as usize];
-                for ordinal in
-                    ordinals.filter(|&ordinal| signatures[ordinal as usize].may_be_near(signature, pattern.max_edits))
-                {
+                let (signatures, signature) = (vocabulary.load_signatures()?, TermSignature::new(&pattern.term));
+                let mut ordinals = list_ordinals(segment, first, prefix)?;
+                retain_without_branches(&mut ordinals, |ordinal| {
+                    signatures[ordinal as usize].may_be_near(signature, pattern.max_edits)
+                });
+                for ordinal in ordinals {
                     let term = vocabulary.read_term(ordinal)?;
                     hashes.extend(matcher.matches(term).then(|| hash_term(term)));
                 }
@@ -173,4 +175,31 @@ fn expand_pattern(scope: &Scope<'_>, pattern: &TermPattern, analyzer: Analyzer) 
     hashes.sort_unstable();
     hashes.dedup();
     Ok(hashes)
+}
+
+/// Returns the ordinals of the tenant's terms that start with `prefix`, and possibly of those of other tenants.
+fn list_ordinals(segment: &Segment, first: &Partition, prefix: &str) -> Result<Vec<u32>, Corruption> {
+    let range = segment.vocabulary.find_prefix(prefix)?;
+    // The vocabulary has the terms of all tenants. Scanning a bucket of the tenant's own dictionary costs about as much
+    // as examining one of them.
+    if first.row_count < first.remaining_row_count || first.bucket_count as usize >= range.len() {
+        return Ok(range.collect());
+    }
+    let mut entries = Vec::new();
+    segment.get_dictionary(first).read_entries(&mut entries)?;
+    let mut ordinals = entries.iter().map(|entry| entry.ordinal).collect();
+    retain_without_branches(&mut ordinals, |ordinal| ordinal.wrapping_sub(range.start) < range.len() as u32);
+    Ok(ordinals)
+}
+
+/// Like `Vec::retain`, for a condition that a branch predictor cannot learn.
+#[inline]
+fn retain_without_branches(ordinals: &mut Vec<u32>, is_kept: impl Fn(u32) -> bool) {
+    let mut length = 0;
+    for index in 0..ordinals.len() {
+        let ordinal = ordinals[index];
+        ordinals[length] = ordinal;
+        length += usize::from(is_kept(ordinal));
+    }
+    ordinals.truncate(length);
 }
