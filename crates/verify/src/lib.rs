@@ -7,7 +7,7 @@
 //!
 //! Invariants:
 //!
-//! - The test knows the product only through its command line, its HTTP interface and the files of a stopped node.
+//! - The test knows the product only through its command line, its HTTP interface and the nodes' files.
 //! - Every attempt of a request is sent once and recorded; nothing is retried out of sight.
 //! - Faults stay within the documented fault model: a disk is damaged only while all other replicas are ready.
 //! - The only limit in time is `--recovery-timeout`.

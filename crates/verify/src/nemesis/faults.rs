@@ -53,6 +53,8 @@ pub enum Fault {
     CorruptWal,
     /// Bits of one node's segment and checkpoint files are flipped.
     CorruptSegments,
+    /// Stored documents change in the segment files of one node, while it runs.
+    CorruptWhileRunning,
     /// A bit of one of a node's identity files is flipped.
     CorruptIdentity,
     /// A new node joins.
@@ -180,16 +182,23 @@ impl Nemesis<'_> {
             self.nodes.resume_node(node)?;
             self.sleep_millis(0..2000);
         }
-        if fault == Fault::CorruptSegments {
-            // A purge checkpoints every group, so that a restart needs the files.
+        if matches!(fault, Fault::CorruptSegments | Fault::CorruptWhileRunning) {
+            // A purge writes every memtable to a segment, and checkpoints every group.
             let [name, _] = self.cluster.list_main_collections();
             let request = Request::new(Method::POST, format!("{}/purge", format_collection_path(&name)), "");
             self.runtime.block_on(self.cluster.http.send(&self.nodes.get_url(node), &request));
         }
-        self.check_processes()?;
-        self.nodes.kill_node(node)?;
         // The number of random values that the damage needs depends on the files, so it has its own generator.
         let generator = &mut Generator::new(self.generator.0.random(), 0);
+        if fault == Fault::CorruptWhileRunning {
+            // A block that was read before may count as verified.
+            self.wait_until_healthy()?;
+            let description = files::corrupt_documents(&directory, generator)?;
+            self.record_fault(fault, (node, description));
+            return Ok(());
+        }
+        self.check_processes()?;
+        self.nodes.kill_node(node)?;
         let mut description = String::new();
         match fault {
             Fault::Wipe => self.nodes.wipe_node(node)?,

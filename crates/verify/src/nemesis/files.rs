@@ -1,4 +1,4 @@
-//! Copies and damages the data directory of a node that is not running.
+//! Copies and damages the data directory of a node.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,6 +12,8 @@ use crate::generator::Generator;
 
 const SECTOR_BYTES: u64 = 512;
 const BATCH_HEADER_BYTES: u64 = 24;
+/// Precedes a value in the stored metadata of every checked document.
+const METADATA_MARKER: &[u8] = br#""status":""#;
 
 /// Returns the paths, relative to `root`, of all files below `root/directory`, in order.
 fn list_files(root: &Path, directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -118,6 +120,25 @@ pub fn corrupt_files(directory: &Path, prefix: &str, count: usize, generator: &m
         descriptions.push(flip_bit(&path, fs::metadata(&path)?.len(), generator)?);
     }
     Ok(descriptions.join(", "))
+}
+
+/// Changes the metadata of some documents in the segments of a running node. Returns a description.
+pub fn corrupt_documents(directory: &Path, generator: &mut Generator) -> Result<String> {
+    let mut count = 0;
+    for entry in fs::read_dir(directory.join("data/groups"))? {
+        // The node deletes files and directories meanwhile.
+        let paths = fs::read_dir(entry?.path()).into_iter().flatten().flatten().map(|entry| entry.path());
+        for path in paths.filter(|path| path.extension().is_some_and(|suffix| suffix == "segment")) {
+            let (Ok(file), Ok(content)) = (open_for_damage(&path), fs::read(&path)) else { continue };
+            for (start, window) in (0..).zip(content.windows(METADATA_MARKER.len() + 1)) {
+                if window.starts_with(METADATA_MARKER) && generator.0.random_bool(0.1) {
+                    file.write_all_at(b"X", start + METADATA_MARKER.len() as u64)?;
+                    count += 1;
+                }
+            }
+        }
+    }
+    Ok(format!("{count} documents"))
 }
 
 fn flip_bit(path: &Path, length: u64, generator: &mut Generator) -> Result<String> {
