@@ -19,13 +19,13 @@ use crate::findings::Findings;
 use crate::generator::{DIMENSIONS, Generator};
 use crate::health::{Cluster, format_collection_path};
 use crate::http::Request;
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Nemesis, remove_subdirectories};
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
 const WORKER_COUNT: usize = 3;
 
-/// Runs the round of `seed` in the new `directory`. A local round without violations leaves only its verdict there.
+/// Runs the round of `seed` in the new `directory`. A local round without violations leaves only its logs and its verdict there.
 pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<Findings> {
     ensure!(!directory.exists(), "the directory exists; delete it or pass another --output-dir");
     fs::create_dir_all(directory)?;
@@ -37,14 +37,15 @@ pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<F
         nemesis = Some(Nemesis::start(arguments, seed, directory, &runtime, &cluster)?);
     }
     let round = Round { arguments, seed, runtime: &runtime, cluster: &cluster };
-    let workload = round.run(nemesis.as_mut(), &directory.join("history.jsonl"))?;
+    let history_path = directory.join("history.jsonl");
+    let workload = round.run(nemesis.as_mut(), &history_path)?;
     drop(nemesis);
     workload.recorder.check_record()?;
 
     let findings = std::mem::take(&mut *cluster.findings.lock());
     if findings.violations.is_empty() && urls.is_empty() {
-        fs::remove_dir_all(directory)?;
-        fs::create_dir(directory)?;
+        fs::remove_file(history_path)?;
+        remove_subdirectories(directory, "")?;
     } else if findings.violations.is_empty() {
         runtime.block_on(round.drop_collections(&urls[0]));
     }

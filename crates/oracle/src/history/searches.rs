@@ -108,10 +108,10 @@ pub(super) fn check_answers(
     let oracle = Oracle::new(&history.settings).expect("the settings of a collection name a known analyzer");
     let mut timelines_by_tenant = BTreeMap::<&str, Vec<&Timeline>>::new();
     timelines.iter().for_each(|(key, timeline)| timelines_by_tenant.entry(&key.tenant).or_default().push(timeline));
-    let mut wrong_count = 0;
+    let (mut wrong_count, mut explanations) = (0, BTreeMap::new());
     for search in searches {
         let timelines = timelines_by_tenant.get(search.request.tenant.as_str()).map_or(&[][..], Vec::as_slice);
-        match check_ranking(&oracle, search, timelines) {
+        match check_ranking(&oracle, search, timelines, &mut explanations) {
             Ranking::Right => verdict.ranked_search_count += 1,
             Ranking::Undecided => verdict.undecided_events.push(search.event),
             Ranking::Wrong(message) => {
@@ -131,7 +131,13 @@ enum Ranking {
     Wrong(String),
 }
 
-fn check_ranking(oracle: &Oracle, search: &Search<'_>, timelines: &[&Timeline<'_>]) -> Ranking {
+/// `explanations` holds the states that unlocated writes gave documents in earlier searches. They are tried first.
+fn check_ranking<'a>(
+    oracle: &Oracle,
+    search: &Search<'_>,
+    timelines: &[&Timeline<'a>],
+    explanations: &mut BTreeMap<&'a DocumentKey, State>,
+) -> Ranking {
     let covered: Vec<_> =
         timelines.iter().filter_map(|timeline| Some((timeline, search.positions[timeline.shard as usize]?))).collect();
     let mut states: Vec<State> =
@@ -145,13 +151,19 @@ fn check_ranking(oracle: &Oracle, search: &Search<'_>, timelines: &[&Timeline<'_
     for (number, (timeline, position)) in covered.iter().enumerate() {
         let possible = timeline.list_states(*position);
         is_complete &= possible.is_some();
-        let others: Vec<_> = possible.into_iter().flatten().filter(|state| *state != states[number]).collect();
+        let mut others = possible.unwrap_or_default();
+        if let Some(state) = explanations.get(timeline.key).filter(|state| others.contains(state)) {
+            states[number] = state.clone();
+        }
+        others.retain(|state| *state != states[number]);
         if !others.is_empty() {
             explorer.alternatives.push((number, others));
         }
     }
     let accept = |states: &[State]| check(states).is_ok();
-    if (1..=explorer.alternatives.len()).any(|change_count| explorer.find(&mut states, 0, change_count, &accept)) {
+    if (0..=explorer.alternatives.len()).any(|change_count| explorer.find(&mut states, 0, change_count, &accept)) {
+        let numbers = explorer.alternatives.iter().map(|&(number, _)| number);
+        explanations.extend(numbers.map(|number| (covered[number].0.key, states[number].clone())));
         Ranking::Right
     } else if is_complete && explorer.remaining_count > 0 {
         Ranking::Wrong(format!("at the positions {:?}, {mismatch}", search.positions))

@@ -39,7 +39,7 @@ struct Point<'a> {
 /// The states of one document over its shard's log.
 #[derive(Debug)]
 pub(super) struct Timeline<'a> {
-    key: &'a DocumentKey,
+    pub key: &'a DocumentKey,
     pub shard: ShardId,
     order: &'a ShardOrder,
     /// By ascending index, a write before the reads at its index.

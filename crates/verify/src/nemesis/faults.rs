@@ -1,6 +1,5 @@
 //! The kinds of faults, and how each begins.
 
-use std::fs;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,9 +11,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::proxy::{Condition, Direction};
-use super::{Nemesis, Repair, files};
-use crate::generator::Generator;
-use crate::health::format_collection_path;
+use super::{Nemesis, Repair};
 use crate::http::Request;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -142,7 +139,9 @@ impl Nemesis<'_> {
         match fault {
             Fault::Join if self.members.len() as u64 <= self.founder_count => self.join_node(),
             Fault::Join | Fault::Drain => self.drain_node(),
-            _ => self.damage_disk(fault),
+            Fault::CorruptWhileRunning => self.corrupt_running_node(),
+            Fault::Wipe | Fault::RestoreCopy | Fault::RestoreSnapshot => self.lose_writes(fault),
+            _ => self.corrupt_stopped_node(fault),
         }
     }
 
@@ -169,57 +168,5 @@ impl Nemesis<'_> {
         let request = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{node}"), "");
         let drain = async || self.cluster.http.call::<SuccessJson>(&url, &request).await.map(drop);
         self.runtime.block_on(self.cluster.wait_until(drain))
-    }
-
-    fn damage_disk(&mut self, fault: Fault) -> Result<()> {
-        let node = self.generator.choose(&self.members);
-        let directory = self.nodes.get_data_directory(node);
-        let backup = directory.with_extension("backup");
-        if matches!(fault, Fault::RestoreCopy | Fault::RestoreSnapshot) {
-            self.nodes.pause_node(node)?;
-            self.sleep_millis(100..101);
-            files::copy_directory(&directory, &backup)?;
-            self.nodes.resume_node(node)?;
-            self.sleep_millis(0..2000);
-        }
-        if matches!(fault, Fault::CorruptSegments | Fault::CorruptWhileRunning) {
-            // A purge writes every memtable to a segment, and checkpoints every group.
-            let [name, _] = self.cluster.list_main_collections();
-            let request = Request::new(Method::POST, format!("{}/purge", format_collection_path(&name)), "");
-            self.runtime.block_on(self.cluster.http.send(&self.nodes.get_url(node), &request));
-        }
-        // The number of random values that the damage needs depends on the files, so it has its own generator.
-        let generator = &mut Generator::new(self.generator.0.random(), 0);
-        if fault == Fault::CorruptWhileRunning {
-            // A block that was read before may count as verified.
-            self.wait_until_healthy()?;
-            let description = files::corrupt_documents(&directory, generator)?;
-            self.record_fault(fault, (node, description));
-            return Ok(());
-        }
-        self.check_processes()?;
-        self.nodes.kill_node(node)?;
-        let mut description = String::new();
-        match fault {
-            Fault::Wipe => self.nodes.wipe_node(node)?,
-            Fault::RestoreCopy => {
-                self.nodes.wipe_node(node)?;
-                fs::rename(&backup, &directory)?;
-            }
-            Fault::RestoreSnapshot => {
-                files::remove_subdirectories(&directory, "")?;
-                files::copy_directory(&backup, &directory)?;
-                fs::remove_dir_all(&backup)?;
-            }
-            Fault::TearWal => description = files::tear_wal_tail(&directory, generator)?,
-            Fault::CorruptWal => description = files::corrupt_wal(&directory, generator)?,
-            Fault::CorruptSegments => description = files::corrupt_files(&directory, "data/groups", 4, generator)?,
-            _ => description = files::corrupt_files(&directory, "identity", 1, generator)?,
-        }
-        self.record_fault(fault, (node, description));
-        self.sleep_millis(0..1000);
-        self.nodes.start_node(node)?;
-        // A rollback is detected only while the peers that saw later state are reachable.
-        if fault != Fault::Wipe { self.wait_until_responsive(node, "/ready") } else { Ok(()) }
     }
 }

@@ -3,6 +3,7 @@
 //! Faults come in episodes. An episode may begin with one lasting fault. It then has up to three overlapping transient
 //! faults, which may take down any number of nodes, and ends when the last of them is repaired.
 
+mod disks;
 mod faults;
 mod files;
 mod proxy;
@@ -27,6 +28,7 @@ use crate::Arguments;
 use crate::generator::Generator;
 use crate::health::Cluster;
 pub use faults::Fault;
+pub use files::remove_subdirectories;
 use proxy::{Direction, Network};
 
 const PEER_PORT_OFFSET: u16 = 100;
