@@ -17,7 +17,7 @@ const DEFAULT_POOL_LATENCY: RangeInclusive<Duration> = Duration::from_micros(100
 
 /// The faults of a host that outlast a process.
 pub(crate) struct Conditions {
-    /// The time from the submission of a job to its execution, indexed by [`Pool`].
+    /// The time from the start of a job to its effect, indexed by [`Pool`].
     pub(crate) pool_latencies: [RangeInclusive<Duration>; 4],
     /// The probability that a ready task is delayed, and the longest delay.
     pub(crate) task_delay: (f64, Duration),
@@ -141,8 +141,8 @@ impl Host {
             .for_each(|endpoint| endpoint.close(true));
     }
 
-    /// Sets the time from the submission of a job of `pool` to its execution, which models a slow disk or a long
-    /// computation. The default is 0.1 to 1 ms. Jobs that were submitted earlier keep their latency.
+    /// Sets the time from the start of a job of `pool` to its effect, which models a slow disk or a long
+    /// computation. The default is 0.1 to 1 ms. A job that has started keeps its latency.
     pub fn set_pool_latency(&self, pool: Pool, latency: RangeInclusive<Duration>) {
         self.lock_conditions().pool_latencies[pool as usize] = latency;
     }

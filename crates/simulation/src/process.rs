@@ -12,7 +12,7 @@ use rand::Rng;
 
 use crate::Host;
 use crate::network::Endpoint;
-use crate::scheduler::{Scheduler, Task, convert_to_nanos};
+use crate::scheduler::{Scheduler, Sleep, Task, convert_to_nanos};
 
 /// The wall-clock time at which every simulation begins.
 const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
@@ -42,7 +42,7 @@ struct State {
     held_tasks: Vec<Arc<Task>>,
     /// Jobs of [`Pool::Log`], which has one thread and so keeps their order.
     log_jobs: VecDeque<Job>,
-    log_busy_until: Duration,
+    is_log_thread_busy: bool,
     endpoints: Vec<Weak<Endpoint>>,
 }
 
@@ -156,17 +156,23 @@ impl Process {
         self.state.lock().tasks.insert(task.id, task);
     }
 
-    /// Queues `job` on the log thread. Returns its start time, and a job that runs the oldest queued job.
-    fn enqueue_log_job(&self, job: Job, latency: Duration) -> (Duration, Job) {
-        let mut state = self.state.lock();
-        state.log_jobs.push_back(job);
-        state.log_busy_until = state.log_busy_until.max(self.scheduler.get_time() + latency);
-        let this = self.get_shared();
-        let run_oldest_job = move || {
-            let job = this.state.lock().log_jobs.pop_front();
+    /// Waits for the latency of one job of `pool`.
+    fn sleep_before_job(&self, pool: Pool) -> Sleep {
+        self.scheduler.sleep(self.scheduler.sample_duration(&self.host.lock_conditions().pool_latencies[pool as usize]))
+    }
+
+    /// Runs the queued jobs of the log thread one after another, and ends when none is left.
+    async fn run_log_jobs(self: Arc<Self>) {
+        loop {
+            self.sleep_before_job(Pool::Log).await;
+            let job = self.state.lock().log_jobs.pop_front();
             job.into_iter().for_each(|job| job());
-        };
-        (state.log_busy_until, Box::new(run_oldest_job))
+            let mut state = self.state.lock();
+            state.is_log_thread_busy = !state.log_jobs.is_empty();
+            if !state.is_log_thread_busy {
+                return;
+            }
+        }
     }
 }
 
@@ -180,16 +186,19 @@ impl Tasks for Process {
     }
 
     fn spawn_blocking(&self, pool: Pool, job: Job) {
-        let latency = self.scheduler.sample_duration(&self.host.lock_conditions().pool_latencies[pool as usize]);
-        let (start_time, job) = match pool {
-            Pool::Log => self.enqueue_log_job(job, latency),
-            _ => (self.scheduler.get_time() + latency, job),
-        };
-        let start = self.scheduler.sleep_until(start_time);
-        self.spawn(Box::pin(async move {
-            start.await;
-            job();
-        }));
+        if pool != Pool::Log {
+            let latency = self.sleep_before_job(pool);
+            return self.spawn(Box::pin(async move {
+                latency.await;
+                job();
+            }));
+        }
+        let mut state = self.state.lock();
+        state.log_jobs.push_back(job);
+        if !std::mem::replace(&mut state.is_log_thread_busy, true) {
+            drop(state);
+            self.spawn(Box::pin(self.get_shared().run_log_jobs()));
+        }
     }
 
     fn get_parallelism(&self) -> usize {
