@@ -195,7 +195,10 @@ impl Boot {
         let mut state = self.state.lock();
         let is_newest = state.identity.get_watermarks(node).last().is_some_and(|newest| newest.boot_id == boot_id);
         let Some(address) = state.get_dial_address(node).filter(|_| is_newest) else { return };
-        self.transport.set_peer(node, address);
+        // A process that the peer refuses must not dial: its lanes would replace those of the node whose id it uses.
+        if state.peers.get(&node).is_some_and(|peer| peer.verified_by == Some(boot_id)) {
+            self.transport.set_peer(node, address);
+        }
         let previous = state.peers.get_mut(&node).and_then(|peer| peer.verified.replace((disk_id, boot_id)));
         drop(state);
         if previous != Some((disk_id, boot_id)) {

@@ -154,6 +154,7 @@ fn second_node_with_a_running_nodes_id_is_not_verified() {
         for _ in 0..100 {
             cluster.simulation.sleep(Duration::from_millis(50)).await;
             assert_eq!(cluster.get_recovery(0).get_peer_disk_id(1), Some(cluster.get_disk_id(1)));
+            assert!(cluster.get_recovery(1).get_transport().is_connected(0));
         }
     });
 }
