@@ -205,7 +205,7 @@ pub(crate) struct TrafficOptions {
     #[arg(long, default_value = "25", value_parser = parse_positive)]
     pub p99_ms: f64,
     /// SECOND:ACTION[:VALUE], run in order during `mixed`. With a node id: kill, stop, start, restart, replace (with an
-    /// empty disk), pause, resume, drain. With a number: join (nodes), rate (searches/s), flood (extra searches/s of
+    /// empty disk), pause, resume, drain. With a number: join (nodes), rate (searches/s), flood (searches/s of
     /// the largest tenant), import (documents of a new tenant). Alone: wait (until every replica is ready).
     #[arg(long, value_delimiter = ',', value_name = "EVENT")]
     pub events: Vec<Event>,

@@ -54,6 +54,8 @@ pub(crate) enum Failure {
     Connection(String),
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    #[error("all --connections were in use for {0:?}")]
+    NotSent(Duration),
     #[error("{0}")]
     MalformedResponse(String),
 }
@@ -69,13 +71,14 @@ impl Failure {
             Self::Api(error) => serde_json::json!(error.code).as_str().unwrap_or_default().to_owned(),
             Self::Connection(_) => "connection_error".to_owned(),
             Self::Timeout(_) => "client_timeout".to_owned(),
+            Self::NotSent(_) => "not_sent".to_owned(),
             Self::MalformedResponse(_) => "malformed_response".to_owned(),
         }
     }
 
     /// Returns whether a write that failed in this way may still be applied.
     pub fn is_outcome_unknown(&self) -> bool {
-        self.get_code().is_none_or(|code| code == ErrorCode::OutcomeUnknown)
+        !matches!(self, Self::NotSent(_)) && self.get_code().is_none_or(|code| code == ErrorCode::OutcomeUnknown)
     }
 }
 
@@ -96,6 +99,10 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     /// Sends `request` and returns the body of a 200 response.
     pub async fn send(&self, request: &Request) -> Result<Bytes, Failure> {
+        // A request that is sent gets its whole timeout. Otherwise, in an overload, every request would be cancelled
+        // just after it got a connection, and the driver would waste the cluster's work.
+        let connection = tokio::time::timeout(request.timeout, self.connections[request.sender as usize].acquire());
+        let _permit = connection.await.map_err(|_| Failure::NotSent(request.timeout))?;
         let response = tokio::time::timeout(request.timeout, self.exchange(request)).await;
         let (status, body) = response
             .map_err(|_| Failure::Timeout(request.timeout))
@@ -113,7 +120,6 @@ impl Endpoint {
     }
 
     async fn exchange(&self, request: &Request) -> Result<(StatusCode, Bytes)> {
-        let _permit = self.connections[request.sender as usize].acquire().await?;
         let uri =
             Uri::builder().scheme(self.scheme.clone()).authority(self.authority.clone()).path_and_query(&request.path);
         let mut builder = hyper::Request::builder().method(&request.method).uri(uri.build()?);

@@ -66,6 +66,15 @@ impl Driver {
                     draw if draw < search_rate + write_rate => Arrival::Write(self.take_write()),
                     _ => Arrival::Flood(random.draw_bits()),
                 };
+                let tenant = match &arrival {
+                    Arrival::Search(index) => Some(self.corpus.get_search_tenant(*index)),
+                    Arrival::Write(write) => Some(write.tenant),
+                    Arrival::Flood(_) => None,
+                };
+                // A flood replaces its tenant's traffic, so that the usual series describe the other tenants.
+                if flood_rate > 0.0 && tenant == Some(FLOODING_TENANT) {
+                    continue;
+                }
                 let (driver, recorder, task_guard) = (self.clone(), recorder.clone(), task_guard.clone());
                 tokio::spawn(async move {
                     driver.serve_arrival(arrival, scheduled, &recorder).await;
