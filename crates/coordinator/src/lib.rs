@@ -13,6 +13,7 @@ mod deletion;
 mod export;
 mod health;
 mod leader;
+mod pacing;
 pub mod protocol;
 mod purge;
 mod read;
@@ -28,6 +29,7 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use leader::{GroupRoute, LeaderFailure};
+pub use pacing::RateMeter;
 pub use routes::{CollectionRoutes, Placement};
 pub use views::ViewSet;
 
@@ -64,6 +66,7 @@ pub struct Coordinator {
     session: u64,
     attempt_sequence: attempts::Sequence,
     health: NodeHealth,
+    bulk_pacer: pacing::BulkPacer,
     search_metrics: search::SearchMetrics,
 }
 
@@ -77,6 +80,7 @@ impl Coordinator {
             node_id,
             attempt_sequence: attempts::Sequence::default(),
             health: NodeHealth::default(),
+            bulk_pacer: pacing::BulkPacer::new(),
             search_metrics: search::SearchMetrics::new(),
         }
     }

@@ -50,7 +50,10 @@ impl Coordinator {
                 Err(error) => results.push((line, Err(error))),
             }
         }
+        let now = self.runtime.now();
+        let latest_start = now + (deadline - now) / 2;
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
+            let _turn = self.bulk_pacer.wait_for_turn(&self.runtime, operations.len(), latest_start).await;
             let idempotency = idempotency_key.map(|key| Idempotency { key: key.to_owned(), is_bulk: true });
             (lines, self.write_shard(routes, shard, operations, idempotency, true, deadline).await)
         });

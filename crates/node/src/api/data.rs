@@ -21,7 +21,11 @@ impl Node {
         timeout: Duration,
     ) -> Result<Vec<Option<Document>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = member.admission.reads.admit()?;
+        let _permit = member.admission.admit_request(
+            collection,
+            keys.first().map_or("", |key| &key.tenant),
+            member.runtime.now(),
+        )?;
         let keys = &keys;
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
@@ -40,7 +44,7 @@ impl Node {
     ) -> Result<Vec<(String, u64)>> {
         check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = member.admission.reads.admit()?;
+        let _permit = member.admission.admit_request(collection, "", member.runtime.now())?;
         let list = |entry: Arc<CollectionEntry>| async move {
             if !entry.routes.settings.multi_tenant {
                 return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));
@@ -60,7 +64,7 @@ impl Node {
     ) -> Result<ExportPage> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
-        let _permit = member.admission.bulk_writes.admit()?;
+        let _permit = member.admission.admit_bulk_request()?;
         let export = |entry: Arc<CollectionEntry>| async move {
             member.coordinator.export_shard(&entry.routes, shard, since, cursor, deadline).await
         };
@@ -70,7 +74,7 @@ impl Node {
     /// Deletes the documents that match the tenant, text and filter of `selection`.
     pub async fn delete_by_query(&self, collection: &str, selection: SearchRequest) -> Result<Deletion> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, selection.timeout).await?;
-        let _permit = member.admission.bulk_writes.admit()?;
+        let _permit = member.admission.admit_bulk_request()?;
         let selection = &selection;
         let delete = |entry: Arc<CollectionEntry>| async move {
             entry.routes.settings.check_search(selection)?;
@@ -82,7 +86,7 @@ impl Node {
     /// Returns once no node's files hold a document of the collection that was deleted or replaced before the call.
     pub async fn purge(&self, collection: &str, timeout: Duration) -> Result<()> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, timeout).await?;
-        let _permit = member.admission.bulk_writes.admit()?;
+        let _permit = member.admission.admit_bulk_request()?;
         context.sync_catalog().await?;
         let nodes: &Vec<_> = &member.catalog.get_state().nodes.keys().copied().collect();
         let purge =

@@ -16,7 +16,7 @@ impl Node {
     /// Commits one write.
     pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let _permit = member.admission.writes.admit()?;
+        let _permit = member.admission.admit_request(collection, &operation.key.tenant, member.runtime.now())?;
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
             entry.routes.settings.check_operation(operation)?;
@@ -33,7 +33,7 @@ impl Node {
         options: WriteOptions,
     ) -> Result<Vec<Result<WriteResult>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let _permit = member.admission.bulk_writes.admit()?;
+        let _permit = member.admission.admit_bulk_request()?;
         let (operations, key) = (&operations, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
             let check =
@@ -52,7 +52,7 @@ impl Node {
     /// Reads a document linearizably.
     pub async fn get_document(&self, collection: &str, key: DocumentKey, timeout: Duration) -> Result<Document> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = member.admission.reads.admit()?;
+        let _permit = member.admission.admit_request(collection, &key.tenant, member.runtime.now())?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
@@ -64,7 +64,7 @@ impl Node {
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let _permit = member.admission.reads.admit()?;
+        let _permit = member.admission.admit_request(collection, &request.tenant, member.runtime.now())?;
         let request = &request;
         let search = |entry: Entry| async move {
             entry.routes.settings.check_search(request)?;

@@ -26,6 +26,8 @@ struct Queue {
     free_slots: usize,
     /// The waiting searches of each tenant, oldest first. No list is empty.
     waiters: HashMap<u64, VecDeque<Waiter>>,
+    /// The total length of the lists of `waiters`.
+    waiter_count: usize,
     /// The keys of `waiters`, in the order of their next turn.
     rotation: VecDeque<u64>,
     /// When the queue last stopped being empty.
@@ -49,6 +51,7 @@ impl Scheduler {
         let queue = Queue {
             free_slots: slot_count,
             waiters: HashMap::default(),
+            waiter_count: 0,
             rotation: VecDeque::new(),
             busy_since: Instant::default(),
         };
@@ -71,7 +74,7 @@ impl Scheduler {
             queue.free_slots -= 1;
             return Ok(Slot { scheduler: self, turn: None });
         }
-        let Queue { waiters, rotation, busy_since, .. } = &mut *queue;
+        let Queue { waiters, waiter_count, rotation, busy_since, .. } = &mut *queue;
         let Some(next_tenant) = rotation.front() else {
             *busy_since = now;
             return Ok(self.enqueue(&mut queue, tenant, now));
@@ -81,7 +84,12 @@ impl Scheduler {
         let get_wait = |tenant: &u64| Some(now - waiters.get(tenant)?.front()?.enqueued_at);
         let has_backlog = |tenant: &u64| waiters[tenant].len() > 1;
         let wait = get_wait(&tenant).or_else(|| get_wait(next_tenant).filter(|_| !has_backlog(next_tenant)));
-        if wait.is_some_and(|wait| wait > self.max_wait) && now - *busy_since > self.max_wait * BURST_FACTOR {
+        // During a flood every stall makes all tenants wait too long, but only the flood is worth refusing.
+        let has_average_share = (waiters.get(&tenant).map_or(0, VecDeque::len) + 1) * rotation.len() >= *waiter_count;
+        if has_average_share
+            && wait.is_some_and(|wait| wait > self.max_wait)
+            && now - *busy_since > self.max_wait * BURST_FACTOR
+        {
             return Err(QueueFullError);
         }
         Ok(self.enqueue(&mut queue, tenant, now))
@@ -94,6 +102,7 @@ impl Scheduler {
             queue.rotation.push_back(tenant);
         }
         waiters.push_back(Waiter { enqueued_at: now, turn });
+        queue.waiter_count += 1;
         Slot { scheduler: self, turn: Some(receiver) }
     }
 }
@@ -103,6 +112,7 @@ impl Queue {
         let tenant = self.rotation.pop_front()?;
         let waiters = self.waiters.get_mut(&tenant)?;
         let waiter = waiters.pop_front();
+        self.waiter_count -= 1;
         if waiters.is_empty() {
             self.waiters.remove(&tenant);
         } else {
@@ -160,6 +170,15 @@ mod tests {
         assert!(scheduler.request_slot(1, START + MAX_WAIT * 2).is_ok());
         assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * 5).err(), Some(QueueFullError));
         assert!(scheduler.request_slot(2, START + MAX_WAIT * 5).is_ok());
+    }
+
+    #[test]
+    fn stall_during_a_flood_refuses_no_other_tenant() {
+        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let _slots = [1, 2, 1, 1, 1, 1, 1, 1, 1].map(|tenant| scheduler.request_slot(tenant, START).unwrap());
+        assert!(scheduler.request_slot(3, START + MAX_WAIT * 5).is_ok());
+        assert!(scheduler.request_slot(2, START + MAX_WAIT * 5).is_ok());
+        assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * 5).err(), Some(QueueFullError));
     }
 
     #[test]

@@ -116,8 +116,10 @@ impl Service {
         deadline: Instant,
     ) -> Result<Slot<'a>, SearchError> {
         let tenant = xxh3_64_with_seed(call.query.tenant.as_bytes(), call.collection);
-        let slot = scheduler.acquire_slot(tenant, self.runtime.now()).await;
-        slot.ok().filter(|_| self.runtime.now() < deadline).ok_or(SearchError::Overloaded)
+        let now = self.runtime.now();
+        // The wait ends before the deadline, so that the client learns of the overload and not of unreachable shards.
+        let slot = self.runtime.timeout_at(now + (deadline - now) * 2 / 3, scheduler.acquire_slot(tenant, now)).await;
+        slot.ok().and_then(Result::ok).filter(|_| self.runtime.now() < deadline).ok_or(SearchError::Overloaded)
     }
 
     async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {
