@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Opening a file verifies only its trailer and directory, so it takes constant time. A block is verified when it is
-//! first read, and no read returns bytes of a block that failed verification. Numbers are little-endian.
+//! first read, and no read returns bytes of a block that failed verification. Damage after that first read is found
+//! only by [`BlockFile::verify_bytes`] and [`BlockFile::verify_all_blocks`]. Numbers are little-endian.
 
 mod format;
 mod prefetch;

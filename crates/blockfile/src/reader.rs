@@ -100,6 +100,14 @@ impl BlockFile {
         self.length
     }
 
+    /// Verifies the blocks of `bytes`, which a read of this file returned, even if they were verified before.
+    pub fn verify_bytes(&self, bytes: &[u8]) -> Result<(), Corruption> {
+        let start = bytes.as_ptr().addr().wrapping_sub(self.blocks.data.as_ptr().addr());
+        assert!(start.saturating_add(bytes.len()) <= self.blocks.data.len(), "`bytes` is not part of the file");
+        (start / BLOCK_BYTES..(start + bytes.len()).div_ceil(BLOCK_BYTES))
+            .try_for_each(|index| self.blocks.verify_block(index))
+    }
+
     /// Verifies every block, including those that were verified before. Reads of the first damaged block fail from
     /// then on.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {

@@ -12,7 +12,8 @@ impl View {
     /// Returns a hash of every live document: its key, version, text and metadata, its vector as the vector index holds
     /// it, and its length and postings as the keyword index holds them.
     ///
-    /// The hash is a sum over documents, so it does not depend on which builds have finished.
+    /// The hash is a sum over documents, so it does not depend on which builds have finished. Damage of a
+    /// segment is an error, never another hash.
     pub fn compute_digest(&self) -> Result<u128> {
         let mut digest = 0u128;
         let mut buffer = Vec::new();
@@ -27,6 +28,7 @@ impl View {
                 digest = digest.wrapping_add(xxh3_128(&buffer));
             }
         }
+        self.scrub()?;
         Ok(digest)
     }
 }

@@ -11,7 +11,8 @@
 //! - A view never changes, and neither readers nor the writer wait for each other.
 //! - BM25 statistics count exactly the tenant's live documents, and the keyword ranking is exact. A term is identified
 //!   by a 64-bit hash; tenants and ids are compared in full.
-//! - No read returns bytes of a block whose checksum differs, and no stored bytes cause a panic.
+//! - Every read of a document verifies it, and so does every build of its inputs. The blocks of the indexes are verified
+//!   at their first read and by [`View::scrub`]. No stored bytes cause a panic.
 //!
 //! The crate knows nothing of Raft or the network.
 

@@ -93,6 +93,11 @@ impl Snapshot {
         if let Source::Memtable(memtable) = &self.source { Some(&memtable.rows) } else { None }
     }
 
+    /// Verifies every block of a segment again.
+    pub fn verify_blocks(&self) -> Result<(), Corruption> {
+        self.as_segment().map_or(Ok(()), |segment| segment.blocks.verify_all_blocks())
+    }
+
     pub fn count_live_rows(&self) -> u64 {
         (self.counts.rows - self.counts.deletions).into()
     }
@@ -160,7 +165,9 @@ impl Snapshot {
         Ok(match (self.get_patch(row), &self.source) {
             (Some(patch), _) => patch.version,
             (None, Source::Memtable(memtable)) => memtable.rows.get_row(row).version,
-            (None, Source::Segment(segment)) => segment.rows.read_row_header(row)?.version,
+            (None, Source::Segment(segment)) => {
+                segment.rows.read_record(row).and(segment.rows.read_row_header(row))?.version
+            }
         })
     }
 
@@ -264,9 +271,13 @@ impl Snapshot {
         self.prefetch_content(row);
         let tenant = self.read_tenant(row)?;
         let stored = self.read_row(row)?;
+        let vector = if include_vector { self.read_vector(row)? } else { None };
+        if let (true, Some(segment)) = (include_vector, self.as_segment()) {
+            segment.blocks.verify_bytes(bytemuck::cast_slice(segment.vectors.get_stored_vector(row)?))?;
+        }
         let content = Content {
             text: stored.layout.join_text(stored.text.into_owned()),
-            vector: if include_vector { self.read_vector(row)?.map(<[f32]>::to_vec) } else { None },
+            vector: vector.map(<[f32]>::to_vec),
             metadata: stored.metadata.into_owned(),
         };
         Ok(Document { key: DocumentKey::new(tenant, stored.id), version: stored.version, content })

@@ -85,8 +85,7 @@ impl View {
 
     /// Verifies every checksum of the view's segments, including those that earlier reads verified.
     pub fn scrub(&self) -> Result<()> {
-        let mut segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
-        Ok(segments.try_for_each(|segment| segment.blocks.verify_all_blocks())?)
+        Ok(self.snapshots.iter().try_for_each(Snapshot::verify_blocks)?)
     }
 
     /// Returns where the view's documents are stored. It depends on which background builds have finished.

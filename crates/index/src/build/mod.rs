@@ -93,6 +93,8 @@ impl Builder {
         }
         write_partitions(partitions, order.tenants.len(), &mut writer)?;
 
+        // The output has new checksums, so damage of an input since its blocks were first read must not reach it.
+        inputs.iter().try_for_each(Snapshot::verify_blocks)?;
         let segment = Segment::open(SegmentFile::finish(temporary, writer)?, self.space)?;
         Ok(Some(BuiltSegment { segment, row_maps: order.row_maps }))
     }

@@ -6,14 +6,13 @@ use std::io::{self, Write};
 use bytemuck::Zeroable;
 use raftsearch_blockfile::BlockFileWriter;
 use raftsearch_columns::ColumnsWriter;
-use smallvec::SmallVec;
 
 use super::order::RowOrder;
 use crate::Result;
 use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
-use crate::segment::RecordHeader;
 use crate::segment::compression::PartCompressor;
 use crate::segment::format::{InlineString, Partition, RowHeader, section};
+use crate::segment::record::{RecordHeader, compute_record_checksum};
 
 const SAMPLE_ROW_COUNT: usize = 256;
 const SAMPLE_BYTES_PER_ROW: usize = 1024;
@@ -26,6 +25,7 @@ pub(super) struct RowsWriter<'a> {
     headers: Vec<RowHeader>,
     key_slots: Vec<u32>,
     columns: ColumnsWriter,
+    record: Vec<u8>,
 }
 
 impl<'a> RowsWriter<'a> {
@@ -42,6 +42,7 @@ impl<'a> RowsWriter<'a> {
             headers: Vec::with_capacity(row_count + 1),
             key_slots: vec![0; row_count + row_count / 2 + 1],
             columns: ColumnsWriter::new(),
+            record: Vec::new(),
         })
     }
 
@@ -57,13 +58,9 @@ impl<'a> RowsWriter<'a> {
             let (snapshot, input_row) = self.order.get_origin(row);
             let stored = snapshot.read_row(input_row)?;
             let id = InlineString::new(stored.id);
-            self.headers.push(RowHeader::new(
-                stored.version,
-                writer.get_section_length(),
-                partition.index,
-                stored.length,
-                id,
-            ));
+            let row_header =
+                RowHeader::new(stored.version, writer.get_section_length(), partition.index, stored.length, id);
+            self.headers.push(row_header);
             partition.total_length += u64::from(stored.length);
 
             let long_id = if id.get_inline().is_some() { "" } else { stored.id };
@@ -73,10 +70,12 @@ impl<'a> RowsWriter<'a> {
                 None => Cow::Borrowed(parts[part]),
             });
             let header = RecordHeader { long_id, layout: stored.layout, metadata_length: metadata.len() as u32 };
-            let header: SmallVec<[u8; 64]> = postcard::to_extend(&header, SmallVec::new()).map_err(io::Error::other)?;
-            writer.write_all(&header)?;
-            writer.write_all(&metadata)?;
-            writer.write_all(&text)?;
+            self.record.clear();
+            self.record = postcard::to_extend(&header, std::mem::take(&mut self.record)).map_err(io::Error::other)?;
+            self.record.extend_from_slice(&metadata);
+            self.record.extend_from_slice(&text);
+            writer.write_all(&compute_record_checksum(tenant.name.as_bytes(), &row_header, &self.record))?;
+            writer.write_all(&self.record)?;
 
             match snapshot.get_parsed_metadata(input_row) {
                 Some(parsed) => self.columns.push_parsed_row(parsed),

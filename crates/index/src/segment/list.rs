@@ -29,7 +29,7 @@ pub(super) const LONG_LIST_POSTINGS: usize = 16;
 /// Returns the 64-bit words of the bitmap of a list: 0 unless the bitmap is much faster to intersect and probe.
 #[inline]
 pub(super) fn get_bitmap_word_count(posting_count: usize, row_count: u32) -> usize {
-    let is_dense = posting_count >= 32 && posting_count * 32 >= row_count as usize;
+    let is_dense = posting_count >= 32 && posting_count * 24 >= row_count as usize;
     if is_dense { row_count.div_ceil(64) as usize } else { 0 }
 }
 

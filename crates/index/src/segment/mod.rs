@@ -8,44 +8,24 @@ pub(crate) mod dictionary;
 pub(crate) mod format;
 pub(crate) mod list;
 pub(crate) mod list_encoder;
+pub(crate) mod record;
 mod varint;
 pub(crate) mod vocabulary;
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch_lines};
 use raftsearch_columns::ColumnsReader;
-use raftsearch_model::Metadata;
 use raftsearch_vector::{SegmentVectors, VectorSpace};
-use serde::{Deserialize, Serialize};
 
 use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use crate::posting::MAX_PARTITION_ROWS;
-use crate::text::TextLayout;
-use compression::{RecordPart, SymbolTable};
+use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
 use format::{FORMAT_VERSION, Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
 use list::PostingList;
 use vocabulary::Vocabulary;
-
-/// The start of a row's record. The metadata and the text follow, compressed if the segment has symbol tables.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RecordHeader<'a> {
-    /// The id if it is not inline in the row's header.
-    pub long_id: &'a str,
-    pub layout: Cow<'a, TextLayout>,
-    /// The encoded bytes of the metadata.
-    pub metadata_length: u32,
-}
-
-/// What a segment stores of a row besides its header and its vector.
-pub(crate) struct Record<'a> {
-    pub header: RecordHeader<'a>,
-    /// Indexed by [`RecordPart`].
-    encoded_parts: [&'a [u8]; 2],
-}
 
 /// The fields that every search reads come first.
 #[repr(C)]
@@ -62,7 +42,8 @@ pub(crate) struct Segment {
     partitions: Section,
     tenant_names: Section,
     records: Section,
-    symbols: Section,
+    /// A copy, so that later damage of the file cannot change what records decode to.
+    symbols: Option<Box<[SymbolTable; 2]>>,
     keys: Section,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the mapping.
@@ -81,7 +62,7 @@ impl Segment {
         if row_count > MAX_SEGMENT_ROWS || rows.len() != (row_count as usize + 1) * size_of::<RowHeader>() {
             return Err(header.create_error(format_args!("row count {row_count} does not match the row headers")));
         }
-        let vocabulary = Vocabulary::open(&blocks)?;
+        let (vocabulary, symbols) = (Vocabulary::open(&blocks)?, blocks.get_section(section::SYMBOLS)?);
         Ok(Self {
             tenants: blocks.get_section(section::TENANTS)?,
             postings: blocks.get_section(section::POSTINGS)?,
@@ -95,7 +76,7 @@ impl Segment {
             partitions,
             tenant_names: blocks.get_section(section::TENANT_NAMES)?,
             records: blocks.get_section(section::RECORDS)?,
-            symbols: blocks.get_section(section::SYMBOLS)?,
+            symbols: (!symbols.is_empty()).then(|| symbols.read_value(0).map(Box::new)).transpose()?,
             keys: blocks.get_section(section::KEYS)?,
             blocks,
             file,
@@ -252,60 +233,6 @@ impl Segment {
             Some(id) => decode_string(id, &self.rows),
             None => Ok(self.read_record(row)?.header.long_id),
         }
-    }
-
-    /// Returns the location of the record of `row`.
-    #[inline]
-    fn read_record_range(&self, row: u32) -> Result<(usize, usize), Corruption> {
-        let headers = self.rows.read_slice::<RowHeader>(row as usize * size_of::<RowHeader>(), 2)?;
-        let (start, end) = (headers[0].get_record_offset(), headers[1].get_record_offset());
-        Ok((start, end.wrapping_sub(start)))
-    }
-
-    /// Starts loading the first cache lines of the record of `row`, and its partition.
-    #[inline]
-    pub fn prefetch_record(&self, row: u32) {
-        const MAX_PREFETCHED_BYTES: usize = 1024;
-        if let Ok((offset, length)) = self.read_record_range(row) {
-            let lines = (0..length.min(MAX_PREFETCHED_BYTES) + offset % 64).step_by(64);
-            lines.for_each(|line| self.records.prefetch(offset + line));
-        }
-        if let Ok(header) = self.read_row_header(row) {
-            self.partitions.prefetch(header.get_partition() as usize * size_of::<Partition>());
-        }
-    }
-
-    #[inline]
-    pub fn read_record(&self, row: u32) -> Result<Record<'_>, Corruption> {
-        let (offset, length) = self.read_record_range(row)?;
-        let parts = postcard::take_from_bytes::<RecordHeader<'_>>(self.records.read(offset, length)?).ok();
-        let record = parts.and_then(|(header, rest)| {
-            Some(Record { encoded_parts: rest.split_at_checked(header.metadata_length as usize)?.into(), header })
-        });
-        record.ok_or_else(|| self.records.create_error(format_args!("the record of row {row} is malformed")))
-    }
-
-    pub fn decode_metadata(&self, record: &Record<'_>) -> Result<Metadata, Corruption> {
-        Ok(Metadata::from_stored_json(self.decode_part(record, RecordPart::Metadata)?.into_owned()))
-    }
-
-    /// Returns the concatenated text of `record`, which fits its layout.
-    pub fn decode_text<'a>(&self, record: &Record<'a>) -> Result<Cow<'a, str>, Corruption> {
-        let text = self.decode_part(record, RecordPart::Text)?;
-        if !record.header.layout.fits_text(&text) {
-            return Err(self.records.create_error("the fields of a record do not match its text"));
-        }
-        Ok(text)
-    }
-
-    #[inline]
-    fn decode_part<'a>(&self, record: &Record<'a>, part: RecordPart) -> Result<Cow<'a, str>, Corruption> {
-        let encoded = record.encoded_parts[part as usize];
-        if self.symbols.is_empty() {
-            return decode_string(encoded, &self.records).map(Cow::Borrowed);
-        }
-        let bytes = self.symbols.read_slice::<SymbolTable>(0, 2)?[part as usize].decompress(encoded);
-        String::from_utf8(bytes).map(Cow::Owned).map_err(|error| self.records.create_error(error))
     }
 
     #[inline]

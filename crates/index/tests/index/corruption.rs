@@ -4,14 +4,16 @@ use std::path::Path;
 use std::time::Duration;
 
 use raftsearch_blockfile::{BlockFile, BlockFileWriter};
-use raftsearch_index::{Candidates, Checkpoint, IndexError, Query, Result, SearchPlan, verify_file};
-use raftsearch_model::{Document, Metadata};
+use raftsearch_index::{
+    Candidates, Checkpoint, Index, IndexError, IndexOptions, Query, Result, RowAddress, SearchPlan, verify_file,
+};
+use raftsearch_model::{Content, Document, DocumentKey, Metadata, Text};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 
 use crate::model::Entry;
-use crate::replica::{DIRECTORY, Subject};
+use crate::replica::{DIRECTORY, Subject, create_settings};
 
 fn get_case_count(default: usize) -> usize {
     std::env::var("FUZZ_CASES").map_or(default, |count| count.parse().expect("FUZZ_CASES is a number"))
@@ -75,7 +77,7 @@ fn merge_of_a_damaged_segment_fails_later_writes_and_checkpoints() {
         .replica
         .host
         .get_disk()
-        .modify_file(&Path::new(DIRECTORY).join(name), |bytes| bytes[text.len() / 8] ^= 1)
+        .modify_file(&Path::new(DIRECTORY).join(name), |bytes| bytes[text.len() * 3 / 4] ^= 1)
         .unwrap();
     subject.replica.restart(&checkpoint.manifest).unwrap();
     subject.apply_entry(&Entry::Purge);
@@ -166,4 +168,42 @@ fn malformed_manifest_causes_no_panic() {
     assert!(opened_count > 0, "no mutation reached a reader");
     let error = subject.replica.restart(&[2]).unwrap_err().to_string();
     assert!(error.contains("format version 2 is not 1"), "{error}");
+}
+
+#[test]
+fn damage_after_the_first_read_is_neither_served_nor_copied() {
+    let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let runtime = executor.block_on(async { raftsearch_runtime::system::create_runtime() });
+    let (key, vector) = (DocumentKey::new("tenant-name", "row-id"), vec![1.5f32, 2.5, 3.5, 4.5]);
+    let metadata = Metadata::from_stored_json(r#"{"note":"NOTE"}"#.into());
+    let content = Content { text: Some(Text::Plain("TEXT".into())), vector: Some(vector.clone()), metadata };
+    let version = 0x1122_3344u64;
+    let patterns: [&[u8]; 6] =
+        [b"TEXT", br#"note":"NOTE"#, b"row-id", b"tenant-name", &version.to_le_bytes(), bytemuck::cast_slice(&vector)];
+    for pattern in patterns {
+        let directory = tempfile::tempdir().unwrap();
+        let mut index =
+            Index::open(runtime.clone(), directory.path(), &create_settings(), IndexOptions::default(), None).unwrap();
+        index.put(&key, content.clone(), version).unwrap();
+        index.compact();
+        while index.has_pending_builds() {
+            std::thread::yield_now();
+        }
+        index.publish(version);
+        let (view, address) = (index.get_reader().get_view(), RowAddress { source: 0, row: 0 });
+        assert_eq!(view.fetch_document(address, true).unwrap().content, content);
+        view.scrub().unwrap();
+
+        let path = directory.path().join(&index.begin_checkpoint().run().unwrap().files[0]);
+        let offset = std::fs::read(&path).unwrap().windows(pattern.len()).position(|bytes| bytes == pattern).unwrap();
+        runtime.disk.open_file(&path).unwrap().write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
+        assert!(matches!(view.fetch_document(address, true), Err(IndexError::Corruption(_))), "{pattern:?}");
+
+        index.put(&DocumentKey::new("other", "other"), content.clone(), version + 1).unwrap();
+        index.compact();
+        while index.begin_checkpoint().run().is_ok() {
+            assert!(index.has_pending_builds(), "{pattern:?} was copied");
+        }
+        assert!(matches!(view.compute_digest(), Err(IndexError::Corruption(_))), "{pattern:?}");
+    }
 }

@@ -58,6 +58,7 @@ pub struct Replica {
 impl Replica {
     pub fn new(seed: u64, options: &IndexOptions) -> Self {
         let simulation = Simulation::new(seed);
+        simulation.set_time_limit(Duration::from_secs(1 << 24));
         let host = simulation.add_host("host");
         host.set_pool_latency(Pool::Background, Duration::from_millis(1)..=Duration::from_millis(100));
         let runtime = host.start();

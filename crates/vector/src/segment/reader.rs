@@ -65,8 +65,13 @@ impl SegmentVectors {
 
     /// Returns the vector of `row` as it was written, or `None` if the row has none.
     pub fn get_vector(&self, row: u32) -> Result<Option<&[f32]>, Corruption> {
+        self.get_stored_vector(row).map(filter_present)
+    }
+
+    /// Returns the part of the section that holds the vector of `row` or marks its absence.
+    pub fn get_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
         self.check_rows(&(row..row.saturating_add(1)))?;
-        self.read_stored_vector(row).map(filter_present)
+        self.read_stored_vector(row)
     }
 
     #[inline(always)]
