@@ -22,3 +22,16 @@ and the simulator is unaffected. Handshakes run concurrently inside the listener
 that connects and stays silent delays nobody.
 
 The provider is `ring`, which builds with a C compiler alone. It has no post-quantum key exchange.
+
+## Cost
+
+`raftsearch bench --documents 200000 --rate 4000 --duration 8` against 3 nodes on 8 cores over loopback, alternating on
+the same data. `--credentials` turns on TLS between peers, HTTPS and the check of an API key together; they were not
+measured apart. The driver's cores were shared with builds, so the latencies are noisy.
+
+| | CPU µs per search, writes included | Search p50, ms | Search p99, ms |
+|---|---|---|---|
+| Without credentials | 903, 960, 898 | 1.19, 1.47, 1.37 | 9.7, 11.1, 9.8 |
+| With credentials | 970, 1,010, 983 | 1.70, 2.05, 1.70 | 10.4, 18.4, 10.2 |
+
+That is 50–85 µs, or 5–9%, more CPU per search.

@@ -29,3 +29,17 @@ After the power losses and partitions, 60,388 documents were read back, and 75,0
 write was lost, no answer was wrong, the digests of all replicas were equal, and no node changed its disk id.
 
 During the bulk load, which saturated the 2 cores, nodes timed out on a healthy peer six times.
+
+## Under the history checker
+
+Three nodes of 4 cores. `raftsearch verify --urls … --duration 175 --clients 64 --shards 12`, with one fault about every
+6 s, drawn at random.
+
+| Run | Faults | Checked | Result |
+|---|---|---|---|
+| Commit 9caa4ae | Power loss of one node 8 times and of all nodes 4 times; 7 isolations, 3 one-way and 3 partial partitions | 150,844 acknowledged writes and 32,546 bulk requests; 169,748 searches equal to the oracle's; 44,131 keys read back | No lost write and no wrong answer. 29 violations of one kind, below |
+| The same binary with `fsync` and `fdatasync` replaced by functions that do nothing | One power loss of all nodes | | 20,374 violations: the collection itself was gone. So the test can fail |
+
+In the 29 cases a node that had just started refused a search with `shards_unreachable` and an empty list of shards,
+because it did not know the collection yet. The checker's author had meanwhile made that a documented limit, in commit
+66eb72e, which this binary lacked.

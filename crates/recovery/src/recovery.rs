@@ -135,22 +135,7 @@ impl Recovery {
         }
     }
 
-    /// Gives up the disk, for example because a log record can no longer be read, with the effect that
-    /// [`Self::wait_until_disk_rejected`] describes. Returns false, and does nothing, on a node without peers.
-    pub fn reject_disk(&self, reason: &str) -> bool {
-        let mut state = self.boot.state.lock();
-        if state.identity.addresses.is_empty() {
-            return false;
-        }
-        tracing::error!(reason, "the disk is rejected; the node will be rebuilt from its peers");
-        state.identity.is_rejected = true;
-        state.revision += 1;
-        drop(state);
-        self.boot.publish_changes();
-        true
-    }
-
-    /// Completes when the disk has been rejected after start-up, usually because a peer that was unreachable then has
+    /// Completes when the disk has been rejected after start-up, because a peer that was unreachable then has
     /// shown a rollback. All peer traffic has stopped. The process must start again, and then gets a new disk id.
     pub async fn wait_until_disk_rejected(&self) {
         self.boot.wait_until(|state| state.identity.is_rejected).await;

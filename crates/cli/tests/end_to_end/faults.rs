@@ -1,8 +1,5 @@
 //! What clients see while nodes stop, fail and return.
 
-use std::path::Path;
-use std::process::Command;
-
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -140,9 +137,6 @@ fn paused_node_costs_no_answer() {
 
 #[test]
 fn node_recovers_from_an_old_or_empty_directory() {
-    let copy_directory = |source: &Path, target: &Path| {
-        assert!(Command::new("cp").arg("-R").args([source, target]).status().unwrap().success());
-    };
     let mut cluster = TestCluster::start(3);
     let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 3}));
     let directory = cluster.get_data_directory(3);

@@ -1,6 +1,7 @@
 //! Starts clusters and sends requests to them.
 
 use std::ops::{Deref, DerefMut};
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
@@ -268,4 +269,9 @@ pub fn run_command(arguments: &[&str]) -> Result<String, String> {
     let output = Command::new(BINARY).args(arguments).output().unwrap();
     let decode = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(decode(output.stdout)) } else { Err(decode(output.stderr)) }
+}
+
+/// Copies the directory `source` to `target`, which must not exist.
+pub fn copy_directory(source: &Path, target: &Path) {
+    assert!(Command::new("cp").arg("-R").args([source, target]).status().unwrap().success());
 }

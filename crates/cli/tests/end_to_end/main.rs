@@ -12,6 +12,7 @@ mod disks;
 mod documents;
 mod faults;
 mod features;
+mod format;
 mod harness;
 mod import;
 mod membership;
