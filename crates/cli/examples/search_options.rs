@@ -46,7 +46,8 @@ fn list_searches(corpus: &Corpus, index: u64) -> anyhow::Result<Vec<(&'static st
         ("phrase", json!({"text": format!("\"{phrase}\""), "syntax": "simple"})),
         ("prefix of 3 characters", json!({"text": text[..text.len().min(last_word_start + 3)], "prefix": true})),
         ("fuzziness auto", json!({"fuzziness": "auto"})),
-        ("field weights", json!({"field_weights": {"text": 2}})),
+        // No document has a subject, so the bound of the weights is as loose as it can be.
+        ("field weights", json!({"field_weights": {"subject": 3}})),
         ("highlight", json!({"highlight": true})),
         ("total and 2 facets", json!({"track_total_hits": true, "facets": ["status", "priority"]})),
         ("text, sorted", json!({"sort": [{"created_at": "desc"}]})),

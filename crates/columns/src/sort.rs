@@ -14,7 +14,7 @@ use crate::{ColumnsReader, CompiledFilter, ParsedRow};
 const MAX_VALUE_BYTES: usize = 1024;
 const PRESENT: u8 = 0;
 const ABSENT: u8 = 1;
-/// The last byte of every key. `memcmp` on the dangling pointer of an empty `Vec` takes over 100 ns on some CPUs.
+/// The last byte of every key. `memcmp` on the dangling pointer of an empty `Vec` is slow on some CPUs.
 const END: u8 = 0;
 
 /// A compiled list of [`SortField`]s. Without fields, all keys are equal.

@@ -80,6 +80,16 @@ impl TextQuery {
         if self.field_weights.is_empty() { 1 } else { WEIGHT_UNIT }
     }
 
+    /// Returns whether occurrences of `pattern` in some field are no matches.
+    pub fn restricts_fields(&self, pattern: &TermPattern) -> bool {
+        pattern.field.is_some() || self.field_weights.values().any(|&weight| weight == 0.0)
+    }
+
+    /// Returns an upper bound of [`TextQuery::get_occurrence_weight`].
+    pub fn get_max_weight(&self) -> u32 {
+        self.scale_weight(self.field_weights.values().copied().fold(1.0, f64::max))
+    }
+
     /// Returns what one occurrence of `pattern` in `field` adds to its frequency. It is 0 if the occurrence does not
     /// count as a match.
     pub fn get_occurrence_weight(&self, pattern: &TermPattern, field: &str) -> u32 {
@@ -87,6 +97,10 @@ impl TextQuery {
         if weight == 0.0 || pattern.field.as_ref().is_some_and(|name| name != field) {
             return 0;
         }
+        self.scale_weight(weight)
+    }
+
+    fn scale_weight(&self, weight: f64) -> u32 {
         ((weight * f64::from(self.get_frequency_unit())).round() as u32).max(1)
     }
 }

@@ -93,7 +93,13 @@ impl Fixture {
             let kind = if is_quoted || field.is_some() { Kind::Mandatory } else { Kind::Bare };
             clauses.push((if is_excluded { Kind::Excluded } else { kind }, words));
         }
-        let all_weights = [vec![], vec![], vec![("subject", 2.5)], vec![("body", 0.0), ("text", 0.25)]];
+        let all_weights = [
+            vec![],
+            vec![],
+            vec![("subject", 2.5)],
+            vec![("subject", 0.5), ("text", 4.0)],
+            vec![("body", 0.0), ("text", 0.25)],
+        ];
         let weights: BTreeMap<_, _> = all_weights.choose(&mut self.random).unwrap().iter().copied().collect();
         let requires_all = self.random.random_bool(0.3);
         body.as_object_mut().unwrap().extend([

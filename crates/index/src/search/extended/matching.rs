@@ -15,7 +15,8 @@ pub(super) struct ScopeMatches {
     pub eligible_mask: Vec<u64>,
     /// The matches, which are eligible.
     pub mask: Vec<u64>,
-    /// For each pattern, its weighted frequencies in the live rows, whether they match or not.
+    /// For each pattern, its frequencies in the live rows, whether they match or not. Only those of the patterns that
+    /// restrict fields are weighted, until [`ScopeMatches::weigh_frequencies`].
     pub frequencies: Vec<Frequencies>,
 }
 
@@ -66,16 +67,15 @@ impl ScopeMatches {
         Ok(())
     }
 
-    /// Returns the positions that phrases need, and weights the frequencies of the patterns that depend on fields.
+    /// Returns the positions that phrases need, and weights the frequencies of the patterns that restrict fields.
     fn resolve_positions(
         &mut self,
         expansions: &Expansions<'_>,
         scope: &Scope<'_>,
         text: &TextQuery,
     ) -> Result<Vec<Vec<u64>>, Corruption> {
-        let depends_on_field =
-            |pattern: &usize| !text.field_weights.is_empty() || text.patterns[*pattern].field.is_some();
-        let field_patterns: Vec<_> = (0..text.patterns.len()).filter(depends_on_field).collect();
+        let field_patterns: Vec<_> =
+            (0..text.patterns.len()).filter(|&pattern| text.restricts_fields(&text.patterns[pattern])).collect();
         let mut is_needed = vec![false; text.patterns.len()];
         let mut needed_rows = vec![0; self.mask.len()];
         for &pattern in &field_patterns {
@@ -87,13 +87,25 @@ impl ScopeMatches {
             combine_masks(&mut needed_rows, &self.find_phrase_candidates(phrase), |any, rows| any | rows);
         }
         let mut positions = expansions.read_positions(&is_needed, &needed_rows)?;
-        if field_patterns.is_empty() {
-            return Ok(positions);
+        if !field_patterns.is_empty() {
+            self.weigh_frequencies(scope, text, &field_patterns, &needed_rows, &mut positions)?;
         }
+        Ok(positions)
+    }
 
+    /// Replaces the frequencies of `patterns` with weighted ones, from their `positions` in `rows`. Removes the positions
+    /// that are no matches.
+    pub fn weigh_frequencies(
+        &mut self,
+        scope: &Scope<'_>,
+        text: &TextQuery,
+        patterns: &[usize],
+        rows: &[u64],
+        positions: &mut [Vec<u64>],
+    ) -> Result<(), Corruption> {
         let read_layout = |row: u32| Ok((row, scope.snapshot.read_layout(scope.rows.start + row)?));
-        let layouts: Vec<_> = iterate_bits(&needed_rows).map(read_layout).collect::<Result<_, Corruption>>()?;
-        for pattern in field_patterns {
+        let layouts: Vec<_> = iterate_bits(rows).map(read_layout).collect::<Result<_, Corruption>>()?;
+        for &pattern in patterns {
             let frequencies = &mut self.frequencies[pattern];
             frequencies.clear();
             let mut layouts = layouts.as_slice();
@@ -109,7 +121,7 @@ impl ScopeMatches {
                 weight > 0
             });
         }
-        Ok(positions)
+        Ok(())
     }
 
     /// Returns the eligible rows that have every word of `phrase`.

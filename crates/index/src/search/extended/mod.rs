@@ -62,7 +62,8 @@ pub(super) fn execute_query(
     if let (Some(keyword), Some(text)) = (&query.keyword, &extension.text) {
         candidates.statistics = ranking::compute_statistics(&scopes, &all_matches, text);
         let statistics = keyword.statistics.as_ref().unwrap_or(&candidates.statistics);
-        candidates.keyword = ranking::rank_documents(&scopes, &all_matches, text, statistics, keyword.limit)?;
+        candidates.keyword =
+            ranking::rank_documents(&scopes, &mut all_matches, text, analyzer, statistics, keyword.limit)?;
     }
     if let Some(vector_query) = &query.vector {
         candidates.vector = nearest::rank_documents(&scopes, space, vector_query)?;

@@ -2,14 +2,19 @@
 
 use std::cmp::Reverse;
 
+use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_textquery::TextQuery;
 
 use super::matching::ScopeMatches;
+use super::occurrences::Expansions;
 use super::selection::Selection;
 use crate::bitmap::{get_bit, iterate_bits};
-use crate::search::scope::Scopes;
+use crate::search::scope::{Scope, Scopes};
 use crate::{Bm25, Candidate, KeywordCandidate, Statistics};
+
+/// Covers the rounding errors of a score's upper bound.
+const BOUND_MARGIN: f64 = 1.0 + 1e-9;
 
 /// A pattern that is not scored has the document frequency 0.
 pub(super) fn compute_statistics(scopes: &Scopes<'_>, all_matches: &[ScopeMatches], text: &TextQuery) -> Statistics {
@@ -27,32 +32,45 @@ pub(super) fn compute_statistics(scopes: &Scopes<'_>, all_matches: &[ScopeMatche
 /// Returns the best `limit` matches by descending score and ascending id.
 pub(super) fn rank_documents(
     scopes: &Scopes<'_>,
-    all_matches: &[ScopeMatches],
+    all_matches: &mut [ScopeMatches],
     text: &TextQuery,
+    analyzer: Analyzer,
     statistics: &Statistics,
     limit: usize,
 ) -> Result<Vec<KeywordCandidate>, Corruption> {
     let bm25 = Bm25::new(statistics).with_frequency_unit(text.get_frequency_unit());
     // The bits of scores, which are not negative, have the order of the scores.
     let mut best = Selection::<(Reverse<u64>, &str, usize, u32)>::new(limit);
-    // The norm and the score of each row of a scope. Only the entries of matches are valid.
-    let mut accumulators = Vec::new();
-    for (index, (scope, matches)) in scopes.scopes.iter().zip(all_matches).enumerate().filter(|_| limit > 0) {
-        accumulators.resize(accumulators.len().max(scope.rows.len()), (0.0, 0.0));
-        for row in iterate_bits(&matches.mask) {
-            let length = scope.snapshot.read_length(scope.rows.start + row)?;
-            accumulators[row as usize] = (bm25.compute_norm(length.into()), 0.0);
-        }
-        for pattern in (0..text.patterns.len()).filter(|&pattern| text.is_scored[pattern]) {
-            for &(row, frequency) in
-                matches.frequencies[pattern].iter().filter(|&&(row, _)| get_bit(&matches.mask, row))
-            {
-                let (norm, score) = &mut accumulators[row as usize];
-                *score += bm25.score_term(pattern, frequency, *norm);
+    let is_unweighted =
+        |pattern: usize| !text.field_weights.is_empty() && !text.restricts_fields(&text.patterns[pattern]);
+    let is_pending: Vec<_> =
+        (0..text.patterns.len()).map(|pattern| text.is_scored[pattern] && is_unweighted(pattern)).collect();
+    let pending_patterns: Vec<_> = (0..is_pending.len()).filter(|&pattern| is_pending[pattern]).collect();
+    let mut scores = Scores { bm25: &bm25, text, rows: Vec::new() };
+    for (index, (scope, matches)) in scopes.scopes.iter().zip(all_matches.iter_mut()).enumerate().filter(|_| limit > 0)
+    {
+        let mut mask = matches.mask.clone();
+        scores.read_norms(scope, &mask)?;
+        if !pending_patterns.is_empty() {
+            // Weighting reads each row's fields, so it is left out for rows that miss the cutoff at the highest weight.
+            if let Some(&(Reverse(cutoff_bits), ..)) = best.get_cutoff() {
+                scores.compute_scores(
+                    matches,
+                    &mask,
+                    |pattern| if is_pending[pattern] { text.get_max_weight() } else { 1 },
+                );
+                for row in iterate_bits(&matches.mask) {
+                    let is_out = scores.get_score(row) * BOUND_MARGIN < f64::from_bits(cutoff_bits);
+                    mask[row as usize / 64] ^= u64::from(is_out) << (row % 64);
+                }
             }
+            let mut positions =
+                Expansions::find(scopes, scope, &text.patterns, analyzer)?.read_positions(&is_pending, &mask)?;
+            matches.weigh_frequencies(scope, text, &pending_patterns, &mask, &mut positions)?;
         }
-        for row in iterate_bits(&matches.mask) {
-            let score = Reverse(f64::to_bits(accumulators[row as usize].1));
+        scores.compute_scores(matches, &mask, |_| 1);
+        for row in iterate_bits(&mask) {
+            let score = Reverse(scores.get_score(row).to_bits());
             if best.get_cutoff().is_none_or(|cutoff| score <= cutoff.0) {
                 best.push_item((score, scope.snapshot.read_id_and_length(scope.rows.start + row)?.0, index, row));
             }
@@ -79,4 +97,39 @@ pub(super) fn rank_documents(
         })
     });
     candidates.collect()
+}
+
+/// The scores of one scope's rows.
+struct Scores<'a> {
+    bm25: &'a Bm25,
+    text: &'a TextQuery,
+    /// The norm and the score of each row. Only those of the rows of the last mask are valid.
+    rows: Vec<(f64, f64)>,
+}
+
+impl Scores<'_> {
+    fn read_norms(&mut self, scope: &Scope<'_>, mask: &[u64]) -> Result<(), Corruption> {
+        self.rows.resize(self.rows.len().max(scope.rows.len()), (0.0, 0.0));
+        for row in iterate_bits(mask) {
+            self.rows[row as usize].0 =
+                self.bm25.compute_norm(scope.snapshot.read_length(scope.rows.start + row)?.into());
+        }
+        Ok(())
+    }
+
+    /// Scores the rows of `mask`, with the frequencies of each pattern multiplied by `get_factor(pattern)`.
+    fn compute_scores(&mut self, matches: &ScopeMatches, mask: &[u64], get_factor: impl Fn(usize) -> u32) {
+        iterate_bits(mask).for_each(|row| self.rows[row as usize].1 = 0.0);
+        for pattern in (0..self.text.patterns.len()).filter(|&pattern| self.text.is_scored[pattern]) {
+            let factor = get_factor(pattern);
+            for &(row, frequency) in matches.frequencies[pattern].iter().filter(|&&(row, _)| get_bit(mask, row)) {
+                let (norm, score) = &mut self.rows[row as usize];
+                *score += self.bm25.score_term(pattern, frequency.saturating_mul(factor), *norm);
+            }
+        }
+    }
+
+    fn get_score(&self, row: u32) -> f64 {
+        self.rows[row as usize].1
+    }
 }
