@@ -1,0 +1,49 @@
+# Phrases, prefixes, typing errors, weights, sorting and facets
+
+## Problem
+
+These options must give the same answer for every shard count, and must not slow the plain search, whose pruning is tuned
+for ORed terms. They also combine freely, so each special case in the pruning would multiply.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where they run | Inside MaxScore; or in a separate exhaustive evaluator | Separate. On prototypes, exhaustive term-at-a-time took 88 µs against 76 µs for MaxScore on `helpdesk` (4M documents, 17 segments), and totals and facets need every match anyway. It is the wrong choice for one very large tenant |
+| How a prefix or fuzzy word scores | Expand to the N best terms per shard, which makes results depend on the shards; agree on the terms in an extra round trip; or treat all matching terms as one term | One term, plus the exact term. The coordinator's sums of statistics and its exactness bound apply unchanged, and nothing is cut off |
+| Weighted frequencies | Floats in every candidate; or integers in units of 0.01 | Integers. Plain candidates keep their size |
+| What a hybrid search counts | Every document, since each has some similarity; only keyword matches, which can be fewer than the hits; or keyword matches and the vector window | The last. A node cannot know the global window, so it sends the facet values and sort key of each vector candidate that is no keyword match |
+| Facet counts | Each node's top values, which is approximate; or all values up to a limit | All values, and an error past the limit |
+| `search_after` | The values as JSON; or an opaque cursor | A cursor. JavaScript rounds 64-bit integers, and a timestamp sorts by an instant that has many spellings |
+| Deletion by query | One log entry that each replica expands; or keys that the coordinator expands | Keys with `if_version`. An unexpanded entry would conflict with the validation of every hit of its shard. The price is that it is not atomic |
+| Resolving an alias | From the node's own catalog; or after a read index | After a read index. Otherwise a lagging node would acknowledge writes to the old collection after the move |
+
+A memtable stores neither positions nor the text of terms. Phrases analyze its candidate rows again, and prefixes build a
+sorted set of a tenant's terms at first use. Writes pay for neither.
+
+A checkpoint does not wait for background builds, so one at the purge entry can still name the old segments. A purge
+therefore commits a second entry after every node has finished its rewrites, and only then truncates the logs.
+
+## Tuning
+
+`cargo run --release --example search_options` on 1M `helpdesk` documents, 12 shards, 8 cores, 8 searches in flight. The
+machine's load average was near 100 and most variants ran once, so only ratios of about 2 or more mean much.
+
+| Fuzzy search (no link-time optimization) | Searches/s | p50 ms | p99 ms |
+|---|---|---|---|
+| Edit distance on every term with the same first character, sharing table rows | 250, 243 | 29, 30 | 62, 62 |
+| A test of length and character set on each term's bytes first, and a small tenant's own dictionary (`experiments/fuzzy-byte-test`) | 497, 530 | 9.6, 9.1 | 61, 64 |
+| Instead of both, that test on a cached 32-bit signature per term | 527, 581 | 14, 12 | 36, 31 |
+| **Signatures and the small tenant's own dictionary** | 730 | 7.3 | 42 |
+
+Sharing table rows was expected to skip most terms. With two edits it cannot rule out a term before its fourth character,
+where few terms still agree. Fuzzy search remains the slowest option, because each segment repeats the scan of nearly the
+same vocabulary. One vocabulary per node would divide that by the segment count, and is not built.
+
+| Change | Before | After |
+|---|---|---|
+| Order by id: a sort key is never empty | 865/s, p99 53 ms | 2,482/s, p99 13 ms |
+| Field weights: read fields only for rows that reach the cutoff at the highest weight | 2,109/s, p99 24 ms (94 ms at 4M) | 2,682 and 3,781/s, p99 11 ms |
+
+The first was a surprise: comparing two empty keys put `memcmp` near the top of the profile. The likely cause is a
+masked vector load from the dangling pointer of an empty `Vec`.
