@@ -74,7 +74,27 @@ impl BulkPacer {
 
 #[cfg(test)]
 mod tests {
+    use raftsearch_simulation::Simulation;
+
     use super::*;
+
+    #[test]
+    fn entries_wait_only_while_searches_run_and_only_until_their_latest_start() {
+        let simulation = Simulation::new(1);
+        let (runtime, pacer) = (simulation.add_host("node").start(), BulkPacer::new());
+        let wait_for_turn = |count| pacer.wait_for_turn(&runtime, count, runtime.now() + Duration::from_millis(10));
+        simulation.block_on(async {
+            assert!(wait_for_turn(MAX_PACED_OPERATIONS).await.is_none());
+            (0..MIN_SEARCH_COUNT).for_each(|_| pacer.searches.record_event(runtime.now()));
+            runtime.sleep(RateMeter::WINDOW).await;
+            let large_turn = wait_for_turn(10 * MAX_PACED_OPERATIONS).await.unwrap();
+            let start = runtime.now();
+            assert!(wait_for_turn(1).await.is_none());
+            assert!(runtime.now() - start >= Duration::from_millis(10));
+            drop(large_turn);
+            assert!(wait_for_turn(1).await.is_some());
+        });
+    }
 
     #[test]
     fn meter_reports_only_the_last_complete_window() {
