@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
-use raftsearch_runtime::{HashMap, Instant};
+use raftsearch_runtime::Instant;
 
 use crate::Coordinator;
 
-/// How long a node is avoided after a late response or a refusal.
+/// How long a node is avoided after it fell silent, was slow or failed.
 const PENALTY: Duration = Duration::from_millis(200);
 /// The shortest and the longest wait before a request is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -22,35 +22,68 @@ const HEDGE_COST: i64 = 10;
 /// The credits that can be saved for a burst of hedges.
 const MAX_CREDITS: i64 = 1000 * HEDGE_COST;
 
-/// What this coordinator has observed of other nodes.
+/// A node whose mean latency is this multiple of the overall mean is slow, not unlucky.
+const SLOW_LATENCY_FACTOR: u64 = 3;
+/// Nodes whose ids are equal modulo this share their observations, which can only misdirect a request.
+const NODE_SLOT_COUNT: usize = 1024;
+
+/// Times in nanoseconds. Concurrent updates may lose a sample, which does not bias a mean.
 #[derive(Default)]
+struct Observations {
+    penalty_end: AtomicU64,
+    last_response: AtomicU64,
+    mean_latency: AtomicU64,
+}
+
+/// What this coordinator has observed of other nodes.
 pub(crate) struct NodeHealth {
-    penalties: parking_lot::RwLock<HashMap<NodeId, Instant>>,
-    /// When the last penalty ends, in nanoseconds. It keeps searches off the lock while all nodes are well.
-    last_penalty_end: AtomicU64,
+    nodes: Vec<Observations>,
     mean_latency_ns: AtomicU64,
     spent_credits: AtomicI64,
 }
 
+impl Default for NodeHealth {
+    fn default() -> Self {
+        let nodes = std::iter::repeat_with(Observations::default).take(NODE_SLOT_COUNT).collect();
+        Self { nodes, mean_latency_ns: AtomicU64::new(0), spent_credits: AtomicI64::new(0) }
+    }
+}
+
 impl NodeHealth {
+    fn get_observations(&self, node: NodeId) -> &Observations {
+        &self.nodes[node as usize % NODE_SLOT_COUNT]
+    }
+
     pub fn is_penalized(&self, node: NodeId, now: Instant) -> bool {
-        now.as_nanos() < self.last_penalty_end.load(Relaxed)
-            && self.penalties.read().get(&node).is_some_and(|&end| now < end)
+        now.as_nanos() < self.get_observations(node).penalty_end.load(Relaxed)
     }
 
     pub fn penalize(&self, node: NodeId, now: Instant) {
-        let end = now + PENALTY;
-        self.penalties.write().insert(node, end);
-        self.last_penalty_end.fetch_max(end.as_nanos(), Relaxed);
+        self.get_observations(node).penalty_end.store((now + PENALTY).as_nanos(), Relaxed);
     }
 
-    /// Records a remote response. Concurrent calls may lose a sample, which does not bias the mean.
-    pub fn record_response(&self, latency: Duration) {
-        let sample = latency.min(MAX_HEDGE_DELAY).as_nanos() as u64;
-        let mean = self.mean_latency_ns.load(Relaxed);
-        self.mean_latency_ns.store((mean * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING, Relaxed);
+    /// Records the response of a remote node.
+    pub fn record_response(&self, node: NodeId, sent_at: Instant, now: Instant) {
+        let observations = self.get_observations(node);
+        observations.last_response.store(now.as_nanos(), Relaxed);
+        add_sample(&observations.mean_latency, now - sent_at);
+        add_sample(&self.mean_latency_ns, now - sent_at);
         if self.spent_credits.load(Relaxed) > 0 {
             self.spent_credits.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Records a late call, and penalizes its node if that has fallen silent or is slow throughout. One late call alone
+    /// means little: avoiding a node sends its shards to several others, which makes more calls late.
+    fn record_late_call(&self, node: NodeId, now: Instant) {
+        let observations = self.get_observations(node);
+        let hedge_delay = self.get_hedge_delay();
+        add_sample(&observations.mean_latency, MAX_HEDGE_DELAY);
+        let is_silent = now - Instant::from_nanos(observations.last_response.load(Relaxed)) >= hedge_delay;
+        let slow_latency =
+            (self.mean_latency_ns.load(Relaxed) * SLOW_LATENCY_FACTOR).max(MIN_HEDGE_DELAY.as_nanos() as u64);
+        if is_silent || observations.mean_latency.load(Relaxed) > slow_latency {
+            self.penalize(node, now);
         }
     }
 
@@ -67,15 +100,20 @@ impl NodeHealth {
     }
 }
 
+fn add_sample(mean_ns: &AtomicU64, latency: Duration) {
+    let sample = latency.min(MAX_HEDGE_DELAY).as_nanos() as u64;
+    mean_ns.store((mean_ns.load(Relaxed) * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING, Relaxed);
+}
+
 impl Coordinator {
     /// Whether `node` is alive and has not been late or refused lately.
     pub(crate) fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
         self.cluster.is_node_alive(node) && !self.health.is_penalized(node, now)
     }
 
-    /// Penalizes `node` for a late response, and returns whether its work may be sent elsewhere.
+    /// Records that a call to `node` is late, and returns whether its work may be sent elsewhere.
     pub(crate) fn try_hedge(&self, node: NodeId, now: Instant) -> bool {
-        self.health.penalize(node, now);
+        self.health.record_late_call(node, now);
         let may_hedge = !self.cluster.is_node_alive(node) || self.health.try_acquire_hedge();
         self.search_metrics.hedges.increment(u64::from(may_hedge));
         may_hedge
@@ -91,10 +129,21 @@ mod tests {
         let health = NodeHealth::default();
         assert_eq!(std::iter::repeat_with(|| health.try_acquire_hedge()).take_while(|&paid| paid).count(), 1000);
         for _ in 0..HEDGE_COST {
-            health.record_response(Duration::from_millis(1));
+            health.record_response(1, Instant::default(), Instant::default());
         }
         assert!(health.try_acquire_hedge());
         assert!(!health.try_acquire_hedge());
+    }
+
+    #[test]
+    fn late_call_penalizes_only_a_silent_or_slow_node() {
+        let (health, now) = (NodeHealth::default(), Instant::default() + Duration::from_secs(1));
+        let (responsive, silent, slow) = (1, 2, 3);
+        for node in [responsive, slow] {
+            health.record_response(node, now, now);
+        }
+        [responsive, silent].into_iter().chain([slow; 30]).for_each(|node| health.record_late_call(node, now));
+        assert_eq!([responsive, silent, slow].map(|node| health.is_penalized(node, now)), [false, true, true]);
     }
 
     #[test]

@@ -250,7 +250,7 @@ impl Confirmation<'_, '_> {
         match response {
             Ok(Response::Confirm(reply)) => {
                 if node != coordinator.node_id {
-                    coordinator.health.record_response(now - sent_at);
+                    coordinator.health.record_response(node, sent_at, now);
                 }
                 self.accept_reply(&assignment, reply);
             }

@@ -250,7 +250,7 @@ impl Gathering<'_, '_> {
         call.state = CallState::Finished;
         let node = call.node;
         if response.is_ok() && node != coordinator.node_id {
-            coordinator.health.record_response(now - call.sent_at);
+            coordinator.health.record_response(node, call.sent_at, now);
         }
         match response {
             Ok(Response::Search(reply)) => self.accept_reply(call_index, reply, now),
