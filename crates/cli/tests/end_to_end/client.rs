@@ -1,6 +1,6 @@
 //! The Rust client against a real cluster.
 
-use raftsearch_client::{Client, ClientOptions};
+use raftsearch_client::{Client, ClientError, ClientOptions};
 use raftsearch_model::*;
 
 use crate::harness::*;
@@ -43,4 +43,24 @@ async fn session_writes_reads_and_deletes_while_a_node_dies() {
     assert_eq!(session.delete_tenant("a&b").await.unwrap().deleted_count, 0);
     client.remove_alias("tickets").await.unwrap();
     assert_eq!(session.count(selection).await.unwrap_err().get_code(), Some(ErrorCode::CollectionNotFound));
+}
+
+/// <https://github.com/elastic/elasticsearch/issues/27435>
+#[tokio::test]
+async fn client_exposes_the_shards_that_a_search_did_not_reach() {
+    let mut cluster = TestCluster::start(3);
+    let options = ClientOptions { retry_timeout: std::time::Duration::ZERO, ..ClientOptions::default() };
+    let client = Client::with_options([cluster.get_url(1)], options).unwrap();
+    let request = CollectionRequest { shards: Some(3), replicas: Some(1), ..CollectionRequest::new(2) };
+    client.create_collection("tickets", &request).await.unwrap();
+    let shards = client.get_shards("tickets", false).await.unwrap();
+    let lost_shard = shards.iter().find(|status| status.replicas[0].node == 3).unwrap().shard;
+    cluster.kill_node(3).unwrap();
+
+    let collection = client.open_collection("tickets");
+    let search = SearchRequest { text: Some("ticket".into()), ..SearchRequest::default() };
+    let Err(ClientError::Api(error)) = collection.search(search.clone()).await else { panic!("expected an API error") };
+    assert!(error.code == ErrorCode::ShardsUnreachable && error.unreachable_shards.contains(&lost_shard), "{error:?}");
+    let partial = collection.search(SearchRequest { allow_partial: true, ..search }).await.unwrap();
+    assert!(partial.unreachable_shards.contains(&lost_shard), "{partial:?}");
 }

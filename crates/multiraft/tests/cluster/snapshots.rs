@@ -70,6 +70,28 @@ fn one_slow_snapshot_suffices_while_the_log_grows() {
     });
 }
 
+/// <https://github.com/qdrant/qdrant/issues/4072>
+#[test]
+fn a_snapshot_that_meets_a_full_disk_completes_once_space_returns() {
+    for full_nodes in [&[3][..], &[1, 2, 3]] {
+        run_group(create_throttled_tuning(), async |cluster| {
+            let set_available_bytes = |bytes| {
+                full_nodes.iter().for_each(|&node| cluster.get_host(node).get_disk().set_available_bytes(bytes));
+            };
+            cluster.get_host(3).kill();
+            cluster.write_many(GROUP, 1000).await;
+            cluster.start(3);
+            wait_for_received_bytes(cluster, 3, 50 << 10).await;
+            set_available_bytes(Some(0));
+            cluster.sleep(10_000).await;
+            assert!(cluster.list_nodes().all(|node| cluster.get_replica(node, GROUP).is_ready() == (node != 3)));
+            set_available_bytes(None);
+            cluster.write_many(GROUP, 5).await;
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        });
+    }
+}
+
 #[test]
 fn a_snapshot_resumes_and_skips_the_files_that_exist() {
     run_group(create_throttled_tuning(), async |cluster| {
