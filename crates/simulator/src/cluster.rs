@@ -7,12 +7,13 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use raftsearch_model::NodeId;
-use raftsearch_node::{NodeConfig, Tuning};
+use raftsearch_model::{ErrorCode, NodeId};
+use raftsearch_node::{Node, NodeConfig, Tuning};
 use raftsearch_simulation::{Exit, Generator, Host, Simulation};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
 use crate::member::REMOVED_REASON;
 use crate::{Member, Violation, convert_millis};
 
@@ -50,6 +51,17 @@ impl Cluster {
     /// Starts a node that joins through the present members.
     pub fn join_node(&self) -> Rc<Member> {
         self.add_member(BTreeMap::new(), self.list_members().iter().map(|member| format_address(member.id)).collect())
+    }
+
+    /// Asks a random node to drain `member`, whose exit is expected from now on.
+    pub async fn drain_member(&self, member: &Member) -> Result<(), String> {
+        member.is_leaving.set(true);
+        let id = member.id;
+        let request = |node: Node| async move { node.drain_node(id).await };
+        match self.choose_member().call(ADMINISTRATION_TIMEOUT, request).await {
+            Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(()),
+            result => require_success(result).map_err(|problem| format!("cannot drain node {id}: {problem}")),
+        }
     }
 
     fn add_member(&self, initial_cluster: BTreeMap<NodeId, String>, join: Vec<String>) -> Rc<Member> {

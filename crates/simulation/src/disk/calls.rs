@@ -55,7 +55,9 @@ impl Process {
         let mut state = self.host.get_disk().state.lock();
         let result = if !self.is_running() {
             Err(io::Error::other("the process has stopped"))
-        } else if state.failing_operation == Some(operation) {
+        } else if state.failing_operation == Some(operation)
+            && path.to_string_lossy().contains(&state.failing_path_substring)
+        {
             Err(io::Error::other("injected I/O error"))
         } else {
             call(&mut state)

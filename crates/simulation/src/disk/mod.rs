@@ -70,6 +70,7 @@ struct State {
     operation_count: u64,
     sync_count: u64,
     failing_operation: Option<DiskOperation>,
+    failing_path_substring: String,
     scheduled_crash: Option<ScheduledCrash>,
 }
 
@@ -90,6 +91,7 @@ impl SimulatedDisk {
             operation_count: 0,
             sync_count: 0,
             failing_operation: None,
+            failing_path_substring: String::new(),
             scheduled_crash: None,
         };
         Self { scheduler, state: Mutex::new(state) }
@@ -121,6 +123,11 @@ impl SimulatedDisk {
     /// Makes every call of a class fail with an I/O error. A failed sync of a file loses any of its unsynced writes.
     pub fn set_failing_operation(&self, operation: Option<DiskOperation>) {
         self.state.lock().failing_operation = operation;
+    }
+
+    /// Confines [`SimulatedDisk::set_failing_operation`] to the paths that contain `path_substring`.
+    pub fn set_failing_paths(&self, path_substring: &str) {
+        path_substring.clone_into(&mut self.state.lock().failing_path_substring);
     }
 
     /// Sets the free space, or restores the default of 64 GiB. Growing a file takes space and removing it frees space.

@@ -64,6 +64,9 @@ impl FaultInjector<'_> {
         if operation == DiskOperation::Read && !self.mark_damaged(member) {
             operation = DiskOperation::Sync;
         }
+        // An error in the WAL stops the process, which hides what the other files' errors do.
+        let path_substring = choose(&mut self.cluster.get_generator(), &["", "/groups", "/incoming", "/identity"]);
+        member.host.get_disk().set_failing_paths(path_substring);
         member.host.get_disk().set_failing_operation(Some(operation));
         member.disk_faults.count_during(self.sleep_during_fault()).await;
         member.host.get_disk().set_failing_operation(None);

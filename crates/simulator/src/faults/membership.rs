@@ -1,11 +1,7 @@
 //! Nodes that join, are drained, or fail for good.
 
-use raftsearch_model::ErrorCode;
-use raftsearch_node::Node;
-
 use super::FaultInjector;
 use crate::Member;
-use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
 
 const MAX_NODE_COUNT: usize = 7;
@@ -31,9 +27,8 @@ impl FaultInjector<'_> {
     pub(super) async fn drain_node(&self, member: &Member) -> bool {
         let is_allowed = member.is_ready() && self.prepare_departure(member);
         if is_allowed {
-            member.is_leaving.set(true);
             // `finish_drains` repeats a request that fails.
-            drop(self.request_drain(member).await);
+            drop(self.cluster.drain_member(member).await);
         }
         is_allowed
     }
@@ -46,20 +41,10 @@ impl FaultInjector<'_> {
             member.host.cut_power();
             member.is_retired.set(true);
             if self.cluster.sample_event(0.5) {
-                member.is_leaving.set(true);
-                drop(self.request_drain(member).await);
+                drop(self.cluster.drain_member(member).await);
             }
         }
         is_allowed
-    }
-
-    async fn request_drain(&self, member: &Member) -> Result<(), String> {
-        let id = member.id;
-        let request = |node: Node| async move { node.drain_node(id).await };
-        match self.cluster.choose_member().call(ADMINISTRATION_TIMEOUT, request).await {
-            Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(()),
-            result => require_success(result).map_err(|problem| format!("cannot drain node {id}: {problem}")),
-        }
     }
 
     /// Drains the nodes that have failed for good.
@@ -74,7 +59,7 @@ impl FaultInjector<'_> {
     pub async fn finish_drains(&self) -> Result<(), String> {
         for member in self.cluster.list_all_members().into_iter().filter(|member| member.is_leaving.get()) {
             let drain = async || {
-                self.request_drain(&member).await?;
+                self.cluster.drain_member(&member).await?;
                 let may_rejoin = member.is_damaged.get() && !member.is_retired.get();
                 if may_rejoin { Err(format!("the drained node {} has not exited", member.id)) } else { Ok(()) }
             };

@@ -4,5 +4,6 @@
 
 mod durability;
 mod harness;
+mod membership;
 mod ranking;
 mod visibility;

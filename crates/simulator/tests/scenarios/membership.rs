@@ -1,0 +1,49 @@
+//! Replicas move, and directories are prepared, while disks misbehave.
+
+use std::time::Duration;
+
+use raftsearch_model::Consistency;
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::DiskOperation;
+use raftsearch_simulator::Member;
+
+use crate::harness::*;
+
+fn count_replicas(member: &Member) -> usize {
+    member.get_node().and_then(|node| node.get_multiraft()).map_or(0, |multiraft| multiraft.list_groups().len())
+}
+
+/// The receiving node must durably know that it is the only voter before the drained node gives up its replica.
+#[test]
+fn shard_survives_a_power_loss_just_after_its_previous_replica_is_gone() {
+    for log_latency in [30, 300, 900, 3000].map(Duration::from_millis) {
+        run_scenario(0..6, (1, 1), async |harness| {
+            let [owner, receiver, other] = harness.list_roles().await;
+            harness.commit(&owner, (0..10).map(|id| create_put(id, "open"))).await;
+            harness.cluster.drain_member(&owner).await.unwrap();
+            receiver.host.set_pool_latency(Pool::Log, log_latency..=log_latency);
+            let is_gone = harness.cluster.simulation.wait_until(Duration::from_secs(60), || count_replicas(&owner) < 2);
+            assert!(is_gone.await);
+            assert_eq!((count_replicas(&receiver), count_replicas(&other)), (2, 1));
+            receiver.host.cut_power();
+            receiver.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+            harness.assert_tickets(0..10).await;
+        });
+    }
+}
+
+#[test]
+fn only_replica_survives_a_write_error_while_it_is_opened() {
+    run_scenario(0..3, (1, 1), async |harness| {
+        let [owner, ..] = harness.list_roles().await;
+        harness.commit(&owner, (0..10).map(|id| create_put(id, "open"))).await;
+        harness.converge().await;
+        owner.host.kill();
+        owner.host.get_disk().set_failing_paths("/groups/1");
+        owner.host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+        harness.sleep_millis(2000).await;
+        assert!(harness.search(&owner, create_search(Consistency::Local)).await.unwrap().is_err());
+        owner.host.get_disk().set_failing_operation(None);
+        harness.assert_tickets(0..10).await;
+    });
+}
