@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_blockfile::{BlockFile, BlockFileWriter};
-use raftsearch_runtime::{HashSet, Pool, Runtime};
+use raftsearch_runtime::{DiskSpace, HashSet, Pool, Runtime};
 
 use crate::Result;
 
@@ -63,6 +63,10 @@ impl Directory {
         let name = format!("{content_hash:032x}{STATE_SUFFIX}");
         temporary.rename(&name)?;
         Ok(name)
+    }
+
+    pub fn get_space(&self) -> io::Result<DiskSpace> {
+        self.runtime.disk.get_space(&self.path)
     }
 
     pub fn sync(&self) -> io::Result<()> {

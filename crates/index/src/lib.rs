@@ -41,4 +41,4 @@ pub use search::{
     Statistics, Summary, TenantQuery, VectorQuery,
 };
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
-pub use writer::{Backlog, Checkpoint, CheckpointJob, Index, IndexOptions};
+pub use writer::{Backlog, BuildLimiter, Checkpoint, CheckpointJob, Index, IndexOptions};

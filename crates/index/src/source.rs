@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, prefetch, prefetch_lines};
@@ -21,6 +22,8 @@ use crate::text::TextLayout;
 pub(crate) struct Shared<T> {
     pub rows: T,
     pub changes: Changes,
+    /// Whether a checkpoint holds the rows on disk.
+    is_checkpointed: AtomicBool,
 }
 
 /// A memtable or a segment.
@@ -68,13 +71,19 @@ pub(crate) struct StoredRow<'a> {
 impl Snapshot {
     pub fn from_memtable(memtable: Memtable) -> Self {
         let changes = Changes::new(memtable.get_capacity(), 1);
-        Self { source: Source::Memtable(Arc::new(Shared { rows: memtable, changes })), counts: Counts::default() }
+        Self {
+            source: Source::Memtable(Arc::new(Shared { rows: memtable, changes, is_checkpointed: false.into() })),
+            counts: Counts::default(),
+        }
     }
 
     pub fn from_segment(segment: Segment) -> Self {
         let changes = Changes::new(segment.get_row_count(), segment.get_partition_count());
         let counts = Counts { rows: segment.get_row_count(), ..Counts::default() };
-        Self { source: Source::Segment(Arc::new(Shared { rows: segment, changes })), counts }
+        Self {
+            source: Source::Segment(Arc::new(Shared { rows: segment, changes, is_checkpointed: false.into() })),
+            counts,
+        }
     }
 
     #[inline]
@@ -91,6 +100,29 @@ impl Snapshot {
 
     pub fn as_memtable(&self) -> Option<&Memtable> {
         if let Source::Memtable(memtable) = &self.source { Some(&memtable.rows) } else { None }
+    }
+
+    /// Returns the bytes of a segment's file or of a memtable's documents.
+    pub fn get_byte_count(&self) -> u64 {
+        match &self.source {
+            Source::Memtable(memtable) => memtable.rows.get_byte_count(),
+            Source::Segment(segment) => segment.rows.blocks.get_length(),
+        }
+    }
+
+    pub fn is_checkpointed(&self) -> bool {
+        self.get_checkpoint_flag().load(Ordering::Relaxed)
+    }
+
+    pub fn mark_checkpointed(&self) {
+        self.get_checkpoint_flag().store(true, Ordering::Relaxed);
+    }
+
+    fn get_checkpoint_flag(&self) -> &AtomicBool {
+        match &self.source {
+            Source::Memtable(memtable) => &memtable.is_checkpointed,
+            Source::Segment(segment) => &segment.is_checkpointed,
+        }
     }
 
     /// Verifies every block of a segment again.

@@ -118,6 +118,7 @@ impl Applier {
             match self.shared.runtime.run_blocking(pool, move || open_state_machine(&handle, &opened)).await {
                 Ok(machine) => {
                     self.handle.reader.get_or_init(|| machine.get_reader());
+                    self.handle.machine_checkpoint_request.get_or_init(|| machine.get_checkpoint_request());
                     if checkpoint.state.is_some() {
                         self.handle.is_cleanup_requested.store(true, Release);
                     }

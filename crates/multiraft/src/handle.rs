@@ -55,6 +55,8 @@ pub struct ReplicaHandle {
     replica: ReplicaId,
     descriptor: Bytes,
     pub(crate) reader: OnceLock<Reader>,
+    /// See [`crate::StateMachine::get_checkpoint_request`].
+    pub(crate) machine_checkpoint_request: OnceLock<Option<Arc<AtomicBool>>>,
     pub(crate) configuration: ArcSwap<Configuration>,
     pub(crate) leader: AtomicU64,
     pub(crate) commit_index: AtomicU64,
@@ -88,6 +90,7 @@ impl ReplicaHandle {
             replica: record.replica,
             descriptor: record.descriptor.clone(),
             reader: OnceLock::new(),
+            machine_checkpoint_request: OnceLock::new(),
             configuration: ArcSwap::new(checkpoint.configuration.clone()),
             leader: AtomicU64::new(ABSENT),
             commit_index: AtomicU64::new(checkpoint.index),

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
@@ -61,6 +62,12 @@ pub trait StateMachine: Send {
     /// Returns the back pressure. It is read after each batch, and polled while it is not [`Pressure::Normal`].
     fn get_pressure(&self) -> Pressure {
         Pressure::Normal
+    }
+
+    /// Returns a flag by which the state machine asks for a checkpoint, possibly at the index of the last one. It clears
+    /// the flag in [`StateMachine::begin_checkpoint`]. This is called once, after opening.
+    fn get_checkpoint_request(&self) -> Option<Arc<AtomicBool>> {
+        None
     }
 
     /// Returns the read side. It is called once, after opening.

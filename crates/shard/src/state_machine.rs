@@ -242,6 +242,10 @@ impl StateMachine for ShardStateMachine {
         }
     }
 
+    fn get_checkpoint_request(&self) -> Option<Arc<AtomicBool>> {
+        Some(self.index.get_checkpoint_request())
+    }
+
     fn get_reader(&self) -> Reader {
         self.reader.clone()
     }

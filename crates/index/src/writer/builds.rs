@@ -9,16 +9,21 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::{Pool, Runtime};
 
+use super::limiter::Refusal;
 use super::state::{PendingBuild, State};
 use crate::IndexError;
 use crate::build::{BuiltSegment, NO_ROW};
 use crate::source::Snapshot;
 
+/// The delay after the first failure. It doubles with each further one, up to `MAX_RETRY_DELAY`.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// How often a large build asks the limiter again.
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
 
 impl State {
     pub(super) fn start_build(&self, build: &PendingBuild) {
-        BuildJob { state: self.this.clone(), is_cancelled: build.is_cancelled.clone() }
+        BuildJob { state: self.this.clone(), is_cancelled: build.is_cancelled.clone(), retry_delay: RETRY_DELAY }
             .spawn(&self.builder.directory.runtime);
     }
 
@@ -55,7 +60,7 @@ impl State {
                 output.delete_row(map_row(row)?)?;
             }
         }
-        self.snapshots.splice(inputs, [output]);
+        self.replace_snapshots(inputs, Some(output));
         self.layout.segments[index].build = None;
         self.is_disk_full = false;
         if !self.has_unpublished_changes {
@@ -69,6 +74,7 @@ impl State {
 struct BuildJob {
     state: Weak<Mutex<State>>,
     is_cancelled: Arc<AtomicBool>,
+    retry_delay: Duration,
 }
 
 impl BuildJob {
@@ -76,17 +82,44 @@ impl BuildJob {
         runtime.tasks.spawn_blocking(Pool::Background, Box::new(move || self.run()));
     }
 
+    fn spawn_after(self, runtime: &Runtime, delay: Duration) {
+        let task_runtime = runtime.clone();
+        runtime.spawn(async move {
+            task_runtime.sleep(delay).await;
+            self.spawn(&task_runtime);
+        });
+    }
+
+    fn retry_later(mut self, runtime: &Runtime) {
+        let delay = self.retry_delay;
+        self.retry_delay = (delay * 2).min(MAX_RETRY_DELAY);
+        self.spawn_after(runtime, delay);
+    }
+
     fn run(self) {
         let Some(state) = self.state.upgrade() else { return };
-        let (builder, inputs, compresses_text) = {
+        let (builder, options, inputs, compresses_text) = {
             let state = state.lock();
             let Some((index, build)) = state.find_build(&self) else { return };
             let snapshots = state.snapshots[state.get_snapshot_range(index..index + 1)].iter().zip(&build.input_counts);
             let inputs: Vec<_> =
                 snapshots.map(|(snapshot, &counts)| Snapshot { source: snapshot.source.clone(), counts }).collect();
-            (state.builder.clone(), inputs, build.compresses_text)
+            (state.builder.clone(), state.options.clone(), inputs, build.compresses_text)
         };
         let runtime = &builder.directory.runtime;
+        let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
+        // If the free space is unknown, the build's own writes report the problem.
+        let space = (output_bytes >= options.large_build_bytes).then(|| builder.directory.get_space().ok()).flatten();
+        let admit = |space| options.build_limiter.admit_build(output_bytes, space, runtime.tasks.get_parallelism());
+        let _permit = match space.map(admit).transpose() {
+            Ok(permit) => permit,
+            Err(Refusal::Busy) => return self.spawn_after(runtime, ADMISSION_INTERVAL),
+            // The inputs keep serving, so writes go on until their memtables fill the backlog.
+            Err(Refusal::NoSpace) => {
+                tracing::warn!(output_bytes, "a segment merge waits for free disk space");
+                return self.retry_later(runtime);
+            }
+        };
         let start_time = runtime.now();
         let result = builder.build_segment(&inputs, compresses_text, &self.is_cancelled).and_then(|built| {
             let Some(built) = built else { return Ok(()) };
@@ -107,12 +140,14 @@ impl BuildJob {
                 metrics::counter!("raftsearch_index_build_failures_total").increment(1);
                 state.lock().is_disk_full =
                     matches!(&error, IndexError::Io(error) if error.kind() == ErrorKind::StorageFull);
-                let task_runtime = runtime.clone();
-                runtime.spawn(async move {
-                    task_runtime.sleep(RETRY_DELAY).await;
-                    self.spawn(&task_runtime);
-                });
+                self.retry_later(runtime);
             }
         }
     }
+}
+
+/// Returns about how many bytes the live rows of `input` take in a segment.
+fn estimate_output_bytes(input: &Snapshot) -> u64 {
+    let index_factor = if input.as_memtable().is_some() { 2 } else { 1 };
+    input.get_byte_count() * index_factor * input.count_live_rows() / u64::from(input.counts.rows.max(1))
 }

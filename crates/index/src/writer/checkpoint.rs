@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_blockfile::{BlockFile, Corruption};
 use raftsearch_model::{Document, LogIndex, Metadata};
@@ -68,11 +69,18 @@ pub struct CheckpointJob {
     layout: Layout,
     snapshots: Vec<Snapshot>,
     corruption: Option<Corruption>,
+    /// The request that the job answers. A failure repeats it.
+    request: Option<Arc<AtomicBool>>,
 }
 
 impl CheckpointJob {
     /// Makes the files and their directory entries durable. It blocks, and may run while the index is written.
-    pub fn run(self) -> Result<Checkpoint> {
+    pub fn run(mut self) -> Result<Checkpoint> {
+        let request = self.request.take();
+        self.write_files().inspect_err(|_| request.iter().for_each(|request| request.store(true, Ordering::Relaxed)))
+    }
+
+    fn write_files(self) -> Result<Checkpoint> {
         self.corruption.map_or(Ok(()), Err)?;
         let mut files = Vec::new();
         for segment in self.snapshots.iter().filter_map(Snapshot::as_segment) {
@@ -121,8 +129,11 @@ fn save_source(snapshot: &Snapshot) -> Result<SavedSource<'_>, Corruption> {
 }
 
 impl State {
-    pub(super) fn begin_checkpoint(&self) -> CheckpointJob {
+    pub(super) fn begin_checkpoint(&mut self) -> CheckpointJob {
+        self.snapshots.iter().for_each(Snapshot::mark_checkpointed);
+        self.obsolete_bytes = 0;
         CheckpointJob {
+            request: self.checkpoint_request.swap(false, Ordering::Relaxed).then(|| self.checkpoint_request.clone()),
             directory: self.builder.directory.clone(),
             log_index: self.log_index,
             layout: self.layout.clone(),
@@ -148,6 +159,7 @@ impl State {
 
         for source in state.sources {
             let snapshot = self.restore_source(source)?;
+            snapshot.mark_checkpointed();
             self.snapshots.push(snapshot);
         }
         (self.log_index, self.layout) = (state.log_index, state.layout);

@@ -2,12 +2,14 @@
 
 mod builds;
 mod checkpoint;
+mod limiter;
 mod policy;
 mod state;
 
 use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, MutexGuard};
 use raftsearch_analyzer::Analyzer;
@@ -17,6 +19,7 @@ use raftsearch_runtime::Runtime;
 use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
 
 pub use checkpoint::{Checkpoint, CheckpointJob};
+pub use limiter::BuildLimiter;
 pub use policy::IndexOptions;
 
 use crate::build::Builder;
@@ -81,7 +84,10 @@ impl Index {
                 buffers: Default::default(),
                 is_entry_changed: false,
                 has_unpublished_changes: false,
+                options,
                 is_disk_full: false,
+                obsolete_bytes: 0,
+                checkpoint_request: Arc::default(),
                 corruption: None,
             })
         });
@@ -175,6 +181,11 @@ impl Index {
     /// Returns whether a seal or a merge that the log has called for has not finished.
     pub fn has_pending_builds(&self) -> bool {
         self.state.lock().has_pending_builds()
+    }
+
+    /// Returns a flag that is set while a checkpoint would free much disk space, even if no entry follows the last one.
+    pub fn get_checkpoint_request(&self) -> Arc<AtomicBool> {
+        self.state.lock().checkpoint_request.clone()
     }
 
     /// Captures the state after the last finished entry, without any I/O. No entry may be in progress.

@@ -10,6 +10,7 @@ use raftsearch_model::CollectionSettings;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
+use super::BuildLimiter;
 use crate::posting::MAX_PARTITION_ROWS;
 use crate::segment::format::MAX_SEGMENT_ROWS;
 
@@ -32,18 +33,29 @@ const GARBAGE_DIVISOR: u64 = 3;
 const TOKENS_PER_WEIGHT: u64 = 1024;
 const METADATA_BYTES_PER_WEIGHT: usize = 256;
 
-/// Limits that tests and the simulator lower. All replicas of a shard must use equal options.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What all indexes of a node share. Tests and the simulator lower the limits.
+#[derive(Clone, Debug)]
 pub struct IndexOptions {
-    /// A memtable is sealed at this many rows at the latest.
+    /// A memtable is sealed at this many rows at the latest. It must be equal on all replicas.
     pub max_memtable_rows: u32,
-    /// The text of a segment with at least this many tokens is compressed. Smaller segments are rewritten too often.
+    /// A shard with at least this many tokens compresses its segments, except those below a sixteenth of it. A smaller
+    /// shard rather saves the time. It must be equal on all replicas.
     pub min_compressed_tokens: u64,
+    /// A build that writes this many bytes waits for `build_limiter`. Replacing as many bytes of the last checkpoint
+    /// calls for a new one.
+    pub large_build_bytes: u64,
+    /// Admits large builds.
+    pub build_limiter: BuildLimiter,
 }
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self { max_memtable_rows: 8192, min_compressed_tokens: 8 << 20 }
+        Self {
+            max_memtable_rows: 8192,
+            min_compressed_tokens: 8 << 20,
+            large_build_bytes: 64 << 20,
+            build_limiter: BuildLimiter::default(),
+        }
     }
 }
 
@@ -177,8 +189,10 @@ impl Policy {
             || size.garbage > size.get_weight() / GARBAGE_DIVISOR + u64::from(self.base_memtable_rows / 2)
     }
 
-    pub fn compresses_text(&self, size: &Size) -> bool {
-        size.live_tokens >= self.min_compressed_tokens
+    /// Returns whether a segment of `size` is compressed in a shard whose other segments have `other_tokens`.
+    pub fn compresses_text(&self, size: &Size, other_tokens: u64) -> bool {
+        size.live_tokens >= self.min_compressed_tokens / 16
+            && size.live_tokens.saturating_add(other_tokens) >= self.min_compressed_tokens
     }
 
     /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.

@@ -17,7 +17,7 @@ use crate::build::Builder;
 use crate::hashing::HashedKey;
 use crate::memtable::{InsertBuffers, Memtable};
 use crate::source::{Counts, Snapshot, find_live_row};
-use crate::{IndexReader, Result, View};
+use crate::{IndexOptions, IndexReader, Result, View};
 
 /// A build that has not been installed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,7 +73,13 @@ pub(super) struct State {
     /// Whether the current entry has changed a document.
     pub is_entry_changed: bool,
     pub has_unpublished_changes: bool,
+    pub options: IndexOptions,
+    /// Whether a build has failed for lack of disk space since the last one succeeded.
     pub is_disk_full: bool,
+    /// The bytes of the last checkpoint that the state no longer needs.
+    pub obsolete_bytes: u64,
+    /// See [`crate::Index::get_checkpoint_request`].
+    pub checkpoint_request: Arc<AtomicBool>,
     /// Damage that a background build found.
     pub corruption: Option<Corruption>,
 }
@@ -182,6 +188,17 @@ impl State {
         self.layout.segments.iter().any(|segment| segment.build.is_some())
     }
 
+    /// Replaces the snapshots at `indexes`, and asks for a checkpoint once that would free much disk space.
+    pub fn replace_snapshots(&mut self, indexes: Range<usize>, replacement: Option<Snapshot>) {
+        let replaced = self.snapshots.splice(indexes, replacement);
+        self.obsolete_bytes +=
+            replaced.filter(Snapshot::is_checkpointed).map(|snapshot| snapshot.get_byte_count()).sum::<u64>();
+        let needed_bytes: u64 = self.snapshots.iter().map(Snapshot::get_byte_count).sum();
+        if self.obsolete_bytes >= self.options.large_build_bytes.max(needed_bytes / 16) {
+            self.checkpoint_request.store(true, Ordering::Relaxed);
+        }
+    }
+
     fn record_change(&mut self) {
         self.is_entry_changed = true;
         self.has_unpublished_changes = true;
@@ -228,12 +245,14 @@ impl State {
         let replaced = self.layout.segments.drain(segments.clone()).inspect(LogicalSegment::cancel_build);
         let size = replaced.fold(Size::default(), |size, segment| size.merge(segment.size));
         if size.live_rows == 0 {
-            self.snapshots.drain(snapshots);
+            self.replace_snapshots(snapshots, None);
             return;
         }
         let build = PendingBuild {
             input_counts: self.snapshots[snapshots].iter().map(|snapshot| snapshot.counts).collect(),
-            compresses_text: self.policy.compresses_text(&size),
+            compresses_text: self
+                .policy
+                .compresses_text(&size, self.layout.segments.iter().map(|segment| segment.size.live_tokens).sum()),
             is_cancelled: Arc::default(),
         };
         self.start_build(&build);

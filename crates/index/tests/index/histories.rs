@@ -67,7 +67,7 @@ proptest! {
         min_compressed_tokens in prop_oneof![Just(0), Just(1000), Just(u64::MAX)],
         id_count in prop_oneof![2..20u32, 20..200u32],
     ) {
-        check_history(seed, &IndexOptions { max_memtable_rows, min_compressed_tokens }, id_count, 150);
+        check_history(seed, &IndexOptions { max_memtable_rows, min_compressed_tokens, ..IndexOptions::default() }, id_count, 150);
     }
 }
 

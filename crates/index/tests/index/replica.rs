@@ -124,7 +124,14 @@ pub struct Subject {
 
 impl Subject {
     pub fn new(seed: u64, max_memtable_rows: u32) -> Self {
-        let replica = Replica::new(seed, &IndexOptions { max_memtable_rows, min_compressed_tokens: 2000 });
+        Self::with_options(
+            seed,
+            &IndexOptions { max_memtable_rows, min_compressed_tokens: 2000, ..IndexOptions::default() },
+        )
+    }
+
+    pub fn with_options(seed: u64, options: &IndexOptions) -> Self {
+        let replica = Replica::new(seed, options);
         Self { replica, model: Model::default(), generator: Generator::new(seed, 100), log_index: 0 }
     }
 

@@ -1,8 +1,9 @@
 //! Files, crashes, a full disk and back pressure.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use raftsearch_index::Backlog;
+use raftsearch_index::{Backlog, IndexOptions};
 use raftsearch_model::{Change, Content, DocumentKey, Metadata};
 use raftsearch_simulation::Exit;
 
@@ -82,6 +83,34 @@ fn builds_are_retried_after_a_full_disk() {
     subject.replica.finish_builds();
     assert_eq!(subject.replica.index.get_backlog(), Backlog::Normal);
     assert!(subject.replica.get_view().get_storage_summary().segment_count > 0);
+    subject.check_view();
+}
+
+#[test]
+fn large_merge_waits_for_space_and_then_calls_for_a_checkpoint() {
+    let options = IndexOptions { max_memtable_rows: 16, large_build_bytes: 1 << 10, ..IndexOptions::default() };
+    let mut subject = Subject::with_options(9, &options);
+    let request = subject.replica.index.get_checkpoint_request();
+    subject.apply_random_writes(300);
+    subject.replica.finish_builds();
+    assert!(!request.load(Ordering::Relaxed), "no checkpoint holds the replaced segments");
+    let old_files = subject.replica.write_checkpoint().files;
+
+    subject.replica.advance_time(Duration::from_secs(1));
+    subject.replica.host.get_disk().set_available_bytes(Some(1 << 10));
+    let operation_count = subject.replica.host.get_disk().get_operation_count();
+    subject.apply_entry(&Entry::Compact);
+    subject.replica.advance_time(Duration::from_secs(30));
+    assert_eq!(subject.replica.host.get_disk().get_operation_count(), operation_count);
+    assert!(subject.replica.index.has_pending_builds());
+    assert_eq!(subject.replica.index.get_backlog(), Backlog::Normal);
+
+    subject.replica.host.get_disk().set_available_bytes(None);
+    subject.replica.finish_builds();
+    assert!(request.load(Ordering::Relaxed));
+    subject.replica.write_checkpoint();
+    assert!(!request.load(Ordering::Relaxed));
+    assert!(subject.replica.list_files().iter().all(|name| !old_files.contains(name)));
     subject.check_view();
 }
 

@@ -1,7 +1,7 @@
 //! Checkpoints, and the removal of old entries from memory and from the WAL.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use raft::ProgressState;
 use raftsearch_model::LogIndex;
@@ -186,11 +186,18 @@ impl Group {
     fn request_checkpoint_if_due(&mut self, context: &Context, horizons: &mut Horizons) {
         let checkpoints = &mut self.checkpoints;
         let (checkpoint_index, applied_index) = (checkpoints.newest.index, self.handle.get_applied_index());
-        if checkpoints.is_running || applied_index <= checkpoint_index || horizons.checkpoint_budget == 0 {
+        if checkpoints.is_running || applied_index < checkpoint_index || horizons.checkpoint_budget == 0 {
             return;
         }
         let oldest_entry = self.raft.store().get_location(checkpoint_index + 1);
-        let is_due = oldest_entry.is_some_and(|location| location.position < horizons.checkpoint_position)
+        let is_old = oldest_entry.is_some_and(|location| location.position < horizons.checkpoint_position);
+        let is_due = is_old && applied_index > checkpoint_index
+            || self
+                .handle
+                .machine_checkpoint_request
+                .get()
+                .and_then(Option::as_ref)
+                .is_some_and(|flag| flag.load(Relaxed))
             || (checkpoint_index + 1..=applied_index).contains(&checkpoints.required_index);
         if is_due && context.tick >= checkpoints.retry_tick && !self.handle.is_damaged() {
             horizons.checkpoint_budget -= 1;
