@@ -10,19 +10,19 @@ machine, and 512 idle groups may cost a node 2% of a core. The systems in the re
 
 | Option | Idle cost of 512 groups | Outcome |
 |---|---|---|
-| One message per group and follower | Not built. At 50 ms it is 13,600 messages/s sent by each of three nodes, against 40 frames/s | |
+| Connections and heartbeats per group | Measured with 17 groups: 4.8–6.0% per node, against 0.5–0.6% when shared ([write path](write-path.md)) | 10× the cost at the reference size |
 | Library ticks at 100 ms, in memory, no network (prototype) | 2.2–2.5% of a core for three nodes | Too slow for 500 ms |
 | Node heartbeats only | Constant | Rejected. A follower stays attached to a former leader whose node is alive (<https://github.com/cockroachdb/cockroach/issues/315>), and every lost wake-up message needs a repair protocol |
 | One frame per peer that lists every group, each 50 ms | 3.4% per node | The first version |
 | The same, but an idle group is listed in every fifth frame | 1.7% per node; 1.0% with 12 groups | Chosen |
 
 Both figures come from `cargo run --release -p raftsearch-multiraft --example benchmark -- --groups 512`, once each, on a
-VM with a load average above 50. I had estimated 0.3% for the first version from instruction counts. That left out that
+VM with a load average above 50. On a quiet machine the chosen design takes 0.65, 0.75 and 0.82% in three runs. I had estimated 0.3% for the first version from instruction counts. That left out that
 each tick finds its data out of the cache, and that 20 wake-ups a second with their frames cost nearly 1% on this VM.
 
 Listing groups keeps the protocol stateless: any lost message is repaired by the next listing. Failover does not wait for
 a listing, because the silence of a whole node is detected per peer. The cost is still linear in the number of groups,
-about 0.15% of a core per 100.
+about 0.05% of a quiet core per 100.
 
 Peers that share no group get a frame each 500 ms. At 150 ms, 90 nodes without a collection used 4.4% of a core each. With
 300 nodes and 4,096 shards, a node still idles at 6.6%; clusters of that size would need gossip.
@@ -42,6 +42,9 @@ resumes.
 For the one-way partition, the obvious fix is a leader that resigns after 350 ms without answers. But then a short stall
 of its followers causes an election. With the flag, the follower decides, and a follower that was only stalled sees the
 flag cleared by the next frame.
+
+During a bulk load, 20 s of saturating writes and the merges between them, on 6 cores of a machine with a load average
+above 100, three nodes had three one-sided timeouts and no election. An hour at peak load was not run.
 
 A node's first stall above 350 ms still causes an election. That is the price of the 500 ms target.
 

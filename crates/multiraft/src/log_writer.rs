@@ -41,6 +41,7 @@ pub(crate) struct LogWriter {
     durable_batch: BatchNumber,
     durable_sequence: Sequence,
     written_bytes: u64,
+    entry_count: u64,
 }
 
 impl LogWriter {
@@ -55,6 +56,7 @@ impl LogWriter {
             durable_batch: 0,
             durable_sequence,
             written_bytes: 0,
+            entry_count: 0,
         }
     }
 
@@ -69,6 +71,7 @@ impl LogWriter {
         self.written_bytes += (self.batch.get_byte_count() - previous_bytes) as u64;
         self.owners.push(match record {
             WalRecord::Entry(header, _) => {
+                self.entry_count += 1;
                 RecordOwner::Entry { group: header.group, index: header.index, term: header.term }
             }
             WalRecord::HardState(group, _) => RecordOwner::HardState(*group),
@@ -89,6 +92,11 @@ impl LogWriter {
 
     pub fn is_durable(&self, batch: BatchNumber) -> bool {
         batch <= self.durable_batch
+    }
+
+    /// Returns the number of entry records since the start.
+    pub fn get_entry_count(&self) -> u64 {
+        self.entry_count
     }
 
     /// Returns the bytes of all records since the start.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -96,6 +96,7 @@ impl Startup {
             proposals,
             queued_proposals: ByteBudget::new(MAX_QUEUED_BYTES),
             unapplied_bytes: AtomicU64::new(0),
+            read_count: AtomicU64::new(0),
             subscribers: Subscribers::default(),
         });
         let registry = Arc::<Registry>::default();
@@ -263,6 +264,11 @@ impl MultiRaft {
         let (sender, receiver) = oneshot::channel();
         self.shared.send(Command::RecreateGroup { group, epoch, descriptor, target: Box::new(target), sender });
         receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
+    }
+
+    /// Counts one read of the node's state machines. While reads are frequent, writes are batched to leave them the CPU.
+    pub fn record_read(&self) {
+        self.shared.read_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns the groups with a local replica, in ascending order.

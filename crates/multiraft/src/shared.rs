@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     pub queued_proposals: Arc<ByteBudget>,
     /// The sum of all tails' sizes.
     pub unapplied_bytes: AtomicU64,
+    /// The reads that the node has reported.
+    pub read_count: AtomicU64,
     pub subscribers: Subscribers,
 }
 

@@ -1,5 +1,7 @@
 //! The driver's tick: node health, the groups' timeouts, and WAL truncation.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use raftsearch_runtime::Instant;
 use raftsearch_wal::Sequence;
 use tokio::sync::oneshot::error::TryRecvError;
@@ -83,6 +85,8 @@ impl Driver {
             self.update_all_groups(|group, _| group.handle_node_timeout(node));
         }
         self.update_all_groups(Group::tick);
+        let read_count = self.context.shared.read_count.load(Relaxed);
+        self.pacing.update_rates(self.context.now, self.context.writer.get_entry_count(), read_count);
         let last_batch = self.context.writer.get_last_batch();
         if std::mem::replace(&mut self.maintenance.observed_batch, last_batch) != last_batch {
             self.maintenance.write_tick = self.context.tick;
@@ -124,9 +128,7 @@ impl Driver {
         gauges.leaders.set(count_groups(Group::is_leader));
         gauges.leaderless_replicas.set(count_groups(|group| group.handle.get_leader().is_none()));
         gauges.halted_replicas.set(count_groups(|group| group.handle.is_halted()));
-        gauges
-            .unapplied_bytes
-            .set(self.context.shared.unapplied_bytes.load(std::sync::atomic::Ordering::Relaxed) as f64);
+        gauges.unapplied_bytes.set(self.context.shared.unapplied_bytes.load(Relaxed) as f64);
         gauges.is_disk_slow.set(u8::from(self.context.now < self.maintenance.slow_disk_until));
     }
 

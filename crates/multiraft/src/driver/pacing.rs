@@ -1,8 +1,9 @@
 //! Spaces out WAL batches and replication frames while the CPU is contended.
 //!
 //! An unbatched write wakes about 20 threads across its replicas, which costs more CPU than applying it. On a busy node
-//! the driver therefore works in rounds, each with one `fdatasync` and one frame per peer. The length of a round follows
-//! the time that a task waits for a worker, so an idle node adds no delay. See `journal/write-path.md`.
+//! the driver therefore works in rounds, each with one `fdatasync` and one frame per peer. A node is busy if tasks wait
+//! for its workers, or if a steady stream of writes competes with reads. An idle node adds no delay, and neither does
+//! one that serves only a few writers. See `journal/write-path.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,17 +18,48 @@ const MIN_INTERVAL: Duration = Duration::from_millis(1);
 /// The weight of a new sample is the inverse of this.
 const SMOOTHING_SAMPLE_COUNT: u64 = 8;
 
+/// Below this many entries per second, a round would hold too few of them to save anything.
+const MIN_ENTRY_RATE: f64 = 1500.0;
+/// Writes yield to reads while there are at least this many reads per entry.
+const MIN_READS_PER_ENTRY: f64 = 0.5;
+const INTERVAL_FOR_READS: Duration = Duration::from_millis(2);
+
+/// The moving average of a counter's increase per second.
+#[derive(Default)]
+struct Rate {
+    previous_count: u64,
+    per_second: f64,
+}
+
+impl Rate {
+    fn update(&mut self, count: u64, elapsed: Duration) {
+        let sample =
+            (count - std::mem::replace(&mut self.previous_count, count)) as f64 / elapsed.as_secs_f64().max(1e-3);
+        self.per_second += (sample - self.per_second) / SMOOTHING_SAMPLE_COUNT as f64;
+    }
+}
+
 pub(super) struct Pacing {
     max_interval: Duration,
     /// The moving average of the time from spawning a task until it runs.
     worker_delay_ns: Arc<AtomicU64>,
+    entry_rate: Rate,
+    read_rate: Rate,
+    rate_time: Instant,
     /// The end of the current round, during which proposals, WAL records and replication frames accumulate.
     round_end: Option<Instant>,
 }
 
 impl Pacing {
     pub fn new(max_interval: Duration) -> Self {
-        Self { max_interval, worker_delay_ns: Arc::default(), round_end: None }
+        Self {
+            max_interval,
+            worker_delay_ns: Arc::default(),
+            entry_rate: Rate::default(),
+            read_rate: Rate::default(),
+            rate_time: Instant::default(),
+            round_end: None,
+        }
     }
 
     /// Spawns a task that measures how long it waited.
@@ -43,10 +75,24 @@ impl Pacing {
         });
     }
 
+    /// Takes the totals of the node's appended entries and of its reads.
+    pub fn update_rates(&mut self, now: Instant, entry_count: u64, read_count: u64) {
+        let elapsed = now - std::mem::replace(&mut self.rate_time, now);
+        self.entry_rate.update(entry_count, elapsed);
+        self.read_rate.update(read_count, elapsed);
+    }
+
     /// Returns zero while the node is not busy.
     pub fn get_interval(&self) -> Duration {
         let interval = Duration::from_nanos(self.worker_delay_ns.load(Ordering::Relaxed)) * INTERVAL_PER_WORKER_DELAY;
-        if interval < MIN_INTERVAL { Duration::ZERO } else { interval.min(self.max_interval) }
+        let entry_rate = self.entry_rate.per_second;
+        if entry_rate >= MIN_ENTRY_RATE && self.read_rate.per_second >= MIN_READS_PER_ENTRY * entry_rate {
+            interval.max(INTERVAL_FOR_READS).min(self.max_interval)
+        } else if interval < MIN_INTERVAL {
+            Duration::ZERO
+        } else {
+            interval.min(self.max_interval)
+        }
     }
 
     pub fn get_round_end(&self) -> Option<Instant> {
@@ -62,5 +108,29 @@ impl Pacing {
         let interval = self.get_interval();
         self.round_end = (!interval.is_zero()).then(|| now + interval);
         self.round_end.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_interval(entry_rate: u64, read_rate: u64) -> Duration {
+        let mut pacing = Pacing::new(Duration::from_millis(3));
+        for second in 1..=50 {
+            pacing.update_rates(
+                Instant::default() + Duration::from_secs(second),
+                second * entry_rate,
+                second * read_rate,
+            );
+        }
+        pacing.get_interval()
+    }
+
+    #[test]
+    fn only_frequent_writes_yield_to_reads() {
+        assert_eq!(find_interval(3000, 4000), INTERVAL_FOR_READS);
+        assert_eq!(find_interval(600, 4000), Duration::ZERO);
+        assert_eq!(find_interval(20_000, 4000), Duration::ZERO);
     }
 }

@@ -61,6 +61,7 @@ impl Service {
         origin: Origin,
         deadline: Instant,
     ) -> Result<Response, DroppedError> {
+        self.multiraft.record_read();
         let replicas = self.get_replicas(call.collection)?;
         self.wait_for_indexes(&replicas, &call).await;
         let (views, omissions, Findings { positions, candidates }) =
