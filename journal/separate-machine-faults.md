@@ -38,8 +38,9 @@ Three nodes of 4 cores. `raftsearch verify --urls … --duration 175 --clients 6
 | Run | Faults | Checked | Result |
 |---|---|---|---|
 | Commit 9caa4ae | Power loss of one node 8 times and of all nodes 4 times; 7 isolations, 3 one-way and 3 partial partitions | 150,844 acknowledged writes and 32,546 bulk requests; 169,748 searches equal to the oracle's; 44,131 keys read back | No lost write and no wrong answer. 29 violations of one kind, below |
-| The same binary with `fsync` and `fdatasync` replaced by functions that do nothing | One power loss of all nodes | | 20,374 violations: the collection itself was gone. So the test can fail |
+| Commit 56b2139 | The same schedule | 168,548 acknowledged writes and 36,208 bulk requests; 188,338 searches equal to the oracle's; 48,926 keys read back | No violation |
+| Commit 9caa4ae with `fsync` and `fdatasync` replaced by functions that do nothing | One power loss of all nodes | | 20,374 violations: the collection itself was gone. So the test can fail |
 
 In the 29 cases a node that had just started refused a search with `shards_unreachable` and an empty list of shards,
 because it did not know the collection yet. The checker's author had meanwhile made that a documented limit, in commit
-66eb72e, which this binary lacked.
+66eb72e, which the first binary lacked. The second run has that checker; the node's behavior is the same.
