@@ -64,6 +64,7 @@ pub struct ReplicaHandle {
     pub(crate) applied_term: AtomicU64,
     /// The applied index from which the replica counts as caught up.
     pub(crate) ready_index: AtomicU64,
+    pub(crate) durable_configuration_index: AtomicU64,
     pub(crate) has_quorum_contact: AtomicBool,
     pub(crate) is_under_pressure: AtomicBool,
     pub(crate) is_halted: AtomicBool,
@@ -97,6 +98,7 @@ impl ReplicaHandle {
             applied_index: AtomicU64::new(0),
             applied_term: AtomicU64::new(0),
             ready_index: AtomicU64::new(ABSENT),
+            durable_configuration_index: AtomicU64::new(0),
             has_quorum_contact: AtomicBool::new(false),
             is_under_pressure: AtomicBool::new(false),
             is_halted: AtomicBool::new(record.is_halted),
@@ -182,6 +184,12 @@ impl ReplicaHandle {
     /// Returns the newest configuration that this replica knows to be committed.
     pub fn get_configuration(&self) -> Arc<Configuration> {
         self.configuration.load_full()
+    }
+
+    /// Returns whether this replica, as a leader, has proved that no power loss can return the group to a configuration
+    /// before `configuration`. Only then may the replicas that it removed disappear.
+    pub fn is_configuration_durable(&self, configuration: &Configuration) -> bool {
+        self.durable_configuration_index.load(Relaxed) >= configuration.index
     }
 
     /// Returns the term and the index of the last entry of the local log, which need not be committed.

@@ -267,9 +267,9 @@ impl Driver {
 
     fn receive_message(&mut self, sender: Member, envelope: Envelope) {
         match (self.groups.get_mut(&envelope.group), &envelope.body) {
-            (Some(_), Body::RemovalInquiry) => self.update_group(envelope.group, |group, context| {
-                group.answer_removal_inquiry(context, sender.node, sender.replica)
-            }),
+            (Some(group), Body::RemovalInquiry) => {
+                group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);
+            }
             (Some(group), _) if group.is_superseded_replica(sender.replica) => {
                 group.announce_removal(&mut self.context, sender.node, sender.replica);
             }

@@ -8,6 +8,7 @@ use raftsearch_model::{LogIndex, NodeId};
 
 use super::{Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::driver::ReadSender;
+use crate::wire::Position;
 use crate::{Configuration, Member, ReplicaId};
 
 /// A follower counts as responsive while its last heartbeat response is at most this old.
@@ -56,22 +57,23 @@ pub(super) struct Leadership {
     /// The ReadIndex requests that wait for a majority, by context. A context is unique within the term.
     pub reads: VecDeque<(u64, Vec<ReadSender>)>,
     pub next_read_context: u64,
-    /// An entry that was appended after the current configuration took effect, or 0.
-    pub removal_barrier: LogIndex,
+    /// An entry that was appended after the current configuration took effect.
+    pub configuration_barrier: Option<LogIndex>,
     /// The commit index at the previous tick.
     previous_commit_index: LogIndex,
     transfer_tick: Option<u64>,
 }
 
 impl Leadership {
-    pub fn new(term: u64, configuration: &Configuration, leader: ReplicaId, tick: u64) -> Self {
+    /// `first` is the empty entry with which the term begins.
+    pub fn new(first: Position, configuration: &Configuration, leader: ReplicaId, tick: u64) -> Self {
         let mut leadership = Self {
-            term,
+            term: first.term,
             followers: Vec::new(),
             announced_commit_index: 0,
             reads: VecDeque::new(),
             next_read_context: 0,
-            removal_barrier: 0,
+            configuration_barrier: Some(first.index),
             previous_commit_index: 0,
             transfer_tick: None,
         };
@@ -147,6 +149,7 @@ impl Group {
             self.transfer_if_misplaced(context);
         }
         if self.raft.lead_transferee.is_none() {
+            self.confirm_configuration();
             self.propose_next_configuration(context);
         }
         if let Some(leadership) = &mut self.leadership {

@@ -246,7 +246,8 @@ impl Group {
         if is_leader && self.leadership.is_none() {
             tracing::debug!(group = %self.id, term, "became the leader");
             context.metrics.elections_won.increment(1);
-            self.leadership = Some(Leadership::new(term, &self.configuration, self.raft.id, context.tick));
+            let first = Position { index: self.raft.raft_log.last_index(), term };
+            self.leadership = Some(Leadership::new(first, &self.configuration, self.raft.id, context.tick));
         }
         self.update_campaign_time(context);
     }

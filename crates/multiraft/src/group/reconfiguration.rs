@@ -1,6 +1,7 @@
 //! Proposes and applies configuration changes, and tells removed replicas so.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType,
@@ -131,7 +132,7 @@ impl Group {
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.update_followers(&next, self.raft.id, context.tick);
-            leadership.removal_barrier = 0;
+            leadership.configuration_barrier = None;
         }
         self.handle.configuration.store(next.clone());
         self.configuration = next;
@@ -170,23 +171,31 @@ impl Group {
         }
     }
 
-    /// Confirms a removal once a majority durably knows that it is committed. Until then, an election may need the
-    /// removed replica's vote.
+    /// Finds out when a majority durably knows that the configuration is committed. Until then, a power loss can return
+    /// the group to the previous one, whose voters must still exist.
     ///
     /// Every entry is stored with the commit index, so the commit of an entry that was appended after the configuration
-    /// took effect proves that. Returns whether the group must be processed.
-    pub fn answer_removal_inquiry(&mut self, context: &mut Context, node: NodeId, replica: ReplicaId) -> bool {
-        let is_removed = self.is_leader() && self.configuration.is_removed(replica);
-        let Some(leadership) = self.leadership.as_mut().filter(|_| is_removed) else { return false };
-        if leadership.removal_barrier == 0 {
-            leadership.removal_barrier = self.raft.raft_log.last_index() + 1;
-            self.append_entries(&mut [Entry::default()]);
-            return true;
+    /// took effect proves it.
+    pub(super) fn confirm_configuration(&mut self) {
+        let is_durable = self.handle.is_configuration_durable(&self.configuration);
+        let Some(leadership) = self.leadership.as_mut().filter(|_| !is_durable) else { return };
+        match leadership.configuration_barrier {
+            None => {
+                leadership.configuration_barrier = Some(self.raft.raft_log.last_index() + 1);
+                self.append_entries(&mut [Entry::default()]);
+            }
+            Some(barrier) if barrier <= self.raft.raft_log.committed => {
+                self.handle.durable_configuration_index.store(self.configuration.index, Relaxed);
+            }
+            Some(_) => {}
         }
-        if self.raft.raft_log.committed >= leadership.removal_barrier {
+    }
+
+    /// Confirms a removal once no election can need the removed replica's vote.
+    pub fn answer_removal_inquiry(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
+        if self.configuration.is_removed(replica) && self.handle.is_configuration_durable(&self.configuration) {
             self.announce_removal(context, node, replica);
         }
-        false
     }
 
     /// Makes `replica` on `node` delete itself.

@@ -38,7 +38,10 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
         for ((group, placement), replica) in collection.iter_groups().zip(entry.replicas.load().by_shard.iter()) {
             let Some(replica) = replica.as_ref().filter(|replica| replica.handle.is_leader()) else { continue };
             let configuration = replica.handle.get_configuration();
-            if configuration.index > placement.configuration_index {
+            // A report lets a drained node exit.
+            if configuration.index > placement.configuration_index
+                && replica.handle.is_configuration_durable(&configuration)
+            {
                 let nodes: BTreeSet<_> = configuration.iter_members().map(|member| member.node).collect();
                 reports.push(ConfigurationReport { group, index: configuration.index, nodes: Vec::from_iter(nodes) });
             }

@@ -32,6 +32,30 @@ fn shard_survives_a_power_loss_just_after_its_previous_replica_is_gone() {
     }
 }
 
+/// The receiver is not needed by the metadata group here, so its stalled disk does not delay the drained node's removal.
+#[test]
+fn shard_survives_a_stalled_log_at_any_step_of_a_move_and_a_power_loss_after_the_drain() {
+    let (step, stall) = (Duration::from_millis(20), Duration::from_secs(4));
+    for step_count in 0..25 {
+        run_scenario(0..1, (1, 1), async |harness| {
+            let (cluster, [owner, receiver, _]) = (harness.cluster, harness.list_roles().await);
+            cluster.join_node();
+            cluster.join_node();
+            harness.commit(&owner, (0..10).map(|id| create_put(id, "open"))).await;
+            harness.converge().await;
+            receiver.host.set_pool_latency(Pool::Log, step..=step);
+            cluster.drain_member(&owner).await.unwrap();
+            assert!(cluster.simulation.wait_until(stall, || count_replicas(&receiver) == 2).await);
+            cluster.simulation.sleep(step * step_count).await;
+            receiver.host.set_pool_latency(Pool::Log, stall..=stall);
+            let _ = cluster.simulation.wait_until(stall, || count_replicas(&owner) < 2).await;
+            receiver.host.cut_power();
+            receiver.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+            harness.assert_tickets(0..10).await;
+        });
+    }
+}
+
 #[test]
 fn only_replica_survives_a_write_error_while_it_is_opened() {
     run_scenario(0..3, (1, 1), async |harness| {
