@@ -36,6 +36,10 @@ pub struct Arguments {
     /// The number of concurrent clients.
     #[arg(long, default_value_t = 20)]
     pub(crate) clients: usize,
+    /// Gives every write an idempotency key and retries it until its outcome is known, so that no event is undecided.
+    /// Writes without a key are then not tested.
+    #[arg(long)]
+    pub(crate) resolve_writes: bool,
     /// The rate of unchecked writes to a second collection, which cause checkpoints and log truncation.
     #[arg(long, value_name = "KIB/S", default_value_t = 4096)]
     pub(crate) filler_rate: u32,

@@ -83,7 +83,7 @@ impl Round<'_> {
         let shard_count = settings.shards;
         eprintln!("seed {}: {name} has {shard_count} shards of {} replicas", self.seed, settings.replicas);
         let recorder = Recorder::new(cluster.clone(), format_collection_path(&name), settings, history_path)?;
-        let workload = Workload::new(recorder);
+        let workload = Workload::new(recorder, self.arguments.resolve_writes);
 
         let has_purges = generator.0.random();
         let result = thread::scope(|scope| {

@@ -19,6 +19,7 @@ use crate::recorder::{Recorder, WriteResults};
 /// unknown outcomes in each.
 const REQUESTS_PER_TENANT: u64 = 2000;
 const MAX_WRITE_ATTEMPTS: usize = 4;
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_TOKEN_COUNT: usize = 8;
 const TIMEOUTS_MS: [u64; 5] = [50, 200, 500, 1000, 2000];
 const FINAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,14 +36,15 @@ struct Knowledge {
 
 pub struct Workload {
     pub recorder: Recorder,
+    resolves_writes: bool,
     knowledge: Mutex<Knowledge>,
     request_count: AtomicU64,
     write_count: AtomicU64,
 }
 
 impl Workload {
-    pub fn new(recorder: Recorder) -> Self {
-        Self { recorder, knowledge: Mutex::default(), request_count: 0.into(), write_count: 0.into() }
+    pub fn new(recorder: Recorder, resolves_writes: bool) -> Self {
+        Self { recorder, resolves_writes, knowledge: Mutex::default(), request_count: 0.into(), write_count: 0.into() }
     }
 
     /// Sends requests until the cluster's clients are stopped. Client `number` keeps to one node, so that a paused
@@ -146,17 +148,24 @@ impl Workload {
         generator: &mut Generator,
     ) {
         let operations: Vec<_> = keys.into_iter().map(|key| self.create_operation(key, generator)).collect();
-        let has_key = generator.0.random_bool(0.75);
+        let has_key = generator.0.random_bool(0.75) || self.resolves_writes;
         let idempotency_key = has_key.then(|| format!("request-{}", self.write_count.fetch_add(1, Ordering::Relaxed)));
         let (options, mut url) = (WriteOptions { timeout, idempotency_key }, url.to_owned());
-        for _ in 0..MAX_WRITE_ATTEMPTS {
+        let cluster = &self.recorder.cluster;
+        for attempt in 1.. {
             let cancel_after = (has_key && generator.0.random_bool(0.02)).then_some(Duration::from_millis(1));
             let results = self.recorder.write(&url, &operations, is_bulk, &options, cancel_after).await;
             let is_resolved = results.is_some_and(|results| self.note_results(&operations, &results));
             if !has_key || is_resolved && generator.0.random_bool(0.95) {
                 return;
             }
-            url = generator.choose(&self.recorder.cluster.list_urls());
+            if attempt >= MAX_WRITE_ATTEMPTS {
+                if !self.resolves_writes || !cluster.is_running() {
+                    return;
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            url = generator.choose(&cluster.list_urls());
         }
     }
 
