@@ -1,0 +1,99 @@
+# The fault test and the history checker
+
+## Problem
+
+The promises concern what clients see while nodes fail. Tests written beside the code share its author's assumptions, so
+the checker and the fault test were written from the interface alone, by someone who wrote none of the product.
+
+## The checker
+
+| Option | Verdict |
+|---|---|
+| Search for a linearization, as Knossos and Porcupine do | Not built. It is exponential in the open writes, and an unknown outcome stays open forever. It also says nothing about searches |
+| Resolve every write by retrying, then compare with one known log | Exact, but never tests a write without an idempotency key. Kept as `--resolve-writes` |
+| **Rebuild each shard's log from versions and positions** | Chosen. Real time gives each read a range of log indexes, and the rest is a replay |
+
+The hard part is a write with an unknown outcome. If any response shows it, its unique metadata and version place it in
+the log. Otherwise the replay assumes that it never happened, and enumerates alternatives only where an answer disagrees.
+An alternative needs a log index that no known write has. Such a write can show in nothing but BM25 statistics, so a search
+may need a combination of them; past 1,000 combinations the event is undecided.
+
+With 512 shards, 495 events were undecided beside 119,943 checked searches, and the check took minutes: every search after an unseen
+write repeated the same enumeration. Trying the previous search's explanation first left none beside 72,104 in a similar run. With
+default settings about 1 in 100,000 is undecided.
+
+### False alarms
+
+| Alarm | Cause | Change |
+|---|---|---|
+| A failed search named no shard | A node that has just started does not know the collection, so the check asked for the impossible | The empty list is accepted with the two messages of such a node, and is a documented limit. Another engineer reviewed both steps |
+| One wrong ranking in 196,000 simulator histories | Parallel vectors tie up to rounding. The oracle overlooked that a document from just past the window could be on an earlier page | The oracle counts those documents |
+
+## Can the test fail?
+
+Each breakage was compiled into a scratch build, and given one default round of 40 faults.
+
+| Breakage | Violations |
+|---|---|
+| Hits are not validated | 226 `StaleHit`, 1 `StaleRead` |
+| Validation ignores the unapplied log | 1 `StaleHit` |
+| Tokens are ignored | 270 `TokenIgnored` |
+| Shards are optional without `allow_partial` | 184 `ShardDropped` |
+| A replica answers a read index from its own state | 198 `StaleSearch`, 34 `StaleHit`, 1 `StaleRead` |
+| An unknown outcome is reported as `no_quorum` | 53 `RefusedWriteApplied`, and 134 of other kinds |
+| The coordinator's retries are not deduplicated | 1 `WrongRanking` |
+| Idempotency keys are forgotten at a restart | 3 `Idempotency`, 6 `WrongRanking`, 6 unequal digests |
+| Segment checksums are not checked | 1 `MixedContent`, 1 `WrongRanking` |
+| Evidence of a rollback is ignored | **None** at first; 666 after the change below |
+
+The wrong guess was that random faults around a rollback would do. A rolled-back follower is simply repaired by its leader.
+Data is lost only if it holds the second copy of an entry, the first is down, and the third replica lags. Most wipes and
+restores now set that up, and a round of only such restores caught the breakage with its first one. Three breakages gave
+only one or two violations, so one round can miss them.
+
+Random bit flips were too kind as well: they mostly hit temporary files, or found no segment. The nemesis now purges
+first, which writes segments and checkpoints.
+
+## Bugs found
+
+| Bug | Found by | State |
+|---|---|---|
+| **A segment block that changed after its first read was served.** A merge then copied it under fresh checksums, so the replicas differed for good and the scrub found nothing | Changing one byte under a running node, after reading how checksums are cached | Fixed in 2686827: documents are checked at every read, and the inputs of every build. Now the fault `corrupt-while-running`, which gave 219 violations before the fix. Index blocks remain a documented limit |
+| The groups of a collection that a forced recovery had dropped from the metadata lived on, and were even replicated to the survivor | Forced recovery from a lagging survivor, then the return of the lost nodes | Fixed, and retested |
+| With every disk full, 1 of 6 shards had no leader. Its writes waited for their deadline and got `no_quorum`, not `disk_full` | Three nodes on one full tmpfs | A documented limit |
+
+The random faults themselves found no bug in the product, which the simulator had tested before them.
+
+## Runs
+
+On a shared machine with a load average near 100 on 32 cores, so the nodes were also starved of CPU. The data was on tmpfs.
+The runs on separate machines with real power losses are in [separate-machine-faults.md](separate-machine-faults.md).
+
+| Nodes' commit | Options | Faults | Requests | Searches equal to the oracle | Undecided | Violations |
+|---|---|---|---|---|---|---|
+| d00f718 | Default | 607 | 698,484 | 224,268 | 2 | Only the first false alarm |
+| 1dd1f04 | Default | 367 | 501,383 | 164,542 | 1 | 0 |
+| e530837 | 512 shards, 40 clients | 205 | 633,015 | 192,047 | 495 | 0 |
+| e530837 | 150 clients, 16 MiB/s of filler | 63 | 409,669 | 129,026 | 331 | 0 |
+| e530837 | Mostly lost disks | 163 | 175,513 | 51,732 | 0 | 0 |
+| e459247 | Default | 488 | 568,764 | 175,242 | 1 | 0 |
+| e459247 | Mostly corruption | 49 | 33,194 | 9,670 | 20 | 0 |
+| 3216562 | The same, `--resolve-writes` | 97 | 90,364 | 29,498 | 0 | 0 |
+
+## Probes by script
+
+One run each, on real processes.
+
+| Probe | Result |
+|---|---|
+| Majority killed | The first write got `no_quorum`, in 7 ms |
+| Majority paused, with 3 and 5 nodes | Writes sent in the first 0.97 s ended as `outcome_unknown`. Later ones got `no_quorum`, those after 2 s within 49 ms |
+| 12 kinds of request with a 100 ms deadline and a paused majority | The slowest round trip took 116 ms, on the loaded machine |
+| 3 of 5 nodes killed | The shards with a majority accepted writes, also after the other two nodes restarted |
+| A second process on a data directory | Exits with status 1 |
+| One disk full; all disks full; a restart on a full disk | Searches went on. Writes went on with one full disk, were refused with three, and resumed with space |
+| Forced recovery from a lagging survivor | Old tokens and those of lost writes got `invalid_token` through every node. No group id was reused |
+| Two of three disks wiped | No second cluster. Nothing was served until a forced recovery, which kept every document |
+| Nine wipes in turn, each as soon as the last node was ready | The metadata group kept its majority |
+| Drains of a dead node, and of too many nodes | The dead node exited with status 0 at its next start. The drain that would leave too few nodes was refused |
+| Backups, scrolls, counts and `delete_by_query` under writes, kills and pauses | 8 of 8 backups held every earlier write. No scroll lost or repeated a document. None of 185 documents that stopped matching was deleted |
