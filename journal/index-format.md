@@ -52,7 +52,8 @@ so they do not isolate the format's gain. The cost is space: 427 bytes against 2
 | First version, FSST on text | 460 | 305 | 344 | 65 | 1,174 |
 | A second FSST table for metadata; dictionaries 91% full instead of 81%; varint counts | 427 | 259 | 344 | 67 | 1,097 |
 
-Since that measurement a record checksum added 4 bytes, and bitmaps start at a density of 1/24 instead of 1/32.
+Since that measurement a record checksum added 4 bytes, and bitmaps start at a density of 1/24 instead of 1/32. One
+compacted shard of 780,000 documents now takes 1,100 bytes each.
 
 ## Checksums: a wrong guess
 

@@ -24,9 +24,10 @@ were not swept.
 | Sort tokens per tenant by a bucket sort, instead of two counting sorts over the memtable; copy positions in runs and untouched partitions verbatim; 12-way instead of 4-way merges. Not measured apart | Builds of a 1M load, µs per document, idle Zen 3 | 15.0, 19.3, 19.6 | 10.5, 11.8, 10.6 |
 | The same | Builds per single write | 7.8, 8.8, 9.0 | 6.4, 6.4, 6.2 |
 | Invert a large tenant in pieces of 65,536 tokens | One tenant, busy Zen 5, both on one core | 25.7, 25.2, 25.0 | 18.8, 18.7, 18.7 |
+| Let bulk memtables grow to 1/16 of their shard, instead of staying at 1,024 rows | One of 512 shards, 780,000 documents, busy Zen 5, on the same two cores; apply took 1.2 µs more and the compaction 2.5 | 42.6, 49.0, 42.8 | 35.4, 33.9, 33.3 |
 
-A load of 1M documents takes 15–16.5 µs per document, and 7 more for the compaction after it. A full node takes 48 and 10, with
-17 loaders at once: its memtables have 1,024 rows, so each row passes two more merges. The goal is missed there.
+A load of 1M documents takes 15–16.5 µs per document, and 7 more for the compaction after it. Before the last change, a full node
+took 48 and 10 with 17 loaders at once. Its rows pass more merges and are compressed in each, so the goal is missed there.
 
 About 38% of the builds' time is the kernel's, mostly clearing fresh pages. The virtual machine returns free 2 MiB blocks to its
 host, so each new page of a file or of the heap faults twice.

@@ -165,10 +165,7 @@ impl Index {
     /// Returns whether background builds keep up.
     pub fn get_backlog(&self) -> Backlog {
         let state = self.state.lock();
-        let memtables = state.snapshots.iter().filter_map(Snapshot::as_memtable);
-        let (count, bytes) =
-            memtables.fold((0, 0), |(count, bytes), memtable| (count + 1, bytes + memtable.get_byte_count()));
-        match state.policy.compute_backlog_level(count, bytes) {
+        match state.policy.compute_backlog_level(state.snapshots.iter().filter_map(Snapshot::as_memtable)) {
             // The next write must run, because it reports the damage.
             _ if state.corruption.is_some() => Backlog::Normal,
             2.. => Backlog::Full,

@@ -11,12 +11,17 @@ use raftsearch_model::limits::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::BuildLimiter;
+use crate::memtable::Memtable;
 use crate::posting::MAX_PARTITION_ROWS;
 use crate::segment::format::MAX_SEGMENT_ROWS;
 
 /// The memtable rows of all shards together, outside of bulk writes and during them. One node may hold every shard.
 const COLLECTION_MEMTABLE_ROWS: u32 = 12 << 10;
 const COLLECTION_BULK_MEMTABLE_ROWS: u32 = 512 << 10;
+/// A bulk memtable may exceed its share up to the shard's rows divided by this, so its memory grows with the node's data.
+const BULK_MEMTABLE_DIVISOR: u64 = 16;
+/// A memtable may always hold this many bytes for each row of its capacity.
+const MEMTABLE_BYTES_PER_ROW: u64 = 2 << 10;
 const MIN_MEMTABLE_ROWS: u32 = 128;
 const MAX_BASE_MEMTABLE_ROWS: u32 = 2048;
 /// The bytes of documents in the memtables of all shards together, and the range of one shard's share.
@@ -126,8 +131,9 @@ pub(crate) enum MergeMode {
 /// The thresholds of one collection.
 pub(crate) struct Policy {
     base_memtable_rows: u32,
+    bulk_memtable_rows: u32,
     max_memtable_rows: u32,
-    max_memtable_bytes: u64,
+    memtable_bytes: u64,
     max_segment_rows: u32,
     incremental_ratio: u64,
     min_compressed_tokens: u64,
@@ -136,15 +142,14 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(settings: &CollectionSettings, options: &IndexOptions) -> Self {
         let shard_count = settings.shards.max(1);
-        let max_memtable_rows = (COLLECTION_BULK_MEMTABLE_ROWS / shard_count)
-            .clamp(MIN_MEMTABLE_ROWS, MAX_PARTITION_ROWS)
-            .min(options.max_memtable_rows.max(1));
+        let max_memtable_rows = options.max_memtable_rows.clamp(1, MAX_PARTITION_ROWS);
         Self {
             base_memtable_rows: (COLLECTION_MEMTABLE_ROWS / shard_count)
                 .clamp(MIN_MEMTABLE_ROWS, MAX_BASE_MEMTABLE_ROWS)
                 .min(max_memtable_rows),
             max_memtable_rows,
-            max_memtable_bytes: (COLLECTION_MEMTABLE_BYTES / u64::from(shard_count))
+            bulk_memtable_rows: (COLLECTION_BULK_MEMTABLE_ROWS / shard_count).max(MIN_MEMTABLE_ROWS),
+            memtable_bytes: (COLLECTION_MEMTABLE_BYTES / u64::from(shard_count))
                 .clamp(*MEMTABLE_BYTES.start(), *MEMTABLE_BYTES.end()),
             max_segment_rows: (MAX_SEGMENT_VECTOR_BYTES / 4 / settings.dimensions.max(1)).min(MAX_SEGMENT_ROWS),
             incremental_ratio: shard_count.isqrt().clamp(2, 24).into(),
@@ -152,23 +157,35 @@ impl Policy {
         }
     }
 
-    /// Returns the capacity of the memtable that follows `previous`.
-    pub fn get_next_capacity(&self, previous: Option<&MemtableUsage>) -> u32 {
+    /// Returns the capacity of the memtable that follows `previous`, in a shard of `row_count` rows.
+    pub fn get_next_capacity(&self, previous: Option<&MemtableUsage>, row_count: u64) -> u32 {
+        let bulk_rows =
+            (row_count / BULK_MEMTABLE_DIVISOR).max(self.bulk_memtable_rows.into()).min(self.max_memtable_rows.into());
         match previous {
-            Some(previous) if previous.is_bulk() => (previous.capacity * 4).min(self.max_memtable_rows),
+            Some(previous) if previous.is_bulk() => previous.capacity.saturating_mul(4).clamp(1, bulk_rows as u32),
             _ => self.base_memtable_rows,
         }
     }
 
     /// Returns whether a memtable is sealed at once, even within an entry.
     pub fn is_full(&self, usage: &MemtableUsage) -> bool {
-        usage.row_count >= usage.capacity || usage.byte_count >= self.max_memtable_bytes
+        usage.row_count >= usage.capacity || usage.byte_count >= self.get_max_bytes(usage.capacity)
+    }
+
+    fn get_max_bytes(&self, capacity: u32) -> u64 {
+        self.memtable_bytes.max(u64::from(capacity) * MEMTABLE_BYTES_PER_ROW)
     }
 
     /// Returns 1 for [`crate::Backlog::High`] and 2 or more for [`crate::Backlog::Full`].
-    pub fn compute_backlog_level(&self, memtable_count: u64, byte_count: u64) -> u64 {
+    pub fn compute_backlog_level<'a>(&self, memtables: impl Iterator<Item = &'a Memtable>) -> u64 {
+        let (mut memtable_count, mut byte_count, mut capacity) = (0, 0, 0);
+        for memtable in memtables {
+            memtable_count += 1;
+            byte_count += memtable.get_byte_count();
+            capacity = memtable.get_capacity().max(capacity);
+        }
         // The largest document must not stop a shard with small memtables.
-        let high_bytes = (self.max_memtable_bytes * HIGH_BACKLOG_FACTOR).max(2 * MAX_TEXT_BYTES as u64);
+        let high_bytes = (self.get_max_bytes(capacity) * HIGH_BACKLOG_FACTOR).max(2 * MAX_TEXT_BYTES as u64);
         (memtable_count / HIGH_BACKLOG_MEMTABLES).max(byte_count / high_bytes)
     }
 

@@ -89,7 +89,8 @@ impl State {
         let is_replacement = self.delete(key)?;
         self.record_change();
         let usage = self.layout.memtable.get_or_insert_with(|| {
-            let capacity = self.policy.get_next_capacity(self.layout.previous_memtable.as_ref());
+            let row_count = self.snapshots.iter().map(Snapshot::count_live_rows).sum();
+            let capacity = self.policy.get_next_capacity(self.layout.previous_memtable.as_ref(), row_count);
             self.snapshots.push(Snapshot::from_memtable(Memtable::new(capacity, self.builder.space)));
             MemtableUsage { capacity, ..MemtableUsage::default() }
         });
