@@ -191,3 +191,33 @@ fn full_disks_refuse_proposals_until_space_returns() {
         cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
     });
 }
+
+#[test]
+fn frequent_writes_share_rounds_while_reads_compete() {
+    let count_syncs = |has_reads: bool| {
+        let mut sync_count = 0;
+        run_group(Tuning::default(), async |cluster| {
+            let mut proposals = Vec::new();
+            for step in 0..8000 {
+                if step == 4000 {
+                    sync_count = cluster.get_host(2).get_disk().get_sync_count();
+                }
+                proposals.push(cluster.propose(1, GROUP, 8));
+                cluster
+                    .list_nodes()
+                    .filter(|_| has_reads)
+                    .for_each(|node| cluster.find_node(node).unwrap().record_read());
+                cluster.simulation.sleep(milliseconds(1) / 4).await;
+            }
+            sync_count = cluster.get_host(2).get_disk().get_sync_count() - sync_count;
+            cluster.get_host(3).cut_power();
+            assert!(join_all(proposals).await.iter().all(Result::is_ok));
+            cluster.start(3);
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        });
+        sync_count
+    };
+    // The measured second has 500 rounds.
+    let (with_reads, without_reads) = (count_syncs(true), count_syncs(false));
+    assert!(with_reads <= 510 && without_reads > 1000, "{with_reads} syncs with reads, {without_reads} without");
+}
