@@ -13,7 +13,7 @@ use raftsearch_simulation::{Exit, Generator, Host, Simulation};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
+use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::member::REMOVED_REASON;
 use crate::{Member, Violation, convert_millis};
 
@@ -62,6 +62,12 @@ impl Cluster {
             Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(()),
             result => require_success(result).map_err(|problem| format!("cannot drain node {id}: {problem}")),
         }
+    }
+
+    /// Asks `member` to purge the clients' collection, so that every replica rewrites its files and its log.
+    pub async fn purge_collection(&self, member: &Member) -> Result<(), String> {
+        let request = |node: Node| async move { node.purge(COLLECTION_NAME, ADMINISTRATION_TIMEOUT).await };
+        require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)
     }
 
     fn add_member(&self, initial_cluster: BTreeMap<NodeId, String>, join: Vec<String>) -> Rc<Member> {

@@ -67,8 +67,8 @@ impl Server {
             }
             Err(error) => {
                 tracing::warn!(%group, file, "cannot read a file of a checkpoint: {error}");
-                if error.kind() == std::io::ErrorKind::NotFound && !handle.is_closed() {
-                    handle.report_corruption();
+                if error.kind() == std::io::ErrorKind::NotFound {
+                    self.report_corruption_if_leased(&handle, replica, &file).await;
                 }
                 None
             }
@@ -82,8 +82,15 @@ impl Server {
             self.shared.runtime.run_blocking(Pool::Disk, move || factory.verify_file(group, &path)).await
         {
             tracing::warn!(%group, file, "a file of a checkpoint is damaged: {error:#}");
-            handle.report_corruption();
+            self.report_corruption_if_leased(&handle, replica, &file).await;
         }
         Some(())
+    }
+
+    /// A purge can end the lease during a read, and then the file is rightly gone.
+    async fn report_corruption_if_leased(&self, handle: &ReplicaHandle, replica: ReplicaId, file: &str) {
+        if self.renew_lease(handle.get_group(), replica, file).await.is_some() && !handle.is_closed() {
+            handle.report_corruption();
+        }
     }
 }

@@ -4,14 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{DiskOperation, Generator, Host};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::FaultInjector;
-use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::scenario::choose;
 use crate::{Member, convert_millis};
@@ -102,17 +100,11 @@ impl FaultInjector<'_> {
         true
     }
 
-    /// Has every replica rewrite its files and its log. It is no fault, but others interrupt it.
-    pub(super) async fn purge_collection(&self, member: &Member) -> Result<(), String> {
-        let request = |node: Node| async move { node.purge(COLLECTION_NAME, ADMINISTRATION_TIMEOUT).await };
-        require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)
-    }
-
     /// Repeats a purge until it succeeds, which it rightly does not while a silent member may hold deleted documents.
     pub async fn finish_purge(&self) -> Result<(), String> {
         self.drain_destroyed_nodes().await?;
         self.cluster
-            .wait_until(PROGRESS_TIMEOUT, async || self.purge_collection(&self.cluster.choose_member()).await)
+            .wait_until(PROGRESS_TIMEOUT, async || self.cluster.purge_collection(&self.cluster.choose_member()).await)
             .await
     }
 

@@ -198,7 +198,7 @@ impl<'a> FaultInjector<'a> {
             Fault::Join => is_injected = self.join_node(),
             Fault::Drain => is_injected = self.drain_node(member).await,
             Fault::PermanentFailure => is_injected = self.destroy_node(member).await,
-            Fault::Purge => is_injected = self.purge_collection(member).await.is_ok(),
+            Fault::Purge => is_injected = self.cluster.purge_collection(member).await.is_ok(),
             Fault::Rollback => unreachable!("it is handled above"),
         }
         tracing::info!(?fault, node = member.id, is_injected, "end");

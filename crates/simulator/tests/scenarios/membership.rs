@@ -56,6 +56,25 @@ fn shard_survives_a_stalled_log_at_any_step_of_a_move_and_a_power_loss_after_the
     }
 }
 
+/// A purge removes the files of an older checkpoint, even while one of them is being read for a new replica.
+#[test]
+fn purge_during_a_snapshot_transfer_does_not_count_as_damage() {
+    run_scenario(0..20, (1, 1), async |harness| {
+        let [owner, ..] = harness.list_roles().await;
+        harness.commit(&owner, (0..600).map(|id| create_put(id, "open"))).await;
+        owner.host.set_pool_latency(Pool::Disk, Duration::ZERO..=Duration::from_millis(100));
+        harness.cluster.drain_member(&owner).await.unwrap();
+        harness.sleep_millis(300).await;
+        for id in 597..600 {
+            harness.commit(&harness.cluster.get_member(2), [create_delete(id)]).await;
+            // It fails if the drained node exits meanwhile.
+            drop(harness.cluster.purge_collection(&harness.cluster.get_member(2)).await);
+        }
+        harness.assert_tickets(0..597).await;
+        assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), 0);
+    });
+}
+
 #[test]
 fn only_replica_survives_a_write_error_while_it_is_opened() {
     run_scenario(0..3, (1, 1), async |harness| {
