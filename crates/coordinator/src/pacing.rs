@@ -10,6 +10,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const MIN_SEARCH_COUNT: u64 = 5;
 /// The bulk operations that one coordinator has in flight while it is pacing. A larger entry goes alone.
 const MAX_PACED_OPERATIONS: usize = 256;
+/// A paced entry keeps its turn for this multiple of its latency, so a load slows down sharply when the cores are busy.
+const REST_FACTOR: u32 = 3;
 
 /// Counts events in consecutive windows of time. Threads that race at the start of a window may lose a few events.
 #[derive(Default)]
@@ -57,8 +59,25 @@ impl BulkPacer {
         Self { searches: RateMeter::default(), operations: Semaphore::new(MAX_PACED_OPERATIONS) }
     }
 
-    /// Waits, until `latest_start` at most, for the turn of an entry. The turn lasts until the result is dropped.
-    pub async fn wait_for_turn(
+    /// Runs `write` in its turn, which it then keeps while it rests. Nothing waits beyond `latest_start`.
+    pub async fn pace_entry<T>(
+        &self,
+        runtime: &Runtime,
+        operation_count: usize,
+        latest_start: Instant,
+        write: impl Future<Output = T>,
+    ) -> T {
+        let turn = self.wait_for_turn(runtime, operation_count, latest_start).await;
+        let start = runtime.now();
+        let output = write.await;
+        if turn.is_some() {
+            let end = runtime.now();
+            runtime.clock.sleep_until(latest_start.min(end + (end - start) * REST_FACTOR)).await;
+        }
+        output
+    }
+
+    async fn wait_for_turn(
         &self,
         runtime: &Runtime,
         operation_count: usize,

@@ -53,9 +53,10 @@ impl Coordinator {
         let now = self.runtime.now();
         let latest_start = now + (deadline - now) / 2;
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            let _turn = self.bulk_pacer.wait_for_turn(&self.runtime, operations.len(), latest_start).await;
+            let operation_count = operations.len();
             let idempotency = idempotency_key.map(|key| Idempotency { key: key.to_owned(), is_bulk: true });
-            (lines, self.write_shard(routes, shard, operations, idempotency, true, deadline).await)
+            let write = self.write_shard(routes, shard, operations, idempotency, true, deadline);
+            (lines, self.bulk_pacer.pace_entry(&self.runtime, operation_count, latest_start, write).await)
         });
         for (lines, outcome) in join_all(writes).await {
             match outcome {

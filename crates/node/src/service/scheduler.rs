@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 /// A queue refuses searches only after it has been non-empty for this multiple of its wait limit, so that a stall of
 /// the machine or a burst fails nothing.
-const BURST_FACTOR: u32 = 4;
+const BURST_FACTOR: u32 = 10;
 
 /// The search was refused, because it would wait too long.
 #[derive(Debug, PartialEq, Eq)]
@@ -168,24 +168,24 @@ mod tests {
         let scheduler = Scheduler::new(1, MAX_WAIT);
         let _flood: Vec<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
         assert!(scheduler.request_slot(1, START + MAX_WAIT * 2).is_ok());
-        assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * 5).err(), Some(QueueFullError));
-        assert!(scheduler.request_slot(2, START + MAX_WAIT * 5).is_ok());
+        assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * (BURST_FACTOR + 1)).err(), Some(QueueFullError));
+        assert!(scheduler.request_slot(2, START + MAX_WAIT * (BURST_FACTOR + 1)).is_ok());
     }
 
     #[test]
     fn stall_during_a_flood_refuses_no_other_tenant() {
         let scheduler = Scheduler::new(1, MAX_WAIT);
         let _slots = [1, 2, 1, 1, 1, 1, 1, 1, 1].map(|tenant| scheduler.request_slot(tenant, START).unwrap());
-        assert!(scheduler.request_slot(3, START + MAX_WAIT * 5).is_ok());
-        assert!(scheduler.request_slot(2, START + MAX_WAIT * 5).is_ok());
-        assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * 5).err(), Some(QueueFullError));
+        assert!(scheduler.request_slot(3, START + MAX_WAIT * (BURST_FACTOR + 1)).is_ok());
+        assert!(scheduler.request_slot(2, START + MAX_WAIT * (BURST_FACTOR + 1)).is_ok());
+        assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * (BURST_FACTOR + 1)).err(), Some(QueueFullError));
     }
 
     #[test]
     fn backlog_of_many_tenants_refuses_a_new_one() {
         let scheduler = Scheduler::new(1, MAX_WAIT);
         let _slots: Vec<_> = (0..10).map(|tenant| scheduler.request_slot(tenant, START).unwrap()).collect();
-        assert_eq!(scheduler.request_slot(99, START + MAX_WAIT * 5).err(), Some(QueueFullError));
+        assert_eq!(scheduler.request_slot(99, START + MAX_WAIT * (BURST_FACTOR + 1)).err(), Some(QueueFullError));
     }
 
     #[test]
