@@ -74,3 +74,4 @@ brake: if the records together exceed the retained size, each rewrite would caus
 | A transient error when creating a directory marked a replica as damaged for good | Whole-cluster simulator |
 | Followers ignored the pre-votes of their own former leader for 1 s | Whole-cluster simulator |
 | Full disks left a shard without a leader, and its writes got `no_quorum` instead of `disk_full` | Fault test on real processes |
+| A node that resumed from a long pause refused writes as `no_quorum` until it had reconnected | Pause benchmark |

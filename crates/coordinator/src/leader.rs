@@ -83,7 +83,7 @@ impl Coordinator {
                 break LeaderFailure::NoQuorum;
             }
             let Some(node) = self.choose_leader(route, hint.take(), &asked) else {
-                if !may_have_leader && !is_unresolved {
+                if !may_have_leader && !is_unresolved && !self.cluster.is_resuming() {
                     break LeaderFailure::NoQuorum;
                 }
                 self.runtime.clock.sleep_until(deadline.min(self.runtime.now() + backoff)).await;

@@ -53,6 +53,11 @@ pub trait Cluster: Send + Sync {
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;
 
+    /// Returns whether this node has just resumed from a pause, so that live nodes may look dead to it.
+    fn is_resuming(&self) -> bool {
+        false
+    }
+
     /// Returns the leader of `group` according to this node's replica, if it has one.
     fn get_known_leader(&self, group: u64) -> Option<NodeId>;
 }

@@ -9,7 +9,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_recovery::{Recovery, RecoveryConfig};
-use raftsearch_runtime::Runtime;
+use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
 use raftsearch_wal::WalConfig;
 use tokio::sync::{mpsc, oneshot};
@@ -171,6 +171,15 @@ impl MultiRaft {
     /// Returns true for this node, and for a connected peer that was heard within the election timeout.
     pub fn is_node_alive(&self, node: NodeId) -> bool {
         node == self.shared.node || self.registry.live_peers.load().contains(&node)
+    }
+
+    /// Returns whether this process has just resumed from a pause. Its peers may have closed their connections, so that
+    /// for a moment they look dead although they are not.
+    pub fn is_resuming(&self) -> bool {
+        let (now, tuning) = (self.shared.runtime.now(), &self.shared.tuning);
+        let tick_time = Instant::from_nanos(self.registry.tick_time_ns.load(Ordering::Acquire));
+        now - tick_time > tuning.quorum_timeout + tuning.heartbeat_interval
+            || now.as_nanos() < self.registry.stall_grace_end_ns.load(Ordering::Relaxed)
     }
 
     /// Enqueues the creation of the local replica of a new group, whose `members` must be equal on all nodes.

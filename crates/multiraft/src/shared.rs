@@ -57,6 +57,10 @@ impl Shared {
 pub(crate) struct Registry {
     pub replicas: ArcSwap<HashMap<GroupId, Arc<ReplicaHandle>>>,
     pub live_peers: ArcSwap<HashSet<NodeId>>,
+    /// When the driver last ticked, in nanoseconds of the monotonic clock.
+    pub tick_time_ns: AtomicU64,
+    /// Until when the peers may still be reconnecting after a stall of this process.
+    pub stall_grace_end_ns: AtomicU64,
 }
 
 /// A bound on the bytes in a queue.

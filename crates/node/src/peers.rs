@@ -52,6 +52,10 @@ impl Cluster for Peers {
         self.0.multiraft.is_node_alive(node)
     }
 
+    fn is_resuming(&self) -> bool {
+        self.0.multiraft.is_resuming()
+    }
+
     fn get_known_leader(&self, group: u64) -> Option<NodeId> {
         self.0.multiraft.get_replica(GroupId(group))?.get_leader()
     }

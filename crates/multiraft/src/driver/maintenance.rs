@@ -1,6 +1,7 @@
 //! The driver's tick: node health, the groups' timeouts, and WAL truncation.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::time::Duration;
 
 use raftsearch_runtime::Instant;
 use raftsearch_wal::Sequence;
@@ -20,7 +21,7 @@ const IDLE_MAINTENANCE_TICKS: u64 = 20;
 
 pub(super) struct Maintenance {
     pub is_requested: bool,
-    pub tick_delay: metrics::Histogram,
+    tick_delay: metrics::Histogram,
     /// No record below this WAL position may be kept.
     pub purge_position: u64,
     /// The node declines leaderships until then.
@@ -99,6 +100,19 @@ impl Driver {
             self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
             self.update_gauges();
         }
+    }
+
+    pub(super) fn record_tick_delay(&mut self, delay: Duration) {
+        let (tuning, now) = (&self.context.shared.tuning, self.context.now);
+        self.maintenance.tick_delay.record(delay);
+        if delay > tuning.heartbeat_interval {
+            // Several late ticks would add up to more than a quiescent group's followers wait.
+            self.context.disturbance_tick = self.context.tick;
+        }
+        if delay > tuning.quorum_timeout {
+            self.registry.stall_grace_end_ns.store((now + tuning.quorum_timeout).as_nanos(), Relaxed);
+        }
+        self.registry.tick_time_ns.store(now.as_nanos(), Release);
     }
 
     fn update_own_health(&mut self) {

@@ -289,11 +289,8 @@ impl Driver {
     fn run_timers(&mut self) {
         if self.context.now >= self.next_tick_time {
             let delay = self.context.now - self.next_tick_time;
-            self.maintenance.tick_delay.record(delay);
-            if delay > self.context.shared.tuning.heartbeat_interval {
-                // Several late ticks would add up to more than a quiescent group's followers wait.
-                self.context.disturbance_tick = self.context.tick;
-            }
+            self.record_tick_delay(delay);
+
             // Missed ticks are not made up, so a stall of this node expires no timeout.
             self.next_tick_time = self.context.now + self.context.shared.tuning.heartbeat_interval;
             self.tick();

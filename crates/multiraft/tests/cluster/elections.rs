@@ -212,3 +212,20 @@ fn a_shutdown_transfers_leaderships_first() {
         assert!(list_groups(24).all(|group| matches!(cluster.list_leaders(group)[..], [2 | 3])));
     });
 }
+
+#[test]
+fn a_paused_node_counts_as_resuming_until_it_has_reconnected() {
+    run_group(Tuning::default(), async |cluster| {
+        let node = cluster.find_node(1).unwrap();
+        assert!(!node.is_resuming());
+        cluster.get_host(1).pause();
+        cluster.sleep(7000).await;
+        cluster.get_host(1).resume();
+        assert!(node.is_resuming());
+        for _ in 0..1500 {
+            assert!(node.is_resuming() || (node.is_node_alive(2) && node.is_node_alive(3)));
+            cluster.sleep(1).await;
+        }
+        assert!(!node.is_resuming());
+    });
+}
