@@ -69,3 +69,62 @@ pub struct ShardStatus {
     /// The replicas.
     pub replicas: Vec<ReplicaStatus>,
 }
+
+/// How well a cluster is, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthStatus {
+    /// Every node answers and every voting replica is ready.
+    Green,
+    /// Every shard serves, but some redundancy is missing.
+    Yellow,
+    /// Some shard, or the metadata group, accepts no writes.
+    Red,
+}
+
+/// The kind of a [`HealthReason`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthCode {
+    /// A group's replicas have diverged. It needs a forced recovery.
+    Halted,
+    /// A group has no leader with a majority.
+    NoLeader,
+    /// A majority of a group's replicas cannot store writes.
+    NoWritableMajority,
+    /// A group has fewer ready voters than it should have.
+    ReducedRedundancy,
+    /// A group would have no ready majority without the node that is to stop.
+    NeededForMajority,
+    /// A node does not answer.
+    NodeDown,
+    /// A node refuses writes for lack of space.
+    DiskFull,
+}
+
+/// One cause of a cluster's status, or of a refusal to stop a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HealthReason {
+    /// The kind of the cause.
+    pub code: HealthCode,
+    /// Names the nodes or shards.
+    pub message: String,
+}
+
+/// A cluster's health, as the answering node sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterHealth {
+    /// The worst status among the reasons.
+    pub status: HealthStatus,
+    /// Empty exactly if the status is green.
+    pub reasons: Vec<HealthReason>,
+}
+
+/// Whether one node can stop now without stopping any shard or the metadata group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StopSafety {
+    /// True exactly if there is no reason.
+    pub safe_to_stop: bool,
+    /// The groups that need the node.
+    pub reasons: Vec<HealthReason>,
+}

@@ -12,6 +12,7 @@ mod background;
 mod catalog;
 mod config;
 mod factory;
+mod health;
 mod member;
 mod metadata_client;
 mod peers;

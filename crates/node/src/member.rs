@@ -52,6 +52,7 @@ impl Member {
         });
         peers::register_services(&member);
         crate::recovery::register_service(&member);
+        crate::health::register_service(&member);
         member
     }
 }

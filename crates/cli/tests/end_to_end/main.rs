@@ -14,6 +14,7 @@ mod faults;
 mod features;
 mod format;
 mod harness;
+mod health;
 mod import;
 mod membership;
 mod operation;

@@ -1,10 +1,13 @@
-//! Lists and drains nodes.
+//! Lists, assesses and drains nodes.
 
 use raftsearch_metadata::Command;
-use raftsearch_model::{NodeId, NodeState, NodeStatus, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_model::{
+    ClusterHealth, Error, ErrorCode, NodeId, NodeState, NodeStatus, RecoveryReport, RecoveryRequest, Result, StopSafety,
+};
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
+use crate::health::Survey;
 
 impl Node {
     /// Returns the members of the cluster, with their liveness as this node sees it.
@@ -21,6 +24,23 @@ impl Node {
             NodeStatus { id, zone: record.zone.clone(), state }
         });
         Ok(nodes.collect())
+    }
+
+    /// Returns the cluster's status with its reasons.
+    pub async fn get_health(&self) -> Result<ClusterHealth> {
+        Ok(self.collect_survey().await?.assess_cluster())
+    }
+
+    /// Returns whether every group keeps a ready majority if node `id` stops now.
+    pub async fn get_stop_safety(&self, id: NodeId) -> Result<StopSafety> {
+        let survey = self.collect_survey().await?;
+        let safety = survey.has_node(id).then(|| survey.assess_stop(id));
+        safety.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {id} is not a member of the cluster")))
+    }
+
+    async fn collect_survey(&self) -> Result<Survey> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        Ok(Survey::collect(context.member, context.try_sync_catalog().await).await)
     }
 
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.

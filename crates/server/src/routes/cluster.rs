@@ -3,7 +3,7 @@
 use axum::extract::State;
 
 use raftsearch_model::json::{self, ClusterJson, SuccessJson};
-use raftsearch_model::{Action, RecoveryReport, RecoveryRequest};
+use raftsearch_model::{Action, ClusterHealth, RecoveryReport, RecoveryRequest, StopSafety};
 
 use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
@@ -17,6 +17,27 @@ use crate::state::SharedState;
 pub(super) async fn get_cluster(State(state): SharedState, caller: Caller) -> ApiResult {
     caller.authorize_cluster(INSPECTION)?;
     Ok(JsonBody::encode(&ClusterJson { nodes: state.node.get_nodes().await? }))
+}
+
+/// Returns the cluster's status with its reasons. The HTTP status is 200 whatever the cluster's is.
+#[utoipa::path(get, path = "/v1/cluster/health", tag = "cluster",
+    responses((status = 200, description = "The status.", body = ClusterHealth)))]
+pub(super) async fn get_cluster_health(State(state): SharedState, caller: Caller) -> ApiResult {
+    caller.authorize_cluster(INSPECTION)?;
+    Ok(JsonBody::encode(&state.node.get_health().await?))
+}
+
+/// Returns whether every shard and the metadata group keep a ready majority if this one node stops now.
+#[utoipa::path(get, path = "/v1/cluster/nodes/{id}/safe_to_stop", tag = "cluster",
+    params(("id" = u64, Path, description = "The node's id.")),
+    responses((status = 200, description = "The answer, with the groups that need the node.", body = StopSafety)))]
+pub(super) async fn get_stop_safety(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(id): PathParameters<u64>,
+) -> ApiResult {
+    caller.authorize_cluster(INSPECTION)?;
+    Ok(JsonBody::encode(&state.node.get_stop_safety(id).await?))
 }
 
 /// Starts draining a node. It leaves the cluster and exits once it holds no replica.

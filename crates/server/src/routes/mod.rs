@@ -44,6 +44,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(system::get_metrics))
         .routes(routes!(system::get_openapi))
         .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::get_cluster_health))
+        .routes(routes!(cluster::get_stop_safety))
         .routes(routes!(cluster::drain_node))
         .routes(routes!(keys::create_key, keys::list_keys))
         .routes(routes!(keys::revoke_key))

@@ -1,0 +1,202 @@
+//! The health of the cluster, and whether a node can stop.
+//!
+//! Both must be known without the metadata group, so every node is asked for its replicas directly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_metadata::ClusterState;
+use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
+use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, ReplicaId};
+use raftsearch_transport::{Lane, ServiceId};
+use serde::{Deserialize, Serialize};
+
+use crate::member::Member;
+
+const HEALTH_SERVICE: ServiceId = 25;
+/// A node that does not answer within this time counts as down.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_LISTED_SHARDS: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct ReplicaHealth {
+    replica: ReplicaId,
+    is_ready: bool,
+    is_halted: bool,
+    /// Present if the replica leads with a majority.
+    led_configuration: Option<Arc<Configuration>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NodeReport {
+    is_disk_full: bool,
+    replicas: BTreeMap<GroupId, ReplicaHealth>,
+}
+
+/// A group as the metadata describes it.
+struct ExpectedGroup<'a> {
+    id: GroupId,
+    /// `None` for the metadata group.
+    shard: Option<(&'a str, ShardId)>,
+    voters: &'a [NodeId],
+}
+
+/// The metadata, and the reports of the nodes that answered.
+pub(crate) struct Survey {
+    state: Arc<ClusterState>,
+    /// Whether `state` is known to be current.
+    is_synced: bool,
+    reports: BTreeMap<NodeId, NodeReport>,
+}
+
+pub(crate) fn register_service(member: &Arc<Member>) {
+    let weak_member = Arc::downgrade(member);
+    member.multiraft.get_transport().register_service(HEALTH_SERVICE, move |request| {
+        if let Some(Ok(report)) =
+            weak_member.upgrade().map(|member| postcard::to_stdvec(&create_report(&member.multiraft)))
+        {
+            request.responder.respond(&report);
+        }
+    });
+}
+
+fn create_report(multiraft: &MultiRaft) -> NodeReport {
+    let handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
+    let replicas = handles.map(|handle| {
+        let health = ReplicaHealth {
+            replica: handle.get_replica_id(),
+            is_ready: handle.is_ready() && handle.get_leader().is_some(),
+            is_halted: handle.is_halted(),
+            led_configuration: (handle.is_leader() && handle.has_quorum_contact()).then(|| handle.get_configuration()),
+        };
+        (handle.get_group(), health)
+    });
+    NodeReport { is_disk_full: multiraft.get_recovery().get_log().is_disk_full(), replicas: replicas.collect() }
+}
+
+impl Survey {
+    pub async fn collect(member: &Member, is_synced: bool) -> Self {
+        let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
+        let deadline = member.runtime.now() + REPORT_TIMEOUT;
+        let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
+            if node == member.config.id {
+                return Some((node, create_report(multiraft)));
+            }
+            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, &[], deadline).await;
+            Some((node, postcard::from_bytes(&reply.ok()?).ok()?))
+        });
+        let reports = join_all(calls).await.into_iter().flatten().collect();
+        Self { state, is_synced, reports }
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.state.nodes.contains_key(&node)
+    }
+
+    pub fn assess_cluster(&self) -> ClusterHealth {
+        let mut reasons = self.list_group_reasons(|group| {
+            let mut replicas = self.reports.values().filter_map(|report| report.replicas.get(&group.id));
+            let Some(configuration) = self.find_configuration(group.id) else {
+                return Some(if replicas.any(|replica| replica.is_halted) {
+                    HealthCode::Halted
+                } else {
+                    HealthCode::NoLeader
+                });
+            };
+            let is_ready = |node, replica| self.is_replica_ready(group.id, node, replica);
+            if group.shard.is_some() && !configuration.has_quorum(|voter| !self.is_disk_full(voter.node)) {
+                return Some(HealthCode::NoWritableMajority);
+            }
+            let is_complete = configuration.voters.len() >= group.voters.len()
+                && configuration.iter_voters().all(|voter| is_ready(voter.node, voter.replica));
+            (!is_complete).then_some(HealthCode::ReducedRedundancy)
+        });
+        let mut add_nodes = |code, description: &str, is_affected: &dyn Fn(NodeId) -> bool| {
+            let nodes: Vec<_> = self.state.nodes.keys().filter(|&&node| is_affected(node)).collect();
+            if !nodes.is_empty() {
+                reasons.push(HealthReason { code, message: format!("the nodes {nodes:?} {description}") });
+            }
+        };
+        add_nodes(HealthCode::NodeDown, "do not answer", &|node| !self.reports.contains_key(&node));
+        add_nodes(HealthCode::DiskFull, "have full disks", &|node| self.is_disk_full(node));
+        let statuses = reasons.iter().map(|reason| match reason.code {
+            HealthCode::Halted | HealthCode::NoLeader | HealthCode::NoWritableMajority => HealthStatus::Red,
+            _ => HealthStatus::Yellow,
+        });
+        ClusterHealth { status: statuses.max().unwrap_or(HealthStatus::Green), reasons }
+    }
+
+    pub fn assess_stop(&self, node: NodeId) -> StopSafety {
+        let reasons = self.list_group_reasons(|group| {
+            let Some(configuration) = self.find_configuration(group.id) else {
+                let has_replica = self.reports.get(&node).is_none_or(|report| report.replicas.contains_key(&group.id));
+                return has_replica.then_some(HealthCode::NoLeader);
+            };
+            let survives = configuration.has_quorum(|voter| {
+                voter.node != node
+                    && !self.is_disk_full(voter.node)
+                    && self.is_replica_ready(group.id, voter.node, voter.replica)
+            });
+            (!survives && configuration.iter_voters().any(|voter| voter.node == node))
+                .then_some(HealthCode::NeededForMajority)
+        });
+        StopSafety { safe_to_stop: reasons.is_empty(), reasons }
+    }
+
+    /// Returns the newest configuration of a leader of `group`. Without current metadata, no answer would be complete,
+    /// so the metadata group then counts as leaderless.
+    fn find_configuration(&self, group: GroupId) -> Option<&Configuration> {
+        let replicas = self.reports.values().filter_map(|report| report.replicas.get(&group));
+        let configurations = replicas.filter_map(|replica| replica.led_configuration.as_deref());
+        configurations
+            .max_by_key(|configuration| configuration.index)
+            .filter(|_| self.is_synced || group != GroupId::METADATA)
+    }
+
+    fn is_replica_ready(&self, group: GroupId, node: NodeId, replica: ReplicaId) -> bool {
+        let health = self.reports.get(&node).and_then(|report| report.replicas.get(&group));
+        health.is_some_and(|health| health.replica == replica && health.is_ready)
+    }
+
+    fn is_disk_full(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|report| report.is_disk_full)
+    }
+
+    /// Returns one reason for each code and collection that `assess` finds.
+    fn list_group_reasons(&self, assess: impl Fn(&ExpectedGroup) -> Option<HealthCode>) -> Vec<HealthReason> {
+        let collections = self.state.collections.values().filter(|collection| !collection.is_dropping);
+        let shard_groups = collections.flat_map(|collection| {
+            (0..).zip(collection.iter_groups()).map(|(shard, (id, placement))| ExpectedGroup {
+                id,
+                shard: Some((&collection.name, shard)),
+                voters: &placement.target.voters,
+            })
+        });
+        let metadata_group =
+            ExpectedGroup { id: GroupId::METADATA, shard: None, voters: &self.state.metadata_target.voters };
+        let mut findings = BTreeMap::<_, BTreeSet<ShardId>>::new();
+        for group in shard_groups.chain([metadata_group]) {
+            if let Some(code) = assess(&group) {
+                let (collection, shard) = group.shard.unzip();
+                findings.entry((code, collection)).or_default().extend(shard);
+            }
+        }
+        let describe = |((code, collection), shards): ((HealthCode, Option<&str>), BTreeSet<ShardId>)| {
+            let listed: Vec<_> = shards.iter().take(MAX_LISTED_SHARDS).collect();
+            let subject = collection.map_or("the metadata group".to_owned(), |name| {
+                format!("{} shards of collection \"{name}\", starting with {listed:?}", shards.len())
+            });
+            let problem = match code {
+                HealthCode::Halted => "replicas have diverged, so a forced recovery is needed",
+                HealthCode::NoLeader => "no leader with a majority",
+                HealthCode::NoWritableMajority => "too many disks are full to accept writes",
+                HealthCode::NeededForMajority => "the other ready replicas are no majority",
+                _ => "a replica is down or recovering",
+            };
+            HealthReason { code, message: format!("{subject}: {problem}") }
+        };
+        findings.into_iter().map(describe).collect()
+    }
+}
