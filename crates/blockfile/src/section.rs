@@ -128,6 +128,12 @@ impl Section {
     #[inline]
     pub fn prefetch(&self, offset: usize) {
         prefetch(self.bytes.as_ptr().wrapping_add(offset));
+        self.prefetch_verification(offset);
+    }
+
+    /// Starts loading only the verification bit of the block at `offset`, which may be out of bounds.
+    #[inline]
+    pub fn prefetch_verification(&self, offset: usize) {
         prefetch(self.verified_blocks.as_ptr().wrapping_add(self.file_offset.wrapping_add(offset) / BLOCK_BYTES / 64));
     }
 

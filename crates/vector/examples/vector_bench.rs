@@ -246,7 +246,7 @@ fn print_recall(node: &Node, queries: &[Query], limit: usize) {
 /// Prints the mean time of each pass over `queries`, and statistics of each query's fastest time, which is less
 /// sensitive to other load on the machine.
 fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
-    let mut totals = [0; 4];
+    let mut totals = [0; 5];
     let mut fastest_times = vec![f64::INFINITY; queries.len()];
     print!("mean µs of each pass:");
     for _ in 0..arguments.repeats {
@@ -256,8 +256,10 @@ fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
             let (_, counters) = node.run_search(query, arguments.limit, false);
             let time = start_time.elapsed().as_secs_f64() * 1e6;
             (total_time, *fastest_time) = (total_time + time, fastest_time.min(time));
-            let SearchCounters { code_count, one_bit_code_count, byte_row_count, vector_count } = counters;
-            for (total, count) in totals.iter_mut().zip([code_count, one_bit_code_count, byte_row_count, vector_count])
+            let SearchCounters { code_count, one_bit_code_count, plane_row_count, byte_row_count, vector_count } =
+                counters;
+            for (total, count) in
+                totals.iter_mut().zip([code_count, one_bit_code_count, plane_row_count, byte_row_count, vector_count])
             {
                 *total += count;
             }
@@ -267,10 +269,10 @@ fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
     fastest_times.sort_by(f64::total_cmp);
     let mean = fastest_times.iter().sum::<f64>() / queries.len() as f64;
     let [median, p99] = [50, 99].map(|percent| fastest_times[queries.len() * percent / 100]);
-    let [codes, one_bit_codes, byte_rows, vectors] =
+    let [codes, one_bit_codes, plane_rows, byte_rows, vectors] =
         totals.map(|total| total / (queries.len() * arguments.repeats.max(1)));
     println!(
-        "\nfastest µs: mean {mean:.1}, p50 {median:.1}, p99 {p99:.1}; {codes} codes ({one_bit_codes} of 1 bit), {byte_rows} byte rows, {vectors} vectors"
+        "\nfastest µs: mean {mean:.1}, p50 {median:.1}, p99 {p99:.1}; {codes} codes ({one_bit_codes} of 1 bit), {plane_rows} rows of planes, {byte_rows} byte rows, {vectors} vectors"
     );
 }
 

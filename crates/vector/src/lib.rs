@@ -9,6 +9,9 @@
 //! | byte row | 8 bits per dimension | the rotated residual | a few times k rows, and every scattered row |
 //! | vector | 32 bits per dimension | the vector as written | about k rows |
 //!
+//! A tenant with thousands of unit vectors in a segment has bit planes instead of codes. A search reads only the planes
+//! of the query's largest components.
+//!
 //! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
 //! pseudo-random orthogonal transform, so the quantization error has a known standard deviation for any data.
 //! Difficult data therefore costs time instead of recall, and nothing is trained or tuned.
@@ -25,6 +28,7 @@ mod append_buffer;
 mod encoding;
 mod kernels;
 mod memtable;
+mod planes;
 mod rotation;
 mod search;
 mod segment;

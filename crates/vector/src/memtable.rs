@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_model::Metric;
 
 use crate::append_buffer::{AppendBuffer, FIRST_CHUNK_ROWS};
@@ -121,6 +121,12 @@ impl MemtableVectors {
     /// Returns the vector of `row` as it was written, or `None` if the row has none or does not exist.
     pub fn get_vector(&self, row: u32) -> Option<&[f32]> {
         self.vectors.get_row(row).and_then(filter_present)
+    }
+
+    /// Starts loading the fields that a search reads.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        prefetch_lines(self, 4);
     }
 
     /// Returns the bytes of memory that the rows occupy.

@@ -6,6 +6,9 @@ use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
 use super::scope::{Scopes, TenantRows};
 use super::{Candidate, VectorQuery};
 
+/// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
+const PREFETCH_DISTANCE: usize = 6;
+
 /// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
     scopes: &Scopes<'_>,
@@ -19,6 +22,16 @@ pub(super) fn rank_documents(
         search.set_row_filter(&matches_filter);
     }
     for (index, scope) in (0..).zip(&scopes.scopes) {
+        match scopes.scopes.get(index as usize + 2 * PREFETCH_DISTANCE).map(|later| later.tenant_rows) {
+            Some(TenantRows::Segment(segment, _)) => segment.vectors.prefetch_fields(),
+            Some(TenantRows::Memtable(memtable, _)) => memtable.vectors.prefetch_fields(),
+            None => {}
+        }
+        if let Some(later) = scopes.scopes.get(index as usize + PREFETCH_DISTANCE)
+            && let TenantRows::Segment(segment, _) = later.tenant_rows
+        {
+            segment.vectors.prefetch_rows(&later.rows);
+        }
         let mask = scopes.get_mask(scope, scope.candidate_mask);
         match scope.tenant_rows {
             TenantRows::Segment(segment, _) => search.add_segment(index, &segment.vectors, scope.rows.clone(), mask),

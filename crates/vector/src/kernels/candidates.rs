@@ -32,7 +32,8 @@ impl Candidates {
         self.positions.reserve(count);
     }
 
-    pub(super) fn push(&mut self, score: f32, position: u32) {
+    #[inline(always)]
+    pub fn push(&mut self, score: f32, position: u32) {
         self.scores.push(score);
         self.positions.push(position);
     }

@@ -11,7 +11,7 @@ use raftsearch_model::Metric;
 use super::block_run::BlockRun;
 use super::byte_stage::ByteStage;
 use super::query::tighten_unit_threshold;
-use super::selection::find_cutoff;
+use super::selection::{count_promising_candidates, find_cutoff};
 use super::{SourceCorruption, prefetch_slice};
 use crate::kernels::{BLOCK_ROWS, Candidates, CodeScan, CodeWidth, LINE_BYTES, MAX_SCAN_BLOCKS, PREFETCH_LINES};
 use crate::segment::GROUP_ROWS;
@@ -57,7 +57,7 @@ impl<'a> CodeStage<'a> {
     pub fn new(space: VectorSpace, limit: usize) -> Self {
         Self {
             space,
-            promising_count: limit + limit / 4 + 4,
+            promising_count: count_promising_candidates(limit),
             runs: Vec::with_capacity(64),
             block_masks: Vec::with_capacity(512),
             has_unit_norms: space.metric == Metric::Cosine,

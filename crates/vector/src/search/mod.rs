@@ -4,6 +4,9 @@ mod block_run;
 mod byte_stage;
 mod code_stage;
 mod exact_stage;
+mod plane_adder;
+mod plane_query;
+mod plane_stage;
 mod query;
 mod row_mask;
 mod selection;
@@ -15,6 +18,7 @@ use block_run::BlockRun;
 use byte_stage::{ByteStage, RowReference};
 use code_stage::CodeStage;
 use exact_stage::ExactStage;
+use plane_stage::PlaneStage;
 use query::QueryForms;
 use raftsearch_blockfile::prefetch;
 use raftsearch_model::Metric;
@@ -58,6 +62,8 @@ pub struct SearchCounters {
     pub code_count: usize,
     /// Those of them that were scanned by their 1-bit instead of their 2-bit codes.
     pub one_bit_code_count: usize,
+    /// Matching rows that were scanned by planes instead of codes.
+    pub plane_row_count: usize,
     /// Rows whose byte row was read.
     pub byte_row_count: usize,
     /// Rows whose vector was read.
@@ -69,6 +75,7 @@ pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
     sources: Vec<Source<'a>>,
+    plane_stage: PlaneStage<'a>,
     code_stage: CodeStage<'a>,
     /// `None` if every row is scored exactly.
     byte_stage: Option<ByteStage<'a>>,
@@ -92,6 +99,7 @@ impl<'a> VectorSearch<'a> {
                     space,
                     limit,
                     sources: Vec::with_capacity(64),
+                    plane_stage: PlaneStage::new(space.instruction_set, limit),
                     code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
                     exact_stage: ExactStage::new(space, query, limit),
@@ -187,6 +195,7 @@ impl<'a> VectorSearch<'a> {
         }
         let mut one_bit_code_count = 0;
         if let Some(byte_stage) = &mut self.byte_stage {
+            self.plane_stage.scan_tiles(&self.sources, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
             for RowReference { source_index, row, .. } in byte_stage.finish() {
                 self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
@@ -196,6 +205,7 @@ impl<'a> VectorSearch<'a> {
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,
+            plane_row_count: self.plane_stage.row_count,
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };
@@ -221,9 +231,21 @@ impl<'a> VectorSearch<'a> {
         self.space.instruction_set.vectorize(
             #[inline(always)]
             || {
-                let mut start = rows.start;
+                let (mut start, mut sparse_end) = (rows.start, rows.start);
                 while start < rows.end {
                     let (kind, partition_end) = find_partition(start);
+                    if let (PartitionKind::Planes, Storage::Segment(segment)) = (kind, source.storage)
+                        && self.byte_stage.is_some()
+                        && start >= sparse_end
+                    {
+                        let (plane_rows, planes) = source.tag_error(segment.read_planes(start))?;
+                        let end = rows.end.min(partition_end);
+                        if self.plane_stage.push_range(source.index, start..end, mask, plane_rows, planes) {
+                            start = end;
+                            continue;
+                        }
+                        sparse_end = end;
+                    }
                     let group_end = (start | (GROUP_ROWS as u32 - 1)).saturating_add(1);
                     let end = rows.end.min(partition_end).min(group_end);
                     self.add_run(source, start..end, kind, mask)?;
@@ -259,7 +281,7 @@ impl<'a> VectorSearch<'a> {
                 let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
                 let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
                 // Reading one byte row costs about as much as scanning one block.
-                if kind != PartitionKind::BytesOnly && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
+                if kind.has_scannable_codes() && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
                     self.code_stage.push_run(run);
                     return Ok(());
                 }

@@ -15,10 +15,10 @@ use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 
 /// The margin of a code's estimate, in standard deviations. A row whose score equals the final threshold is missed
 /// with a probability of 2.3%, and a better row much less often.
-const CODE_MARGIN: f32 = 2.0;
+pub(super) const CODE_MARGIN: f32 = 2.0;
 
 /// The margin that the worse half of the best rows keeps: each is missed with a probability of at most 8%.
-const MIN_CODE_MARGIN: f32 = 1.4;
+pub(super) const MIN_CODE_MARGIN: f32 = 1.4;
 
 /// The margin of a byte row's estimate, in standard deviations.
 const BYTE_MARGIN: f32 = 3.5;
@@ -90,6 +90,10 @@ impl QueryForms {
             Self { metric: space.metric, rotated, norm, difference, slices: Vec::new(), bounds: Vec::new() };
         forms.push_form(0.0, 0.0);
         Some(forms)
+    }
+
+    pub fn get_rotated(&self) -> &[f32] {
+        &self.rotated
     }
 
     /// Adds the form for the rotated `center` and returns its index.

@@ -25,14 +25,22 @@ impl RowMask<'_> {
         }
         let mut match_count = 0;
         for word_start in (aligned_start..end).step_by(64) {
-            let first_row = word_start.max(start);
-            let mut word = self.read_word(first_row) << (first_row - word_start);
-            word &= u64::MAX >> (word_start + 64).saturating_sub(end);
+            let word = self.read_clipped_word(word_start, rows);
             match_count += word.count_ones() as usize;
             output.extend_from_slice(&bytemuck::cast::<u64, [u16; 4]>(word));
         }
         output.truncate(output_start + (end - aligned_start).div_ceil(BLOCK_ROWS));
         match_count
+    }
+
+    /// Returns the bits of the 64 rows from `word_start`, which are clear outside `rows`.
+    #[inline(always)]
+    pub fn read_clipped_word(&self, word_start: usize, rows: &Range<u32>) -> u64 {
+        let (first_row, end) = (word_start.max(rows.start as usize), rows.end as usize);
+        if first_row >= end.min(word_start + 64) {
+            return 0;
+        }
+        self.read_word(first_row) << (first_row - word_start) & u64::MAX >> (word_start + 64).saturating_sub(end)
     }
 
     /// Returns the bits of the 64 rows from `row`.

@@ -3,6 +3,11 @@
 /// Counting is vectorized and free of branches, so this many passes cost less than one exact selection.
 const MAX_BISECTION_STEPS: usize = 14;
 
+/// Returns the least number of candidates that are refined to raise the threshold of the best `limit` rows.
+pub(super) fn count_promising_candidates(limit: usize) -> usize {
+    limit + limit / 4 + 4
+}
+
 /// Returns a value that at least `count` of `scores` reach, and normally no more than `count + tolerance`. Returns
 /// negative infinity if there are fewer than `count` scores. `count` is positive.
 #[inline(always)]

@@ -1,9 +1,12 @@
 //! The records and offsets of the section.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use raftsearch_model::Metric;
 
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
+use crate::planes::{Tile, get_plane_stride};
 use crate::space::VectorSpace;
 
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -16,6 +19,8 @@ pub(crate) const GROUP_ROWS: usize = 1024;
 pub(crate) enum PartitionKind {
     /// By codes, with no center. Every row has a vector and norm 1, so the scan skips the norms.
     Unit,
+    /// By planes, which replace the codes. The rows are like those of `Unit`, and are all rows of one tenant.
+    Planes,
     /// By codes, with no center.
     Uncentered,
     /// By codes, relative to the center with this index.
@@ -29,8 +34,12 @@ pub(crate) enum PartitionKind {
 impl PartitionKind {
     const FIRST_CENTER_TAG: u32 = 4;
 
+    pub fn has_scannable_codes(self) -> bool {
+        matches!(self, Self::Unit | Self::Uncentered | Self::Centered(_))
+    }
+
     pub fn has_norms(self) -> bool {
-        !matches!(self, Self::Unit | Self::Exact)
+        !matches!(self, Self::Unit | Self::Planes | Self::Exact)
     }
 
     pub(super) fn encode(self) -> u32 {
@@ -39,6 +48,7 @@ impl PartitionKind {
             Self::Uncentered => 1,
             Self::BytesOnly => 2,
             Self::Exact => 3,
+            Self::Planes => u32::MAX,
             Self::Centered(index) => Self::FIRST_CENTER_TAG + index,
         }
     }
@@ -49,6 +59,7 @@ impl PartitionKind {
             1 => Self::Uncentered,
             2 => Self::BytesOnly,
             3 => Self::Exact,
+            u32::MAX => Self::Planes,
             _ => Self::Centered(tag - Self::FIRST_CENTER_TAG),
         }
     }
@@ -90,29 +101,63 @@ pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
     space.padded_dimensions + space.dimensions * size_of::<f32>()
 }
 
+/// Returns the blocks that lie completely within `rows`. If `rows` have planes, these blocks have no codes.
+pub(super) fn get_inner_blocks(rows: &Range<usize>) -> Range<usize> {
+    rows.start.div_ceil(BLOCK_ROWS)..rows.end / BLOCK_ROWS
+}
+
+/// Where the planes of a [`PartitionKind::Planes`] partition are.
+pub(super) struct PlaneLocation {
+    pub rows: Range<u32>,
+    pub bytes: Range<usize>,
+    /// The number of blocks without codes in this and all earlier partitions.
+    pub omitted_block_count: usize,
+}
+
 /// The byte offsets of the parts that follow the groups.
+// The fields that every search reads come first.
+#[repr(C)]
 pub(super) struct Layout {
     pub two_bit_codes: usize,
+    /// In row order.
+    pub plane_locations: Box<[PlaneLocation]>,
     pub one_bit_codes: usize,
     pub norms: usize,
     pub centers: usize,
-    pub partitions: usize,
+    pub planes: usize,
     pub footer: usize,
 }
 
 impl Layout {
-    /// Cannot overflow, because the counts have 32 bits and each element is smaller than 2^15 bytes.
-    pub fn new(space: &VectorSpace, footer: &Footer) -> Self {
+    /// The `end_row` of `partitions` increases strictly, up to the footer's `row_count`. Cannot overflow, because the
+    /// counts have 32 bits and each element is smaller than 2^24 bytes.
+    pub fn new(space: &VectorSpace, footer: &Footer, partitions: &[Partition]) -> Self {
         let row_count = footer.row_count as usize;
-        let block_count = if space.is_quantized() { row_count.div_ceil(BLOCK_ROWS) } else { 0 };
+        let planes = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
+        let (mut plane_locations, mut start_row, mut offset, mut omitted_block_count) = (Vec::new(), 0, planes, 0);
+        for &Partition { end_row, kind_tag } in partitions {
+            if PartitionKind::decode(kind_tag) == PartitionKind::Planes {
+                let rows = start_row as usize..end_row as usize;
+                let end = offset + 2 * space.padded_dimensions * get_plane_stride(rows.len()) * size_of::<Tile>();
+                omitted_block_count += get_inner_blocks(&rows).len();
+                plane_locations.push(PlaneLocation {
+                    rows: start_row..end_row,
+                    bytes: offset..end,
+                    omitted_block_count,
+                });
+                offset = end;
+            }
+            start_row = end_row;
+        }
+        let block_count = row_count.div_ceil(BLOCK_ROWS) - omitted_block_count;
         let get_code_bytes =
             |width: CodeWidth| block_count * width.get_block_lines(space.padded_dimensions) * LINE_BYTES;
-        let two_bit_codes = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
+        let two_bit_codes = offset;
         let one_bit_codes = two_bit_codes + get_code_bytes(CodeWidth::TwoBits);
         let norms = one_bit_codes + get_code_bytes(CodeWidth::OneBit);
         let centers = norms + footer.norm_block_count as usize * BLOCK_ROWS * size_of::<f32>();
-        let partitions = centers + footer.center_count as usize * space.padded_dimensions * size_of::<f32>();
-        let footer = partitions + footer.partition_count as usize * size_of::<Partition>();
-        Self { two_bit_codes, one_bit_codes, norms, centers, partitions, footer }
+        let centers_end = centers + footer.center_count as usize * space.padded_dimensions * size_of::<f32>();
+        let (footer, plane_locations) = (centers_end + size_of_val(partitions), plane_locations.into());
+        Self { two_bit_codes, plane_locations, one_bit_codes, norms, centers, planes, footer }
     }
 }

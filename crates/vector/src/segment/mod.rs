@@ -2,7 +2,9 @@
 //!
 //! ```text
 //! groups      for each GROUP_ROWS rows: their byte rows, their vectors, padding to a cache line
-//! codes       one block of 2-bit codes for each BLOCK_ROWS rows, then the same for 1-bit codes
+//! planes      the planes of each partition that has them
+//! codes       one block of 2-bit codes for each BLOCK_ROWS rows, then the same for 1-bit codes;
+//!             blocks within a partition that has planes are omitted
 //! norms       one f32 for each row, padded to whole blocks; NaN if the row has no vector;
 //!             empty if no partition needs norms
 //! centers     one rotated center for each centered partition

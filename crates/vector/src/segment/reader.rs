@@ -2,22 +2,25 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::{Corruption, Section};
+use raftsearch_blockfile::{Corruption, Section, prefetch, prefetch_lines};
 
 use super::format::{
     FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_row_bytes,
 };
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
+use crate::planes::Tile;
 use crate::space::{VectorSpace, filter_present};
 
 /// The vectors of a segment, read from its section on demand.
+// The fields that every search reads come first, to share two cache lines.
+#[repr(C, align(64))]
 pub struct SegmentVectors {
     section: Section,
     space: VectorSpace,
-    layout: Layout,
     row_count: u32,
     /// The kind of all rows if there is only one partition, which saves a search one cache miss.
     only_kind: Option<PartitionKind>,
+    layout: Layout,
     /// Their `end_row` increases strictly, up to `row_count`.
     partitions: Box<[Partition]>,
 }
@@ -34,11 +37,10 @@ impl SegmentVectors {
         check_field("format version", footer.version as usize, FORMAT_VERSION as usize)?;
         check_field("dimensions", footer.dimensions as usize, space.dimensions)?;
         check_field("metric tag", footer.metric_tag as usize, encode_metric(space.metric) as usize)?;
-        let layout = Layout::new(&space, &footer);
-        check_field("footer offset", footer_offset, layout.footer)?;
 
-        let partitions: Box<[Partition]> =
-            section.read_slice(layout.partitions, footer.partition_count as usize)?.into();
+        let partition_count = footer.partition_count as usize;
+        let partitions_offset = footer_offset.saturating_sub(partition_count * size_of::<Partition>());
+        let partitions: Box<[Partition]> = section.read_slice(partitions_offset, partition_count)?.into();
         let block_count = (footer.row_count as usize).div_ceil(BLOCK_ROWS);
         let mut start_row = 0;
         for partition in &partitions {
@@ -54,8 +56,27 @@ impl SegmentVectors {
             start_row = partition.end_row;
         }
         check_field("partition row count", start_row as usize, footer.row_count as usize)?;
+        let layout = Layout::new(&space, &footer, &partitions);
+        check_field("footer offset", footer_offset, layout.footer)?;
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
         Ok(Self { section, space, layout, row_count: footer.row_count, only_kind, partitions })
+    }
+
+    /// Starts loading the fields that a search reads.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        prefetch_lines(self, 3);
+    }
+
+    /// Starts loading what adding `rows` to a search reads first. It reads what [`Self::prefetch_fields`] loads.
+    #[inline]
+    pub fn prefetch_rows(&self, rows: &Range<u32>) {
+        if self.only_kind.is_none() {
+            prefetch(self.partitions.as_ptr());
+            prefetch(self.layout.plane_locations.as_ptr());
+        }
+        self.section.prefetch_verification(self.get_byte_row_offset(rows.start));
+        self.section.prefetch_verification(self.layout.two_bit_codes);
     }
 
     /// Returns the number of rows, with or without a vector.
@@ -106,20 +127,37 @@ impl SegmentVectors {
 
     #[inline(always)]
     pub(crate) fn read_byte_row(&self, row: u32) -> Result<&[u8], Corruption> {
-        let (row_in_group, length) = (row as usize % GROUP_ROWS, self.space.padded_dimensions);
-        self.section.read((row as usize - row_in_group) * get_row_bytes(&self.space) + row_in_group * length, length)
+        self.section.read(self.get_byte_row_offset(row), self.space.padded_dimensions)
     }
 
+    #[inline(always)]
+    fn get_byte_row_offset(&self, row: u32) -> usize {
+        let row_in_group = row as usize % GROUP_ROWS;
+        (row as usize - row_in_group) * get_row_bytes(&self.space) + row_in_group * self.space.padded_dimensions
+    }
+
+    /// `blocks` have codes.
     #[inline(always)]
     pub(crate) fn read_codes(&self, width: CodeWidth, blocks: &Range<usize>) -> Result<&[Line], Corruption> {
         let start = if width == CodeWidth::OneBit { self.layout.one_bit_codes } else { self.layout.two_bit_codes };
         let block_lines = width.get_block_lines(self.space.padded_dimensions);
-        self.section.read_slice(start + blocks.start * block_lines * LINE_BYTES, blocks.len() * block_lines)
+        let locations = &self.layout.plane_locations;
+        let earlier_count = locations.partition_point(|planes| planes.rows.end as usize / BLOCK_ROWS <= blocks.start);
+        let first_block = blocks.start - locations[..earlier_count].last().map_or(0, |last| last.omitted_block_count);
+        self.section.read_slice(start + first_block * block_lines * LINE_BYTES, blocks.len() * block_lines)
     }
 
     #[inline(always)]
     pub(crate) fn read_norms(&self, blocks: &Range<usize>) -> Result<&[[f32; BLOCK_ROWS]], Corruption> {
         self.section.read_slice(self.layout.norms + blocks.start * size_of::<[f32; BLOCK_ROWS]>(), blocks.len())
+    }
+
+    /// Returns the rows and the planes of the partition of `row`, which has planes.
+    pub(crate) fn read_planes(&self, row: u32) -> Result<(Range<u32>, &[Tile]), Corruption> {
+        let locations = &self.layout.plane_locations;
+        let location = &locations[locations.partition_point(|location| location.rows.end <= row)];
+        let tiles = self.section.read_slice(location.bytes.start, location.bytes.len() / size_of::<Tile>())?;
+        Ok((location.rows.clone(), tiles))
     }
 
     /// Returns the rotated center with `index`.

@@ -7,10 +7,12 @@ use bytemuck::{bytes_of, cast_slice};
 use raftsearch_model::Metric;
 
 use super::format::{
-    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_row_bytes,
+    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_inner_blocks,
+    get_row_bytes,
 };
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
+use crate::planes::{MIN_PLANE_ROWS, PlaneBuilder};
 use crate::rotation::rotate_vector;
 use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_squared_norm, filter_present};
 
@@ -21,7 +23,7 @@ const MIN_CENTER_SHARE: f64 = 0.15;
 /// The fewest vectors that get a center, which limits its cost to an eighth of their byte rows.
 const MIN_CENTERED_VECTORS: usize = 32;
 
-/// Streams the vector section of a segment. It keeps one group of rows in memory, and the codes and norms of all rows.
+/// Streams the vector section of a segment. It keeps one group of rows in memory, and the codes, planes and norms of all rows.
 pub struct SegmentVectorsWriter {
     space: VectorSpace,
     /// The number of rows before the current group.
@@ -41,6 +43,12 @@ pub struct SegmentVectorsWriter {
     centers: Vec<f32>,
     center_count: u32,
     partitions: Vec<Partition>,
+    tenant_start_row: usize,
+    /// The current tenant's rows that are in [`PartitionKind::Unit`] partitions.
+    plane_builder: PlaneBuilder,
+    planes: Vec<u8>,
+    /// The number of blocks whose codes have been replaced by planes.
+    omitted_block_count: usize,
 }
 
 impl SegmentVectorsWriter {
@@ -59,11 +67,39 @@ impl SegmentVectorsWriter {
             centers: Vec::new(),
             center_count: 0,
             partitions: Vec::new(),
+            tenant_start_row: 0,
+            plane_builder: PlaneBuilder::default(),
+            planes: Vec::new(),
+            omitted_block_count: 0,
         }
     }
 
     /// Declares that the following rows belong to another tenant, whose vectors may have another mean.
     pub fn start_tenant(&mut self) {
+        self.encode_pending_rows();
+        let rows = self.tenant_start_row..self.encoded_row_count;
+        if rows.len() >= MIN_PLANE_ROWS && self.plane_builder.get_row_count() == rows.len() {
+            self.plane_builder.append_planes(self.space.padded_dimensions, &mut self.planes);
+            let blocks = get_inner_blocks(&rows);
+            for (width, lines) in &mut self.codes {
+                let block_lines = width.get_block_lines(self.space.padded_dimensions);
+                let first_line = (blocks.start - self.omitted_block_count) * block_lines;
+                lines.drain(first_line..first_line + blocks.len() * block_lines);
+            }
+            self.omitted_block_count += blocks.len();
+            // The last partition holds all of `rows`, and may start before them.
+            let unit_partition = self.partitions.pop().expect("encoded rows have a partition");
+            if self.partitions.last().map_or(0, |last| last.end_row as usize) < rows.start {
+                self.partitions.push(Partition { end_row: rows.start as u32, ..unit_partition });
+            }
+            self.partitions.push(Partition { kind_tag: PartitionKind::Planes.encode(), ..unit_partition });
+        }
+        self.plane_builder.clear();
+        self.tenant_start_row = rows.end;
+    }
+
+    /// Assigns the rows that have no partition yet to one, and encodes them.
+    fn encode_pending_rows(&mut self) {
         let rows = self.encoded_row_count..self.get_row_count();
         if rows.is_empty() {
             return;
@@ -101,6 +137,7 @@ impl SegmentVectorsWriter {
 
     /// Writes the rest of the section.
     pub fn finish(mut self, output: &mut impl Write) -> io::Result<()> {
+        self.start_tenant();
         self.write_group(output)?;
         if !self.partitions.iter().any(|partition| PartitionKind::decode(partition.kind_tag).has_norms()) {
             self.norms.clear();
@@ -114,9 +151,10 @@ impl SegmentVectorsWriter {
             partition_count: self.partitions.len() as u32,
             version: FORMAT_VERSION,
         };
-        let padding =
-            Layout::new(&self.space, &footer).two_bit_codes - self.written_row_count * get_row_bytes(&self.space);
+        let layout = Layout::new(&self.space, &footer, &self.partitions);
+        let padding = layout.planes - self.written_row_count * get_row_bytes(&self.space);
         output.write_all(&[0; LINE_BYTES][..padding])?;
+        output.write_all(&self.planes)?;
         self.codes.iter().try_for_each(|(_, lines)| output.write_all(lines.as_flattened()))?;
         output.write_all(cast_slice(&self.norms))?;
         output.write_all(cast_slice(&self.centers))?;
@@ -129,7 +167,7 @@ impl SegmentVectorsWriter {
     }
 
     fn write_group(&mut self, output: &mut impl Write) -> io::Result<()> {
-        self.start_tenant();
+        self.encode_pending_rows();
         output.write_all(&self.byte_rows)?;
         output.write_all(cast_slice(&self.vectors))?;
         self.written_row_count = self.encoded_row_count;
@@ -146,7 +184,7 @@ impl SegmentVectorsWriter {
         let length = space.padded_dimensions;
         let block_count = rows.end.div_ceil(BLOCK_ROWS);
         for (width, lines) in &mut self.codes {
-            lines.resize(block_count * width.get_block_lines(length), [0; LINE_BYTES]);
+            lines.resize((block_count - self.omitted_block_count) * width.get_block_lines(length), [0; LINE_BYTES]);
         }
         self.norms.resize(block_count * BLOCK_ROWS, ABSENT_COMPONENT);
         self.byte_rows.resize((rows.end - self.written_row_count) * length, ABSENT_BYTE);
@@ -159,8 +197,11 @@ impl SegmentVectorsWriter {
             }
             let byte_row = &mut self.byte_rows[row % GROUP_ROWS * length..][..length];
             self.norms[row] = encode_byte_row(&space, residual, byte_row);
+            if kind == PartitionKind::Unit {
+                self.plane_builder.push_row(byte_row);
+            }
             for (width, lines) in &mut self.codes {
-                let block = &mut lines[row / BLOCK_ROWS * width.get_block_lines(length)..];
+                let block = &mut lines[(row / BLOCK_ROWS - self.omitted_block_count) * width.get_block_lines(length)..];
                 encode_code(*width, byte_row, row % BLOCK_ROWS, block);
             }
         }

@@ -3,5 +3,6 @@
 mod distributions;
 mod fixture;
 mod format;
+mod planes;
 mod recall;
 mod results;

@@ -72,7 +72,7 @@ fn most_rows_are_rejected_by_their_codes() {
         let query = &generator.generate_vector();
         let request = Request { query, limit: 10, rows: 0..15_000, is_matching: &[true; 20_000] };
         let (_, counters) = fixture.run_search(&request, false);
-        assert_eq!(counters.code_count, 15_000);
+        assert_eq!(counters.code_count + counters.plane_row_count, 15_000);
         assert!(
             counters.byte_row_count < 800 && counters.vector_count < 30,
             "{distribution:?} {metric:?} {counters:?}"
@@ -89,7 +89,8 @@ fn recall_holds_with_one_bit_codes() {
         let rows = generator.generate_rows(row_count);
         let is_matching = &vec![true; row_count];
         for metric in ALL_METRICS {
-            let fixture = Fixture::new(VectorSpace::new(dimensions, metric), rows.clone(), row_count);
+            // Larger tenants would get planes under cosine.
+            let fixture = Fixture::new(VectorSpace::new(dimensions, metric), rows.clone(), 3072);
             let (mut recall_sum, mut one_bit_code_count) = (0.0, 0);
             for _ in 0..QUERY_COUNT {
                 let query = &generator.generate_vector();
