@@ -48,6 +48,10 @@ the others wait for the final threshold. Order statistics come from a vectorized
 | 1-bit codes where a sample favors them | 19k MiniLM embeddings, interleaved | 195 µs | 154 µs |
 | Runs of up to 4 rows skip the codes | `helpdesk`, 12 / 512 shards, interleaved | 85.4 / 260 µs | 81.9 / 261 µs |
 | Rejected: scanning the codes of every run | the same | 85.4 / 260 µs | 87.1 / 280 µs |
+| Prefetch each source's fields and verification bits | `node_benchmark`, 512 shards, means of four interleaved rounds | 343, 308, 298, 381 µs | 333, 306, 290, 377 µs |
+
+**Many tiny sources.** The guess was that misses on each source's fields were a large share, but prefetching them gains
+1–3%. The profile has most of the time on the prefetch of a source's first code or byte row, which points to page walks.
 
 **Loop structure.** Profiles showed the single-pass kernel ([experiments/vector-single-pass-scan](../experiments/vector-single-pass-scan))
 waiting on its data-dependent store addresses. The guess was that the hypervisor disables speculative store bypass. A
@@ -73,7 +77,8 @@ tenants of millions of rows, where no interleaved comparison was run. Three furt
 ## Result
 
 [docs/vector-search.md](../docs/vector-search.md) has the figures. `helpdesk` takes 37–40 µs at best against a roofline of
-23. One tenant of 1M rows is at the bandwidth limit. The goals for a full node are missed by factors of 3 and 10.
+23. The codes of one tenant of 1M rows are at the bandwidth limit, which led to [vector-planes.md](vector-planes.md).
+The goals for a full node are missed.
 
 ## Untried
 
