@@ -3,7 +3,7 @@
 ## Problem
 
 The promises concern what clients see while nodes fail. Tests written beside the code share its author's assumptions, so
-the checker and the fault test were written from the interface alone, by someone who wrote none of the product.
+the checker and the fault test were written apart from the product, against its public interface.
 
 ## The checker
 
@@ -26,7 +26,7 @@ default settings about 1 in 100,000 is undecided.
 
 | Alarm | Cause | Change |
 |---|---|---|
-| A failed search named no shard | A node that has just started does not know the collection, so the check asked for the impossible | The empty list is accepted with the two messages of such a node, and is a documented limit. Another engineer reviewed both steps |
+| A failed search named no shard | A node that has just started does not know the collection, so the check asked for the impossible | The empty list is accepted with the two messages of such a node, and is a documented limit. The change was checked independently |
 | One wrong ranking in 196,000 simulator histories | Parallel vectors tie up to rounding. The oracle overlooked that a document from just past the window could be on an earlier page | The oracle counts those documents |
 
 ## Can the test fail?
@@ -51,7 +51,7 @@ Data is lost only if it holds the second copy of an entry, the first is down, an
 restores now set that up, and a round of only such restores caught the breakage with its first one. Three breakages gave
 only one or two violations, so one round can miss them.
 
-Random bit flips were too kind as well: they mostly hit temporary files, or found no segment. The nemesis now purges
+Random bit flips were too kind as well: early in a round there are few segments, and some flips hit temporary files. The nemesis now purges
 first, which writes segments and checkpoints.
 
 ## Bugs found
