@@ -3,15 +3,20 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::HttpBody;
+use axum::http::HeaderValue;
+use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use hyper::Request;
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -114,6 +119,39 @@ struct ConnectionState {
     is_encrypted: bool,
     is_excess: bool,
     deadline: ConnectionDeadline,
+    has_unread_body: Arc<AtomicBool>,
+}
+
+/// A request body that records in `is_unread` whether it has bytes left.
+struct ObservedBody {
+    body: Incoming,
+    is_unread: Arc<AtomicBool>,
+}
+
+impl ObservedBody {
+    fn new(body: Incoming, is_unread: Arc<AtomicBool>) -> Self {
+        is_unread.store(!body.is_end_stream(), Ordering::Relaxed);
+        Self { body, is_unread }
+    }
+}
+
+impl HttpBody for ObservedBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        self.is_unread.store(frame.is_some() && !self.body.is_end_stream(), Ordering::Relaxed);
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
 }
 
 impl HttpServer {
@@ -134,8 +172,12 @@ impl HttpServer {
     async fn serve_stream(&self, stream: &mut TcpStream, is_excess: bool) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let ServerConfig { security, client_timeout, .. } = &self.state.config;
-        let mut connection =
-            ConnectionState { is_encrypted: false, is_excess, deadline: ConnectionDeadline::new(*client_timeout) };
+        let mut connection = ConnectionState {
+            is_encrypted: false,
+            is_excess,
+            deadline: ConnectionDeadline::new(*client_timeout),
+            has_unread_body: Arc::default(),
+        };
         // The same port serves health probes without TLS, and tells other plain clients what is wrong.
         if let Security::Credentials { tls, .. } = security
             && timeout(*client_timeout, peek_byte(stream)).await?? == TLS_HANDSHAKE_RECORD
@@ -181,6 +223,7 @@ impl HttpServer {
         if connection.is_encrypted {
             request.extensions_mut().insert(Encrypted);
         }
+        let request = request.map(|body| ObservedBody::new(body, connection.has_unread_body.clone()));
         let mut response = if connection.is_excess {
             let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
             ApiError::with_unread_body(Error::new(ErrorCode::Overloaded, message)).into_response()
@@ -191,6 +234,10 @@ impl HttpServer {
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
         self.log.record(&id, &method, &uri, &response, elapsed);
         response.headers_mut().insert(REQUEST_ID, id);
+        // hyper closes a connection whose request body is unread. Without this header the client would reuse it.
+        if connection.has_unread_body.load(Ordering::Relaxed) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         connection.deadline.begin_response(response.body().size_hint().lower() as usize);
         Ok(response)
     }

@@ -1,6 +1,6 @@
 //! Bad input gets its documented error and never reaches a log. Input within the limits is accepted.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
 use raftsearch_model::Token;
@@ -118,6 +118,30 @@ fn oversized_bodies_are_refused_however_they_are_sent() {
         (0..sent_mebibytes).for_each(|_| stream.write_all(&vec![b' '; MIB]).unwrap());
         let response = std::io::read_to_string(stream).unwrap();
         assert!(response.starts_with("HTTP/1.1 413") && response.contains("\"too_large\""), "{response}");
+    }
+}
+
+#[test]
+fn response_announces_the_close_only_if_the_body_is_unread() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    let (unsent, complete) = ("Content-Length: 2\r\n\r\n", "Content-Length: 2\r\n\r\n[]");
+    for (method, path, framing, expects_close) in [
+        ("PUT", "documents/1?tenant=", unsent, true),
+        ("PUT", "documents/1?unknown=1", unsent, true),
+        ("PUT", "unknown", unsent, true),
+        ("DELETE", "documents/1", unsent, true),
+        ("PUT", "documents/1", complete, false),
+        ("PUT", "documents/1", "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n", false),
+        ("GET", "unknown", "\r\n", false),
+    ] {
+        let mut stream = TcpStream::connect(cluster.get_http_address(1)).unwrap();
+        let name = collection.get_name();
+        write!(stream, "{method} /v1/collections/{name}/{path} HTTP/1.1\r\nHost: localhost\r\n{framing}").unwrap();
+        let lines = BufReader::new(stream).lines().map(Result::unwrap);
+        let headers: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        let has_close = headers.iter().any(|header| header == "connection: close");
+        assert_eq!(has_close, expects_close, "{method} {path}: {headers:?}");
     }
 }
 
