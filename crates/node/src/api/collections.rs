@@ -63,7 +63,10 @@ impl Node {
         member.propose_command(Command::BeginDrop(id), deadline).await?;
         member.finish_drop(id, deadline).await.map_err(|error| Error {
             code: ErrorCode::OutcomeUnknown,
-            message: format!("the drop has begun and continues in the background, but {error}"),
+            message: format!(
+                "the drop has begun and continues in the background, but {error}; if these shards have lost their \
+                 majority for good, `raftsearch recover` lets it finish"
+            ),
             ..error
         })
     }
