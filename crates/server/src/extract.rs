@@ -3,6 +3,7 @@
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
 use raftsearch_model::limits::{MAX_IDEMPOTENCY_KEY_BYTES, check_limit};
 use raftsearch_model::{Error, Result, WriteOptions, json};
 use serde::de::DeserializeOwned;
@@ -33,10 +34,15 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameter
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, ApiError> {
+        let query = parts.uri.query().unwrap_or_default();
+        // `Query` replaces invalid bytes with U+FFFD, which would make different tenants equal.
+        if percent_decode_str(query).decode_utf8().is_err() {
+            let message = format!("the query string `{query:.200}` is not percent-encoded UTF-8");
+            return Err(Error::invalid_request(message).into());
+        }
         match Query::try_from_uri(&parts.uri) {
             Ok(Query(parameters)) => Ok(Self(parameters)),
             Err(rejection) => {
-                let query = parts.uri.query().unwrap_or_default();
                 let reason = std::error::Error::source(&rejection).map(ToString::to_string).unwrap_or_default();
                 Err(Error::invalid_request(format!("the query string `{query:.200}` is invalid: {reason:.300}")).into())
             }

@@ -81,6 +81,15 @@ fn bad_searches_name_the_field() {
 }
 
 #[test]
+fn tenant_that_is_not_utf8_is_refused() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1, "multi_tenant": true}))[0];
+    collection.put("/documents/1?tenant=m%EF%BF%BDller", json!({})).expect_success();
+    collection.put("/documents/1?tenant=m%FCller", json!({})).expect_invalid("tenant=m%FCller");
+    collection.get("/documents/1?tenant=m%F6ller").expect_invalid("tenant=m%F6ller");
+}
+
+#[test]
 fn forged_tokens_are_refused() {
     let cluster = TestCluster::get_shared();
     let [collection, other] =
