@@ -65,6 +65,8 @@ isotropic rows, does not know that neighbors stand out.
 | Rank 4, nearly unrelated queries | 0.981 | 0.983 |
 | 19k MiniLM embeddings, 1,200 real queries | 0.993 | 0.997 |
 
+A cluster of 3 nodes with one tenant of 200k documents, under writes, had vector recall@10 0.994 in 52 sampled searches.
+
 ## Tuning and wrong guesses
 
 The first version was 20% slower than the codes. Each row below is one change to a search of 1M rows with k = 50.
@@ -77,6 +79,8 @@ The first version was 20% slower than the codes. Each row below is one change to
 | Rejected: prefetching 16 tiles of one plane at a time into the L2 cache | 761 | 832 |
 | The first 192 tiles keep their sums as digits until there is a threshold: `helpdesk`, relative to codes in the same pair | 1.18× | 1.01× |
 
+- The price is 1,500 bytes: 2,000 was best at 13.3M rows, where the interleaved figures use it, and 1,000 was best with
+  AVX2 and at 384 dimensions. On 4 KiB pages the final code takes 8,219 µs for one tenant of 13.3M rows.
 - The guess that 64 streams of 128-byte pieces would waste bandwidth was mostly wrong. A microbenchmark read them at 2.6
   to 3.1 ns per line, and one stream at 2.1 to 4.1.
 - Profiles still show 40% of the kernel waiting on loads. Thirteen prefetch orders and distances found nothing better than
