@@ -7,6 +7,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -28,13 +29,15 @@ pub fn verify_file(runtime: &Runtime, path: &Path) -> Result<()> {
 pub(crate) struct Directory {
     pub runtime: Runtime,
     path: PathBuf,
+    /// The [`TemporaryFile`]s that are neither renamed nor removed yet.
+    temporary_file_count: AtomicUsize,
 }
 
 impl Directory {
     /// Opens the directory at `path`, and removes the temporary files of its earlier users.
     pub fn open(runtime: Runtime, path: &Path) -> io::Result<Arc<Self>> {
         runtime.disk.create_directory(path)?;
-        let directory = Self { runtime, path: path.to_owned() };
+        let directory = Self { runtime, path: path.to_owned(), temporary_file_count: AtomicUsize::new(0) };
         directory.remove_files(|name| name.ends_with(TEMPORARY_SUFFIX))?;
         Ok(Arc::new(directory))
     }
@@ -63,6 +66,10 @@ impl Directory {
         let name = format!("{content_hash:032x}{STATE_SUFFIX}");
         temporary.rename(&name)?;
         Ok(name)
+    }
+
+    pub fn count_temporary_files(&self) -> usize {
+        self.temporary_file_count.load(Ordering::Acquire)
     }
 
     pub fn get_space(&self) -> io::Result<DiskSpace> {
@@ -95,6 +102,7 @@ impl TemporaryFile {
     pub fn create(directory: &Arc<Directory>) -> io::Result<(Self, BlockFileWriter)> {
         let path = directory.path.join(format!("{:016x}{TEMPORARY_SUFFIX}", directory.runtime.random.generate_u64()));
         let writer = BlockFileWriter::new(directory.runtime.disk.create_file(&path)?);
+        directory.temporary_file_count.fetch_add(1, Ordering::Release);
         Ok((Self { directory: directory.clone(), path: Mutex::new(Some(path)) }, writer))
     }
 
@@ -106,6 +114,7 @@ impl TemporaryFile {
         let mut path = self.path.lock();
         if let Some(source) = &*path {
             self.directory.runtime.disk.rename(source, &self.directory.path.join(name))?;
+            self.directory.temporary_file_count.fetch_sub(1, Ordering::Release);
         }
         *path = None;
         Ok(())
@@ -115,10 +124,13 @@ impl TemporaryFile {
 impl Drop for TemporaryFile {
     fn drop(&mut self) {
         let Some(path) = self.path.get_mut().take() else { return };
-        let runtime = &self.directory.runtime;
-        let disk = runtime.disk.clone();
-        // If the removal fails, the next `Directory::open` repeats it.
-        runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(disk.remove_file(&path))));
+        let directory = self.directory.clone();
+        let remove = move || {
+            // If the removal fails, the next `Directory::open` repeats it.
+            directory.runtime.disk.remove_file(&path).ok();
+            directory.temporary_file_count.fetch_sub(1, Ordering::Release);
+        };
+        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(remove));
     }
 }
 
@@ -147,6 +159,11 @@ impl SegmentFile {
     /// Returns the name that the file has in checkpoints.
     pub fn get_name(&self) -> &str {
         &self.name
+    }
+
+    /// Returns whether no checkpoint has given the file its name yet.
+    pub fn is_temporary(&self) -> bool {
+        self.temporary.as_ref().is_some_and(|file| file.get_path().is_some())
     }
 
     pub fn get_bytes(&self) -> Bytes {

@@ -9,6 +9,7 @@ use raftsearch_vector::VectorSpace;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::files::Directory;
 use crate::source::{Snapshot, read_live_row};
 use crate::{IndexError, Result};
 
@@ -31,6 +32,7 @@ pub struct View {
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
+    pub(crate) directory: Arc<Directory>,
 }
 
 impl View {
@@ -49,9 +51,13 @@ impl View {
         self.needs_compaction
     }
 
-    /// Returns whether a background build that the log called for has not finished, so that its inputs are still stored.
-    pub fn has_pending_builds(&self) -> bool {
-        self.has_pending_builds
+    /// Returns whether the disk holds replaced data that a checkpoint of this view would not remove: the inputs of an
+    /// unfinished build, the output of a cancelled one, or a temporary segment that an older view still uses.
+    pub fn has_lingering_files(&self) -> bool {
+        // A concurrent rename lowers both counts, so reading this one first never hides a file.
+        let stored_count = self.directory.count_temporary_files();
+        let segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
+        self.has_pending_builds || stored_count > segments.filter(|segment| segment.file.is_temporary()).count()
     }
 
     /// Returns the version of the document with `key`.
@@ -126,7 +132,7 @@ pub struct IndexReader {
 
 impl IndexReader {
     /// Creates a reader of an empty view.
-    pub(crate) fn new(space: VectorSpace, analyzer: Analyzer) -> Self {
+    pub(crate) fn new(space: VectorSpace, analyzer: Analyzer, directory: Arc<Directory>) -> Self {
         let view = View {
             log_index: 0,
             snapshots: SmallVec::new(),
@@ -134,6 +140,7 @@ impl IndexReader {
             space,
             analyzer,
             has_pending_builds: false,
+            directory,
         };
         Self { view: Arc::new(ArcSwap::from_pointee(view)) }
     }

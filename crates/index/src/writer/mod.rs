@@ -75,7 +75,7 @@ impl Index {
         let state = Arc::new_cyclic(|this| {
             Mutex::new(State {
                 this: this.clone(),
-                reader: IndexReader::new(builder.space, builder.analyzer),
+                reader: IndexReader::new(builder.space, builder.analyzer, builder.directory.clone()),
                 builder,
                 policy: Policy::new(settings, &options),
                 layout: Default::default(),

@@ -174,6 +174,7 @@ impl State {
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
+            directory: self.builder.directory.clone(),
         };
         self.reader.view.store(Arc::new(view));
         self.has_unpublished_changes = false;

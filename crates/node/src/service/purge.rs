@@ -28,7 +28,7 @@ impl Service {
                     let result = handle.wait_until_applied(index).await;
                     result.ok().with_context(|| format!("the replica of group {group} was replaced"))?;
                     let replica = LocalReplica::new(handle).with_context(|| format!("group {group} is not open"))?;
-                    while !is_final && replica.reader.get_view().has_pending_builds() {
+                    while !is_final && replica.reader.get_view().has_lingering_files() {
                         self.runtime.sleep(BUILD_POLL_INTERVAL).await;
                     }
                 }
