@@ -37,6 +37,8 @@ struct Queue {
 pub(super) struct Scheduler {
     queue: Mutex<Queue>,
     max_wait: Duration,
+    /// A shorter queue refuses nothing. It is that of clients that wait for their answers, and so cannot grow.
+    min_refusing_length: usize,
 }
 
 /// The right to run one search. Dropping it passes the slot on.
@@ -47,7 +49,7 @@ pub(super) struct Slot<'a> {
 }
 
 impl Scheduler {
-    pub fn new(slot_count: usize, max_wait: Duration) -> Self {
+    pub fn new(slot_count: usize, max_wait: Duration, min_refusing_length: usize) -> Self {
         let queue = Queue {
             free_slots: slot_count,
             waiters: HashMap::default(),
@@ -55,7 +57,7 @@ impl Scheduler {
             rotation: VecDeque::new(),
             busy_since: Instant::default(),
         };
-        Self { queue: Mutex::new(queue), max_wait }
+        Self { queue: Mutex::new(queue), max_wait, min_refusing_length }
     }
 
     /// Waits for a slot. Tenants take turns, so a flood of one delays each search of another by one search at most.
@@ -87,6 +89,7 @@ impl Scheduler {
         // During a flood every stall makes all tenants wait too long, but only the flood is worth refusing.
         let has_average_share = (waiters.get(&tenant).map_or(0, VecDeque::len) + 1) * rotation.len() >= *waiter_count;
         if has_average_share
+            && *waiter_count >= self.min_refusing_length
             && wait.is_some_and(|wait| wait > self.max_wait)
             && now - *busy_since > self.max_wait * BURST_FACTOR
         {
@@ -154,7 +157,7 @@ mod tests {
 
     #[test]
     fn tenant_overtakes_the_flood_of_another() {
-        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0);
         let mut flood: VecDeque<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
         let other = scheduler.request_slot(2, START).unwrap();
         flood.pop_front();
@@ -165,7 +168,7 @@ mod tests {
 
     #[test]
     fn only_a_lasting_backlog_is_refused_and_only_for_its_tenant() {
-        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0);
         let _flood: Vec<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
         assert!(scheduler.request_slot(1, START + MAX_WAIT * 2).is_ok());
         assert_eq!(scheduler.request_slot(1, START + MAX_WAIT * (BURST_FACTOR + 1)).err(), Some(QueueFullError));
@@ -174,7 +177,7 @@ mod tests {
 
     #[test]
     fn stall_during_a_flood_refuses_no_other_tenant() {
-        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0);
         let _slots = [1, 2, 1, 1, 1, 1, 1, 1, 1].map(|tenant| scheduler.request_slot(tenant, START).unwrap());
         assert!(scheduler.request_slot(3, START + MAX_WAIT * (BURST_FACTOR + 1)).is_ok());
         assert!(scheduler.request_slot(2, START + MAX_WAIT * (BURST_FACTOR + 1)).is_ok());
@@ -183,14 +186,22 @@ mod tests {
 
     #[test]
     fn backlog_of_many_tenants_refuses_a_new_one() {
-        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0);
         let _slots: Vec<_> = (0..10).map(|tenant| scheduler.request_slot(tenant, START).unwrap()).collect();
         assert_eq!(scheduler.request_slot(99, START + MAX_WAIT * (BURST_FACTOR + 1)).err(), Some(QueueFullError));
     }
 
     #[test]
+    fn short_queue_refuses_nothing() {
+        let (scheduler, late) = (Scheduler::new(1, MAX_WAIT, 10), START + MAX_WAIT * (BURST_FACTOR + 1));
+        let _slots: Vec<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
+        let _tenth_waiter = scheduler.request_slot(1, late).unwrap();
+        assert_eq!(scheduler.request_slot(1, late).err(), Some(QueueFullError));
+    }
+
+    #[test]
     fn cancelled_waiter_loses_no_slot() {
-        let scheduler = Scheduler::new(1, MAX_WAIT);
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0);
         let [running, cancelled, granted] = [1, 2, 3].map(|tenant| scheduler.request_slot(tenant, START).unwrap());
         drop(cancelled);
         drop(running);

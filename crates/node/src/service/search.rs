@@ -27,6 +27,8 @@ const EXACT_DIMENSIONS_PER_UNIT: u64 = 2;
 /// The waits beyond which cheap and costly searches are refused.
 const MAX_INLINE_WAIT: Duration = Duration::from_millis(50);
 const MAX_OFFLOADED_WAIT: Duration = Duration::from_millis(500);
+/// The cheap searches that may always wait.
+const MIN_REFUSING_INLINE_LENGTH: usize = 256;
 
 /// Costly searches have slots of their own, so that they never hold up the cheap ones.
 pub(super) struct SearchQueues {
@@ -39,8 +41,8 @@ impl SearchQueues {
     pub fn new(runtime: &Runtime) -> Self {
         let core_count = runtime.tasks.get_parallelism();
         Self {
-            inline: Scheduler::new(core_count, MAX_INLINE_WAIT),
-            offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT),
+            inline: Scheduler::new(core_count, MAX_INLINE_WAIT, MIN_REFUSING_INLINE_LENGTH),
+            offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
         }
     }
