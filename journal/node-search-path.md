@@ -41,3 +41,14 @@ and in the executor, where nothing can refuse it. **Wrong guess:** one slot per 
 thread free to read requests into a visible queue. Workers spend less than half of their time in searches, so the slots
 were never all taken, and latency reached 610 ms without one 429. A search now takes its slot and then yields until its
 worker has nothing else to do.
+
+The queue first refused any search that would wait 50 ms. On slow cores, 256 closed-loop clients then got 429 for 34% of
+their searches and 128 clients for 9%, although the mean wait was about 150 ms and the deadline 1 s. Such a queue cannot
+grow, so one of fewer than 256 searches now refuses nothing.
+
+## A purge and the shared views
+
+The shared views keep a replaced segment alive for up to a second, and a segment that no checkpoint has named is removed
+only when its last holder drops it. The purge test once found deleted text in such a file after the purge had returned. A
+cancelled build that is still running leaves the same kind of file. A purge now waits until the directory has no
+temporary file beyond those of the current view.

@@ -1,13 +1,13 @@
 # A tenth of the cluster on separate machines
 
 **Question.** Do nine nodes of 8 cores, each holding what it would hold in the 90-node deployment, serve 25,000
-searches/s? Not yet. This run found why.
+searches/s? Not yet. Two runs found why.
 
-**Method.** Commit 0b557b8. Nine virtual machines (8 cores of AMD EPYC, 32 GiB, 24 GB of free disk) in three zones, 51
+**Method.** Nine virtual machines (8 cores of AMD EPYC, 32 GiB, 24 GB of free disk) in three zones, 51
 shards × 3 replicas, and three driver machines, started with `benchmarks/distributed.sh`. The round trip is 2 ms or
 more, through tunnels that use the nodes' own cores. Each row is one run of 10 or 12 s.
 
-## 40M documents did not fit
+## First run, commit 0b557b8: 40M documents did not fit
 
 Loading ran at about 250,000 documents/s and failed with `disk_full` at 38.9M, with 13.0M on each node and 24 GB in use.
 The live files need about 1,090 B per document, or 14 GB. Two causes:
@@ -19,7 +19,7 @@ The live files need about 1,090 B per document, or 14 GB. Two causes:
 
 No test on one machine had shown this, because none had a disk less than twice the size of its data.
 
-## 21M documents
+## First run: 21M documents
 
 Loading: 234,000 documents/s. A node then had 1.0 GB of heap (145 B per document). After `kill -9` of all nodes, each was
 ready 3.4 to 3.6 s after its start.
@@ -45,10 +45,40 @@ vector scan 23%, kernel 23%, allocator 11%, the rest of the index 9%. A search m
 **One late call no longer makes a coordinator avoid a node.** During the ramp, one node hedged 9,984 calls. Each hedge
 diverted all of the late node's shards for 200 ms, to several nodes of other zones, which adds calls exactly when the
 cluster is busy. A node is now avoided only if it has fallen silent, or if its mean latency is three times the overall
-mean. The gain is **not measured**: the second run's drivers started before the restarted nodes listened.
+mean. The gain is **not measured** alone: the drivers of that comparison started before the restarted nodes listened.
+
+**Large merges are admitted by cores and free space, and ask for a checkpoint**, which deletes their inputs
+([seals-and-merges.md](seals-and-merges.md)).
+
+## Second run, commit 86c3656: 40M documents
+
+These were other machines, with a round trip of 3 ms or more and an unrecorded processor model, and the binary was built
+without link-time optimization. The two runs therefore cannot be compared. The vector scan by bit planes came later.
+
+Loading took 4 minutes, at about 170,000 documents/s. A node's directory peaked at 16.4 GB and settled at 15.0 to 15.7 GB
+(1,130 to 1,180 B per document, WAL included), with 1.5 to 2.1 GB of heap.
+
+| Offered searches/s | Writes/s | Served | p50 ms | p99 ms | Write p99 ms | CPU ms per search |
+|---|---|---|---|---|---|---|
+| 5,000 | 120 | 4,987 | 17.0 | 53 | 48 | 6.2 |
+| 10,000 | 245 | 9,531 | 38.4 | 166 | 90 | 5.0 |
+| 15,000 | 368 | 12,685 | 44.0 | 165 | 113 | 4.2 |
+| 25,000 | 606 | 16,559 | 67.6 | 198 | 112 | 3.2 |
+| 10,000 | 245 | 9,492 | 35.3 | 170 | 138 | 5.0 |
+| 10,000, `kill -9` of one node | 234 | 9,439 | 35.1 | 189 | 167 | 4.9 |
+| 10,000, its restart | 243 | 9,331 | 37.9 | 151 | 72 | 4.9 |
+
+Every search that was not served got 429. The CPU time per search falls under overload, probably because the largest
+tenants are refused first. There was no wrong answer in 878,000 responses, 24,000 read-backs, 47 brute-force samples and
+153 digests. The killed node was ready 2.8 s after its start. The cluster was already saturated at that rate, so the run
+does not show what a failure costs a healthy one.
+
+At 15,000 offered searches/s the processes used 5.8 to 6.2 cores each, the machines 1.0 to 1.3 more, and a node hedged
+100 to 1,040 calls per second.
 
 ## Next
 
-1. Repeat with 40M documents.
-2. Cut the calls for votes: take them from one other zone, or answer many searches with one probe of log positions.
-3. Split p50 into its three round trips. At 5,000/s they alone take 6 to 8 of the 9.4 ms.
+1. The cost of a node request, which is over 1 ms here against a budget of about 0.23. Most of the index's part is the
+   vector scan of large tenants.
+2. Hedges under saturation, which add work when none can help.
+3. The calls for votes: take them from one other zone, or answer many searches with one probe of log positions.
