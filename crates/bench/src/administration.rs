@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use hyper::Method;
 use raftsearch_model::json::{self, CollectionJson, ShardListJson};
-use raftsearch_model::{CollectionRequest, ErrorCode, ReplicaState, ShardStatus};
+use raftsearch_model::{ErrorCode, ReplicaState, ShardStatus};
 use serde::de::DeserializeOwned;
 
 use crate::driver::Driver;
@@ -25,12 +25,13 @@ impl Driver {
     }
 
     pub async fn create_collection(&self) -> Result<()> {
-        let request = CollectionRequest {
-            shards: Some(self.options.collection.shards),
-            replicas: self.options.collection.replicas,
-            multi_tenant: true,
-            ..CollectionRequest::new(self.options.corpus.dimensions)
-        };
+        // Only fields that every version knows, so that `--node-binary` can name an older one.
+        let request = serde_json::json!({
+            "dimensions": self.options.corpus.dimensions,
+            "shards": self.options.collection.shards,
+            "replicas": self.options.collection.replicas,
+            "multi_tenant": true,
+        });
         self.send_administrative::<CollectionJson>(Method::PUT, "", json::encode(&request)).await.map(drop)
     }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::Signal;
 
-use crate::ports::find_free_address;
+use crate::ports::PortReservations;
 use crate::process::{Spawner, send_signal};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -76,6 +76,7 @@ struct Node {
 pub struct LocalCluster {
     config: ClusterConfig,
     nodes: Vec<Node>,
+    ports: PortReservations,
     spawner: Spawner,
 }
 
@@ -92,7 +93,12 @@ impl LocalCluster {
         ensure!(config.node_count > 0, "the node count is 0, but a cluster needs a node");
         fs::create_dir_all(&config.data_directory)
             .with_context(|| format!("cannot create {}", config.data_directory.display()))?;
-        let mut cluster = Self { spawner: Spawner::start(config.cpus.clone())?, config, nodes: Vec::new() };
+        let mut cluster = Self {
+            spawner: Spawner::start(config.cpus.clone())?,
+            config,
+            nodes: Vec::new(),
+            ports: PortReservations::default(),
+        };
         for _ in 0..cluster.config.node_count {
             cluster.allocate_node()?;
         }
@@ -290,13 +296,7 @@ impl LocalCluster {
             Some((http_port, peer_port)) => {
                 (offset_address(http_port, self.nodes.len())?, offset_address(peer_port, self.nodes.len())?)
             }
-            None => {
-                let mut reserved: Vec<_> =
-                    self.nodes.iter().flat_map(|node| [node.http_address, node.peer_address]).collect();
-                let http_address = find_free_address(&reserved)?;
-                reserved.push(http_address);
-                (http_address, find_free_address(&reserved)?)
-            }
+            None => (self.ports.reserve_address()?, self.ports.reserve_address()?),
         };
         self.nodes.push(Node { http_address, peer_address, dial_addresses: BTreeMap::new(), child: None });
         Ok(self.nodes.len() as NodeId)
