@@ -40,7 +40,19 @@ Rates are failed seeds out of those run on the build that had the bug.
 | 12 | `progress`, 1 of 214,000 | A purge removed a file of an older checkpoint while it was being read for a snapshot. The source took the missing file for damage, which stopped a shard with one replica for good | A missing file counts as damage only if it is still leased |
 | 13 | memory, every seed | The transport's handlers referred to the transport, so every killed process leaked. 400 seeds peaked at 367 MB, and at 132 MB after the fix | The I/O thread releases them |
 
-None of these gave a wrong answer or lost an acknowledged write; bugs 4, 5, 11 and 12 made a shard unavailable until an operator acted. `tests/scenarios/membership.rs` covers those four. Bug 11 shows a limit of random faults: it needs a stall that begins within one log append, a drain and a power loss in that order, which a sweep over the stall's start finds at once.
+None of the product's bugs in this table gave a wrong answer or lost an acknowledged write; bugs 4, 5, 11 and 12 made a shard unavailable until an operator acted. `tests/scenarios/membership.rs` covers those four. Bug 11 shows a limit of random faults: it needs a stall that begins within one log append, a drain and a power loss in that order, which a sweep over the stall's start finds at once.
+
+### Open: a sole founder with an empty disk can found a second cluster
+
+Seed 134261 at 9ad2a83 has one founder and one node that joined. The founder's disk is wiped. It listens for members for 0.5 s, but the other node's greeting is inside a connection attempt that began while the host was off, and the next SYN follows a second later. The founder creates a new cluster, and the two refuse each other. Nothing on the surviving node is lost, but the founder serves an empty cluster.
+
+If every founder is empty, no rule can tell this from a first start, so listening only makes it rarer. None of these was built:
+
+- The founder could count a refused lane connection that names a cluster as a member's greeting. In this seed three of them arrived in time. It does not help if those attempts back off too.
+- A member could begin a new connection attempt every 200 ms. That costs up to 20 sockets per dead peer.
+- A longer delay covers the backoff, and slows down every first start by seconds.
+
+A leak of about 0.2 MB per seed also remains after bug 13; its cycle was not looked for.
 
 ## Wrong guesses
 
@@ -92,5 +104,6 @@ The system was broken on purpose in 19 ways, in a scratch clone; no switch for i
 | Just before 82d3835 | 112,000 | 60 | bug 6 (32), and faults of the simulator (28) |
 | 2a56430 | 84,000 | 6 | bugs 7 to 9 |
 | db842f5 with the fix of bug 11 | 214,000 | 1 | bug 12. 5,000 of the seeds ran twice, with equal traces |
+| 9ad2a83, seeds 0 to 199,999 | 200,000 | 1 | the open bug below. 2,000 of the seeds ran twice, with equal traces |
 
-A seed costs about 0.16 s of one core for 9 s of virtual time, 41,000 steps and 700 recorded reads, writes and searches.
+A seed costs about 0.17 s of one core for 9 s of virtual time, 41,000 steps and 700 recorded reads, writes and searches.
