@@ -79,6 +79,13 @@ The runs on separate machines with real power losses are in [separate-machine-fa
 | e459247 | Default | 488 | 568,764 | 175,242 | 1 | 0 |
 | e459247 | Mostly corruption | 49 | 33,194 | 9,670 | 20 | 0 |
 | 3216562 | The same, `--resolve-writes` | 97 | 90,364 | 29,498 | 0 | 0 |
+| 8c80489 | Default | 244 | 249,820 | 75,282 | 0 | 0 |
+| **9ad2a83** | Default, the seeds of the first run | 610 | 969,765 | 316,260 | 0 | 0 |
+| **9ad2a83** | 512 shards, `--resolve-writes` | 86 | 178,142 | 59,876 | 0 | 0 |
+
+The last two runs followed the last change to a node's code, on a less loaded machine. All builds had link-time optimization
+off. The histories have small tenants, so `raftsearch bench` also ran one tenant of 200,000 documents at b6b86dc through a
+kill, an empty disk and a pause: no wrong answer in 212 searches compared with brute force and 2,889 documents read back.
 
 ## Probes by script
 
