@@ -17,8 +17,9 @@ use crate::greeting::{ClusterDescription, ClusterStatus, Greeting};
 use crate::state::State;
 use crate::{ClusterId, DiskId};
 
-/// How long the proposer listens for an existing cluster. Longer than the interval at which members retry a peer.
-pub(crate) const FOUNDING_DELAY: Duration = Duration::from_millis(500);
+/// How long the proposer listens for an existing cluster. It exceeds the longest gap between a member's connection
+/// attempts: TCP repeats an unanswered one after 1 s, and the member then waits up to 450 ms before the next.
+pub(crate) const FOUNDING_DELAY: Duration = Duration::from_millis(1500);
 
 /// A node of the initial cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

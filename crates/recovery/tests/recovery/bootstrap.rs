@@ -79,6 +79,24 @@ fn wiped_sole_founder_rejoins_the_nodes_that_joined_it() {
 }
 
 #[test]
+fn wiped_sole_founder_outwaits_the_connection_backoff_of_a_member() {
+    for seed in 0..300 {
+        let cluster = Cluster::new(seed, 1, 1);
+        cluster.simulation.block_on(async {
+            cluster.start_all().await;
+            let genesis = cluster.get_recovery(1).get_genesis().clone();
+            // A host without power answers no connection attempt, so the member's attempts back off.
+            cluster.hosts[0].cut_power();
+            cluster.hosts[0].get_disk().wipe();
+            cluster.simulation.sleep(Duration::from_millis(seed * 53)).await;
+            cluster.start_node(0);
+            cluster.simulation.sleep(10 * SECOND).await;
+            assert_eq!(cluster.get_recovery(0).get_genesis(), &genesis, "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn crashes_wipes_and_frame_loss_during_founding_yield_one_cluster() {
     for seed in 0..300 {
         let cluster = Cluster::new(seed, 3, 0);
