@@ -42,15 +42,17 @@ Rates are failed seeds out of those run on the build that had the bug.
 
 None of the product's bugs in this table gave a wrong answer or lost an acknowledged write; bugs 4, 5, 11 and 12 made a shard unavailable until an operator acted. `tests/scenarios/membership.rs` covers those four. Bug 11 shows a limit of random faults: it needs a stall that begins within one log append, a drain and a power loss in that order, which a sweep over the stall's start finds at once.
 
-### Open: a sole founder with an empty disk can found a second cluster
+### Bug 14: a sole founder with an empty disk founded a second cluster
 
 Seed 134261 at 9ad2a83 has one founder and one node that joined. The founder's disk is wiped. It listens for members for 0.5 s, but the other node's greeting is inside a connection attempt that began while the host was off, and the next SYN follows a second later. The founder creates a new cluster, and the two refuse each other. Nothing on the surviving node is lost, but the founder serves an empty cluster.
 
-If every founder is empty, no rule can tell this from a first start, so listening only makes it rarer. None of these was built:
+If every founder is empty, no rule can tell this from a first start, so listening only makes it rarer. The options:
 
 - The founder could count a refused lane connection that names a cluster as a member's greeting. In this seed three of them arrived in time. It does not help if those attempts back off too.
 - A member could begin a new connection attempt every 200 ms. That costs up to 20 sockets per dead peer.
-- A longer delay covers the backoff, and slows down every first start by seconds.
+- **A longer delay covers the backoff.** The first guess was that this costs seconds. But an attempt lasts at most 2 s and repeats its SYN after 1 s, and the next follows within 450 ms, so 1.5 s is enough. A new cluster starts 1 s later.
+
+`wiped_sole_founder_outwaits_the_connection_backoff_of_a_member` fails at its seed 55 with 0.5 s and passes with 1.5 s. Seeds 0 to 199,999 then had no violation. A member that cannot reach the founder at all during that time still cannot stop it.
 
 A leak of about 0.2 MB per seed also remains after bug 13; its cycle was not looked for.
 
