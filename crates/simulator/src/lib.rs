@@ -2,7 +2,7 @@
 //!
 //! [`run_seed`] runs the production [`raftsearch_node::Node`] on simulated hosts. The seed chooses the cluster's shape,
 //! its thresholds, the clients' requests, the faults and the order of all tasks, so a failure replays from its seed.
-//! [`Cluster`] and [`Client`] also serve scenarios that are written by hand.
+//! [`Cluster`] and [`Client`] also serve scripted scenarios.
 //!
 //! A run checks that:
 //!

@@ -1,4 +1,4 @@
-//! Scenarios written by hand, most of them after faults that users of other systems have reported.
+//! Scripted scenarios, most of them after faults that users of other systems have reported.
 //!
 //! Besides its own assertions, each one ends with convergence, equal digests and a check of its whole history.
 
