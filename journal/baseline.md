@@ -41,3 +41,7 @@ No run had a wrong answer, a lost write or unequal digests.
 ## A finding
 
 After `kill -9`, Linux frees a process's memory before it closes its sockets. With 3 GB resident this took 0.34 s, and with 4.5 GB on starved cores 4.9 s. For that long a killed node looks to its peers like a paused one, so resident memory bounds how fast a dropped connection can start an election.
+
+## The kill runs, repeated on an idle machine
+
+At commit 2cf9eb9, with 1,000,000 documents, node 2 killed after 4 s and started after 9 s of a 15 s run, no request failed and no answer was wrong. The worst one-second search p99 was 39 ms with 12 shards at 4,000 searches/s, and 89 ms with 512 shards at 2,000.
