@@ -8,6 +8,7 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use raftsearch_model::{NodeId, ShardId};
 use raftsearch_runtime::Instant;
+use smallvec::SmallVec;
 
 use crate::CollectionRoutes;
 
@@ -24,6 +25,8 @@ pub(crate) type Assignment = (NodeId, Arc<[ShardId]>);
 pub(crate) struct Cover {
     /// The requests of a search while every node responds.
     pub assignments: Vec<Assignment>,
+    /// The nodes of each shard, nearest first.
+    pub replicas: Vec<SmallVec<[NodeId; 4]>>,
     /// The shards that have had a forced recovery, with their epoch.
     pub epochs: Vec<(ShardId, u64)>,
     /// When the avoided replicas are tried again.
@@ -75,17 +78,24 @@ impl CollectionRoutes {
 
     fn rebuild_cover(&self, preferences: &Preferences) {
         let shards: Vec<_> = (0..self.settings.shards).collect();
-        let (assignments, _) = self.assign_shards(&shards, |shard, node| {
+        let get_cost = |shard, node| {
             let is_avoided = preferences.avoided_replicas.contains_key(&(shard, node));
             Some(preferences.distances.get(&node)? + AVOIDANCE_COST * u32::from(is_avoided))
+        };
+        let (assignments, _) = self.assign_shards(&shards, get_cost);
+        let replicas = shards.iter().map(|&shard| {
+            let mut nodes = self.get_group(shard).get_placement().nodes.clone();
+            nodes.sort_by_key(|&node| get_cost(shard, node).unwrap_or(u32::MAX));
+            nodes
         });
+        let replicas = replicas.collect();
         let epochs = shards.iter().map(|&shard| (shard, self.get_group(shard).get_placement()));
         let epochs = epochs
             .filter(|(_, placement)| placement.epoch > placement.first_epoch)
             .map(|(shard, placement)| (shard, placement.epoch))
             .collect();
         let expires_at = preferences.avoided_replicas.values().min().copied();
-        self.cover.cover.store(Arc::new(Cover { assignments, epochs, expires_at }));
+        self.cover.cover.store(Arc::new(Cover { assignments, replicas, epochs, expires_at }));
     }
 
     /// Gives each of `shards` to its replica with the lowest `get_cost`, and among equals to as few nodes as possible.

@@ -1,4 +1,4 @@
-//! Which nodes a search avoids, and when it hedges.
+//! Which nodes a search avoids, how long a call may take, and how many hedges are affordable.
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,14 +11,16 @@ use crate::Coordinator;
 /// How long a node is avoided after it fell silent, was slow or failed.
 const PENALTY: Duration = Duration::from_millis(200);
 /// The shortest and the longest wait before a request is hedged.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(40);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
+pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(40);
 /// A request is late after this multiple of the mean latency.
-const HEDGE_LATENCY_FACTOR: u64 = 4;
+const HEDGE_LATENCY_FACTOR: u64 = 2;
+/// A node is not silent or slow by less than this.
+const MIN_FAULT_LATENCY: Duration = Duration::from_millis(10);
 /// The weight of a new sample in the mean latency is one over this.
 const LATENCY_SMOOTHING: u64 = 64;
-/// Each response earns one credit, and a hedge costs this many, so hedges add at most 10% to the load.
-const HEDGE_COST: i64 = 10;
+/// Each response earns one credit, and a hedge costs this many, so hedges add at most 5% to the load.
+const HEDGE_COST: i64 = 20;
 /// The credits that can be saved for a burst of hedges.
 const MAX_CREDITS: i64 = 1000 * HEDGE_COST;
 
@@ -75,16 +77,20 @@ impl NodeHealth {
 
     /// Records a late call, and penalizes its node if that has fallen silent or is slow throughout. One late call alone
     /// means little: avoiding a node sends its shards to several others, which makes more calls late.
-    fn record_late_call(&self, node: NodeId, now: Instant) {
+    pub fn record_late_call(&self, node: NodeId, now: Instant) {
         let observations = self.get_observations(node);
-        let hedge_delay = self.get_hedge_delay();
         add_sample(&observations.mean_latency, MAX_HEDGE_DELAY);
-        let is_silent = now - Instant::from_nanos(observations.last_response.load(Relaxed)) >= hedge_delay;
         let slow_latency =
-            (self.mean_latency_ns.load(Relaxed) * SLOW_LATENCY_FACTOR).max(MIN_HEDGE_DELAY.as_nanos() as u64);
-        if is_silent || observations.mean_latency.load(Relaxed) > slow_latency {
+            (self.mean_latency_ns.load(Relaxed) * SLOW_LATENCY_FACTOR).max(MIN_FAULT_LATENCY.as_nanos() as u64);
+        if self.is_silent(node, now) || observations.mean_latency.load(Relaxed) > slow_latency {
             self.penalize(node, now);
         }
+    }
+
+    /// Whether `node` has answered no call for twice the hedge delay.
+    pub fn is_silent(&self, node: NodeId, now: Instant) -> bool {
+        let last_response = Instant::from_nanos(self.get_observations(node).last_response.load(Relaxed));
+        now - last_response >= (self.get_hedge_delay() * 2).clamp(MIN_FAULT_LATENCY, MAX_HEDGE_DELAY)
     }
 
     pub fn get_hedge_delay(&self) -> Duration {
@@ -109,14 +115,6 @@ impl Coordinator {
     /// Whether `node` is alive and has not been late or refused lately.
     pub(crate) fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
         self.cluster.is_node_alive(node) && !self.health.is_penalized(node, now)
-    }
-
-    /// Records that a call to `node` is late, and returns whether its work may be sent elsewhere.
-    pub(crate) fn try_hedge(&self, node: NodeId, now: Instant) -> bool {
-        self.health.record_late_call(node, now);
-        let may_hedge = !self.cluster.is_node_alive(node) || self.health.try_acquire_hedge();
-        self.search_metrics.hedges.increment(u64::from(may_hedge));
-        may_hedge
     }
 }
 

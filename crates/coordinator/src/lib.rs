@@ -12,6 +12,7 @@ mod cover;
 mod deletion;
 mod export;
 mod health;
+mod hedging;
 mod leader;
 mod pacing;
 pub mod protocol;

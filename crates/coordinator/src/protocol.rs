@@ -99,8 +99,8 @@ pub struct SearchCall {
     pub minimum_indexes: Vec<(ShardId, LogIndex)>,
     /// How long the node may wait for `minimum_indexes`.
     pub wait_ms: u32,
-    /// Whether a replica must have heard from a majority lately.
-    pub requires_quorum: bool,
+    /// Whether the hits will be validated. A replica must then have heard from a majority lately.
+    pub is_validated: bool,
     /// The views to search again. If they have expired, the node takes new ones.
     pub pin: Option<Pin>,
     /// The query.
@@ -123,6 +123,9 @@ pub struct SearchReply {
     pub omissions: Vec<(ShardId, Omission)>,
     /// The log index of each searched shard's view. A candidate's `view` indexes this list.
     pub positions: Vec<LogIndex>,
+    /// The vote of each searched replica whose log ends at its view, which holds for all of its hits. It is empty if
+    /// the search is not validated or the node is its coordinator.
+    pub votes: Vec<Option<Vote>>,
     /// The searched views.
     pub pin: Pin,
     /// The candidates of both rankings.
@@ -147,6 +150,8 @@ pub struct Check {
     pub position: LogIndex,
     /// The ids of the documents. With none, the check only shows that the collection was not dropped.
     pub ids: SmallVec<[CompactString; 2]>,
+    /// Whether the replica also returns those documents that it holds as they were at `position`.
+    pub returns_documents: bool,
 }
 
 /// One node's part of fetching and validating a search's hits.
@@ -162,6 +167,14 @@ pub struct ConfirmCall {
     pub tenant: CompactString,
     /// The validations.
     pub checks: Vec<Check>,
+}
+
+impl ConfirmCall {
+    /// Returns the number of documents that the call asks for.
+    pub fn count_documents(&self) -> usize {
+        let checks = self.checks.iter().filter(|check| check.returns_documents);
+        self.fetches.iter().map(|fetch| fetch.rows.len()).chain(checks.map(|check| check.ids.len())).sum()
+    }
 }
 
 /// A replica's answer to a [`Check`].
@@ -188,8 +201,8 @@ pub enum Vote {
 /// The response to a [`ConfirmCall`].
 #[derive(Serialize, Deserialize)]
 pub struct ConfirmReply {
-    /// The documents of each fetch, or `None` if its views have expired or cannot be read.
-    pub documents: Vec<Option<Vec<Document>>>,
+    /// The documents of the fetches and then of the checks that return any, with `None` for one that is unavailable.
+    pub documents: Vec<Option<Document>>,
     /// The vote on each check.
     pub votes: Vec<Vote>,
 }

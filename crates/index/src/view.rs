@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::files::Directory;
-use crate::source::{Snapshot, read_live_row};
+use crate::source::{Snapshot, find_live_row, read_live_row};
 use crate::{IndexError, Result};
 
 /// A row of one view. It has no meaning in another view, even at the same log index.
@@ -70,6 +70,11 @@ impl View {
         read_live_row(&self.snapshots, key, |snapshot, row| snapshot.read_document(row, true))
     }
 
+    /// Returns the row of the document with `key`.
+    pub fn find_row(&self, key: &DocumentKey) -> Result<Option<RowAddress>> {
+        Ok(find_live_row(&self.snapshots, key.into())?.map(|(source, row)| RowAddress { source: source as u32, row }))
+    }
+
     /// Starts loading what [`View::fetch_document`] reads. Calling it for all hits first overlaps their cache misses.
     pub fn prefetch_document(&self, address: RowAddress) {
         if let Some(snapshot) = self.get_snapshot(address) {
@@ -81,7 +86,7 @@ impl View {
         self.snapshots.get(address.source as usize).filter(|snapshot| address.row < snapshot.counts.rows)
     }
 
-    /// Returns the document at an `address` that a search of this view returned.
+    /// Returns the document at an `address` of this view.
     pub fn fetch_document(&self, address: RowAddress, include_vector: bool) -> Result<Document> {
         let snapshot = self
             .get_snapshot(address)

@@ -19,6 +19,8 @@ const COORDINATOR_SERVICE: ServiceId = 16;
 pub(crate) const REGISTRATION_SERVICE: ServiceId = 17;
 /// A larger proposal takes the bulk lane, so that searches do not queue behind it.
 const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;
+/// A call for more documents leaves the task that reads its connection.
+const MAX_INLINE_DOCUMENTS: usize = 16;
 /// The buffer size that most messages fit in.
 const MESSAGE_CAPACITY: usize = 1 << 10;
 
@@ -73,9 +75,9 @@ pub(crate) fn register_services(member: &Arc<Member>) {
     transport.register_service(COORDINATOR_SERVICE, move |call| {
         let (Some(service), Some(deadline)) = (service.upgrade(), call.responder.get_deadline()) else { return };
         match postcard::from_bytes(&call.payload) {
-            // Votes are the most frequent request, and cost less than a task would.
-            Ok(Request::Confirm(confirm)) if confirm.fetches.is_empty() => {
-                call.responder.respond(&encode(&service.confirm_hits(&confirm)));
+            // Votes and a few documents cost less than a task would.
+            Ok(Request::Confirm(confirm)) if confirm.count_documents() <= MAX_INLINE_DOCUMENTS => {
+                call.responder.respond(&encode(&service.handle_confirm_call(&confirm)));
             }
             Ok(request) => service.runtime.tasks.spawn(Box::pin({
                 let service = service.clone();

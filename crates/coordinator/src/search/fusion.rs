@@ -2,7 +2,7 @@
 
 use compact_str::CompactString;
 use raftsearch_index::RowAddress;
-use raftsearch_model::{Cursor, Fusion, LogIndex, SearchRequest, ShardId};
+use raftsearch_model::{Cursor, Fusion, SearchRequest, ShardId};
 use raftsearch_runtime::HashMap;
 
 use super::Part;
@@ -13,8 +13,6 @@ pub(super) struct PageEntry {
     pub part_index: usize,
     pub row: RowAddress,
     pub shard: ShardId,
-    /// The log index of the view that holds the hit.
-    pub position: LogIndex,
     pub id: CompactString,
     pub score: f64,
     pub keyword_score: Option<f64>,
@@ -30,7 +28,6 @@ impl PageEntry {
             part_index,
             row: candidate.row,
             shard: parts[part_index].shards[candidate.view as usize],
-            position: parts[part_index].positions[candidate.view as usize],
             id: candidate.id.clone(),
             score,
             keyword_score: None,

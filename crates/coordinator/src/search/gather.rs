@@ -10,6 +10,7 @@ use raftsearch_runtime::{BoxFuture, Instant};
 
 use super::{Part, Search};
 use crate::CallError;
+use crate::hedging::{Hedge, StepProgress};
 use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
@@ -41,6 +42,7 @@ struct Call {
 struct Gathering<'s, 'a> {
     search: &'s mut Search<'a>,
     calls: Vec<Call>,
+    progress: StepProgress,
     responses: FuturesUnordered<BoxFuture<'a, (usize, Result<Response, CallError>)>>,
     /// Whether some shard may be neither in a part nor in an active call.
     has_unassigned_shards: bool,
@@ -61,6 +63,7 @@ impl Search<'_> {
         let mut gathering = Gathering {
             search: self,
             calls: Vec::new(),
+            progress: StepProgress::new(runtime.now()),
             responses: FuturesUnordered::new(),
             has_unassigned_shards: true,
             retry_at: None,
@@ -148,11 +151,12 @@ impl Gathering<'_, '_> {
             shards: shards.clone(),
             minimum_indexes,
             wait_ms: wait.as_millis() as u32,
-            requires_quorum: request.consistency == Consistency::Validated,
+            is_validated: request.consistency == Consistency::Validated,
             pin,
             query: query.clone(),
         };
         let call_index = self.calls.len();
+        self.progress.record_call();
         self.calls.push(Call { node, shards, query, sent_at, state: CallState::Active(late_at) });
         self.responses.push(Box::pin(async move {
             (call_index, coordinator.cluster.call(node, Request::Search(call), deadline).await)
@@ -233,12 +237,13 @@ impl Gathering<'_, '_> {
             if !matches!(call.state, CallState::Active(late_at) if late_at <= now) {
                 continue;
             }
-            if coordinator.try_hedge(call.node, now) {
-                call.state = CallState::Hedged;
-                self.has_hedged = true;
-                self.has_unassigned_shards = true;
-            } else {
-                call.state = CallState::Active(now + coordinator.health.get_hedge_delay());
+            match coordinator.decide_hedge(call.node, call.sent_at, &self.progress, now) {
+                Hedge::Now => {
+                    call.state = CallState::Hedged;
+                    self.has_hedged = true;
+                    self.has_unassigned_shards = true;
+                }
+                Hedge::NotBefore(instant) => call.state = CallState::Active(instant),
             }
         }
     }
@@ -248,6 +253,7 @@ impl Gathering<'_, '_> {
         let now = coordinator.runtime.now();
         let call = &mut self.calls[call_index];
         call.state = CallState::Finished;
+        self.progress.record_response(now);
         let node = call.node;
         if response.is_ok() && node != coordinator.node_id {
             coordinator.health.record_response(node, call.sent_at, now);
@@ -304,8 +310,8 @@ impl Gathering<'_, '_> {
             }
         }
         if is_acceptable {
-            let SearchReply { positions, pin, candidates, .. } = reply;
-            self.search.parts.push(Part { node, shards, positions, pin, query: query.clone(), candidates });
+            let SearchReply { positions, votes, pin, candidates, .. } = reply;
+            self.search.parts.push(Part { node, shards, positions, votes, pin, query: query.clone(), candidates });
         } else {
             self.has_unassigned_shards = true;
         }

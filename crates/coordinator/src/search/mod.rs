@@ -4,6 +4,7 @@
 //! replaced as a whole. Every step may discard parts, after which the search repeats from the first step.
 
 mod confirm;
+mod fetch;
 mod fusion;
 mod gather;
 mod presentation;
@@ -27,7 +28,7 @@ use smallvec::SmallVec;
 
 use self::query::QueryBuilder;
 use self::ranking::Merge;
-use crate::protocol::{Omission, Pin};
+use crate::protocol::{Omission, Pin, Vote};
 use crate::{CollectionRoutes, Coordinator};
 
 /// Counts the steps beyond a search's usual two round trips.
@@ -55,6 +56,7 @@ struct Part {
     /// The searched shards, in ascending order. A candidate's `view` indexes this list and `positions`.
     shards: Arc<[ShardId]>,
     positions: Vec<LogIndex>,
+    votes: Vec<Option<Vote>>,
     pin: Pin,
     query: Arc<Query>,
     candidates: Candidates,

@@ -3,7 +3,7 @@
 use raftsearch_model::{LogIndex, NodeId};
 use smallvec::SmallVec;
 
-use crate::protocol::{Check, Vote};
+use crate::protocol::Vote;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -18,28 +18,30 @@ pub(super) enum Verdict {
 }
 
 pub(super) struct Tally {
-    pub check: Check,
-    /// The nodes that were sent the check. Each is asked once, so no vote counts twice.
-    pub asked_nodes: SmallVec<[NodeId; 4]>,
     pub verdict: Verdict,
-    /// The configuration index of each `Current` vote.
-    configuration_indexes: SmallVec<[LogIndex; 4]>,
+    /// The node and the configuration index of each `Current` vote.
+    votes: SmallVec<[(NodeId, LogIndex); 2]>,
 }
 
 impl Tally {
-    pub fn new(check: Check) -> Self {
-        Self { check, asked_nodes: SmallVec::new(), verdict: Verdict::Open, configuration_indexes: SmallVec::new() }
+    pub fn new(verdict: Verdict) -> Self {
+        Self { verdict, votes: SmallVec::new() }
     }
 
-    pub fn add_vote(&mut self, vote: Vote) {
-        if self.verdict != Verdict::Open {
+    /// Returns the nodes that found the hits current.
+    pub fn list_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.votes.iter().map(|&(node, _)| node)
+    }
+
+    /// Counts the vote of `node`, unless that has found the hits current before.
+    pub fn add_vote(&mut self, node: NodeId, vote: Vote) {
+        if self.verdict != Verdict::Open || self.list_voters().any(|voter| voter == node) {
             return;
         }
         match vote {
             Vote::Current { configuration_index, voter_count } => {
-                self.configuration_indexes.push(configuration_index);
-                let vote_count =
-                    self.configuration_indexes.iter().filter(|&&index| index == configuration_index).count();
+                self.votes.push((node, configuration_index));
+                let vote_count = self.votes.iter().filter(|&&(_, index)| index == configuration_index).count();
                 if vote_count * 2 > voter_count as usize {
                     self.verdict = Verdict::Current;
                 }
@@ -56,9 +58,17 @@ mod tests {
     use super::*;
 
     fn count_votes(votes: &[Vote]) -> Verdict {
-        let mut tally = Tally::new(Check { shard: 0, position: 5, ids: SmallVec::new() });
-        votes.iter().for_each(|&vote| tally.add_vote(vote));
+        let mut tally = Tally::new(Verdict::Open);
+        (1..).zip(votes).for_each(|(node, &vote)| tally.add_vote(node, vote));
         tally.verdict
+    }
+
+    #[test]
+    fn second_vote_of_a_node_does_not_count() {
+        let (mut tally, vote) = (Tally::new(Verdict::Open), Vote::Current { configuration_index: 1, voter_count: 3 });
+        tally.add_vote(7, vote);
+        tally.add_vote(7, vote);
+        assert_eq!(tally.verdict, Verdict::Open);
     }
 
     #[test]

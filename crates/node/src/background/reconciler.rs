@@ -130,7 +130,8 @@ fn create_entry(collection: &Collection) -> Option<Arc<CollectionEntry>> {
     Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default() }))
 }
 
-/// Searches prefer this node's failure domain, which usually holds one full copy.
+/// Searches prefer this node's failure domain, which usually holds one full copy. Votes come from the domain of the next
+/// higher node id, so that they share few connections and the coordinators spread over the domains.
 fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: &Topology, node_id: NodeId) {
     let convert = |shard: &ShardPlacement| {
         let mut placement = Placement {
@@ -141,8 +142,17 @@ fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: 
         placement.nodes.sort_by_key(|&node| Some(node) != shard.target.preferred_leader);
         placement
     };
-    let get_distance =
-        |node| u32::from(node != node_id) + u32::from(topology.get_domain(node) != topology.get_domain(node_id));
+    let domain = topology.get_domain(node_id);
+    let nodes = collection.shards.iter().flat_map(ShardPlacement::iter_nodes);
+    let next_node =
+        nodes.filter(|&node| topology.get_domain(node) != domain).min_by_key(|node| node.wrapping_sub(node_id));
+    let next_domain = next_node.map(|node| topology.get_domain(node));
+    let get_distance = |node| match topology.get_domain(node) {
+        _ if node == node_id => 0,
+        other if other == domain => 1,
+        other if Some(other) == next_domain => 2,
+        _ => 3,
+    };
     routes.set_placements(collection.shards.iter().map(convert).collect(), get_distance);
 }
 

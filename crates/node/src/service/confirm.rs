@@ -1,59 +1,97 @@
-//! Fetches hits from pinned views, and votes on whether hits are current.
+//! Fetches hits from pinned views or by id, and votes on whether hits are current.
 
 use std::cell::LazyCell;
 
-use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Fetch, Response, Vote};
+use raftsearch_coordinator::ViewSet;
+use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
+use raftsearch_index::{IndexError, RowAddress};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Document, DocumentKey};
+use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
 use raftsearch_shard::may_write_key;
 
 use super::{DroppedError, Service};
 use crate::catalog::{LocalReplica, LocalReplicas};
 
-impl Service {
-    pub fn confirm_hits(&self, call: &ConfirmCall) -> Response {
-        let mut byte_count = 0;
-        let reply = self.get_replicas(call.collection).and_then(|replicas| {
-            let votes = call.checks.iter().map(|check| {
-                replicas
-                    .find_replica(check.shard)
-                    .map_or(Ok(Vote::Abstain), |replica| cast_vote(replica, &call.tenant, check))
-            });
-            let documents = call
-                .fetches
-                .iter()
-                .map(|fetch| self.fetch_documents(&replicas, fetch, call.include_vector, &mut byte_count));
-            Ok(ConfirmReply { votes: votes.collect::<Result<_, _>>()?, documents: documents.collect() })
-        });
-        if byte_count > MAX_RESPONSE_BYTES {
-            return Response::TooLarge;
+/// The documents of one response.
+struct DocumentList<'a> {
+    replicas: &'a LocalReplicas,
+    include_vector: bool,
+    documents: Vec<Option<Document>>,
+    byte_count: usize,
+}
+
+impl DocumentList<'_> {
+    /// Appends the result of `read`, or `None` once the documents exceed the size of a response.
+    fn append_document(&mut self, shard: ShardId, read: impl FnOnce() -> Result<Option<Document>, IndexError>) {
+        let document = if self.byte_count > MAX_RESPONSE_BYTES { Ok(None) } else { read() };
+        if let (Err(error), Some(replica)) = (&document, self.replicas.find_replica(shard)) {
+            replica.report_error(error);
         }
-        reply.map_or(Response::Dropped, Response::Confirm)
+        let document = document.ok().flatten();
+        self.byte_count += document.as_ref().map_or(0, |document| document.content.get_byte_count());
+        self.documents.push(document);
     }
 
-    /// Adds the documents' size to `byte_count`, and gives up once that exceeds the size of a response.
-    fn fetch_documents(
-        &self,
-        replicas: &LocalReplicas,
-        fetch: &Fetch,
-        include_vector: bool,
-        byte_count: &mut usize,
-    ) -> Option<Vec<Document>> {
-        let views = self.pins.get_views(&fetch.pin)?;
-        for &(shard, row) in &fetch.rows {
-            views.get_view(shard)?.1.prefetch_document(row);
+    fn append_rows(&mut self, views: Option<&ViewSet>, rows: &[(ShardId, RowAddress)]) {
+        let get_view = |shard| Some(views?.get_view(shard)?.1);
+        for &(shard, row) in rows {
+            get_view(shard).inspect(|view| view.prefetch_document(row));
         }
-        let documents = fetch.rows.iter().map(|&(shard, row)| {
-            let document = views.get_view(shard)?.1.fetch_document(row, include_vector);
-            if let (Err(error), Some(replica)) = (&document, replicas.find_replica(shard)) {
-                replica.report_error(error);
-            }
-            *byte_count += document.as_ref().map_or(0, |document| document.content.get_byte_count());
-            document.ok().filter(|_| *byte_count <= MAX_RESPONSE_BYTES)
-        });
-        documents.collect()
+        let include_vector = self.include_vector;
+        for &(shard, row) in rows {
+            let read = || get_view(shard).map(|view| view.fetch_document(row, include_vector)).transpose();
+            self.append_document(shard, read);
+        }
     }
+
+    /// A replica that has applied the check's position, and no later write to a document, holds the searched document.
+    fn append_checked_documents(&mut self, tenant: &str, check: &Check) {
+        let replica = self.replicas.find_replica(check.shard).filter(|replica| replica.is_ready());
+        let view = replica.map(|replica| replica.reader.get_view()).filter(|view| {
+            view.get_log_index() >= check.position && get_epoch(view.get_log_index()) == get_epoch(check.position)
+        });
+        let include_vector = self.include_vector;
+        for id in &check.ids {
+            self.append_document(check.shard, || {
+                let Some(view) = &view else { return Ok(None) };
+                let row = view.find_row(&DocumentKey::new(tenant, id.as_str()))?;
+                let document = row.map(|row| view.fetch_document(row, include_vector)).transpose()?;
+                Ok(document.filter(|document| document.version <= check.position))
+            });
+        }
+    }
+}
+
+impl Service {
+    pub(super) fn confirm_hits(&self, call: &ConfirmCall) -> Result<Response, DroppedError> {
+        let replicas = self.get_replicas(call.collection)?;
+        let votes = call.checks.iter().map(|check| match replicas.find_replica(check.shard) {
+            Some(replica) => cast_vote(replica, &call.tenant, check),
+            None => Ok(Vote::Abstain),
+        });
+        let votes = votes.collect::<Result<_, _>>()?;
+        let documents = Vec::with_capacity(call.count_documents());
+        let mut list =
+            DocumentList { replicas: &replicas, include_vector: call.include_vector, documents, byte_count: 0 };
+        for fetch in &call.fetches {
+            list.append_rows(self.pins.get_views(&fetch.pin).as_deref(), &fetch.rows);
+        }
+        for check in call.checks.iter().filter(|check| check.returns_documents) {
+            list.append_checked_documents(&call.tenant, check);
+        }
+        Ok(if list.byte_count > MAX_RESPONSE_BYTES {
+            Response::TooLarge
+        } else {
+            Response::Confirm(ConfirmReply { documents: list.documents, votes })
+        })
+    }
+}
+
+/// Returns the replica's vote on every document of its view at `position`, if its log has no later entry.
+pub(super) fn cast_early_vote(replica: &LocalReplica, position: LogIndex) -> Option<Vote> {
+    let tail = replica.handle.inspect_tail(|_, _| ()).filter(|tail| tail.last_index <= position)?;
+    Some(Vote::Current { configuration_index: tail.configuration_index, voter_count: tail.voter_count? })
 }
 
 /// Looks for a write to the check's documents after its position, first in the unapplied log and then in the state. An

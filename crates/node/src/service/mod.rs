@@ -12,7 +12,7 @@ mod views;
 
 use std::sync::Arc;
 
-use raftsearch_coordinator::protocol::{Request, Response};
+use raftsearch_coordinator::protocol::{ConfirmCall, Request, Response};
 use raftsearch_multiraft::{GroupId, MultiRaft};
 use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_shard::Stamper;
@@ -60,7 +60,7 @@ impl Service {
     pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
         let response = match request {
             Request::Search(call) => self.search_shards(call, origin, deadline).await,
-            Request::Confirm(call) => Ok(self.confirm_hits(&call)),
+            Request::Confirm(call) => self.confirm_hits(&call),
             Request::Leader { group, action } => self.act_as_leader(GroupId(group), action, deadline).await,
             Request::Purge { collection, indexes, is_final } => {
                 Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
@@ -69,6 +69,11 @@ impl Service {
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
         };
         response.unwrap_or(Response::Dropped)
+    }
+
+    /// Answers a [`Request::Confirm`], which never waits.
+    pub fn handle_confirm_call(&self, call: &ConfirmCall) -> Response {
+        self.confirm_hits(call).unwrap_or(Response::Dropped)
     }
 
     /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has

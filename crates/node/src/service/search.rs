@@ -10,6 +10,7 @@ use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_runtime::{Instant, Pool, Runtime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::confirm::cast_early_vote;
 use super::scheduler::{Scheduler, Slot};
 use super::views::{Omissions, take_views};
 use super::{DroppedError, Origin, Service};
@@ -80,11 +81,16 @@ impl Service {
                     (PinnedViews::default(), omissions.collect(), Findings::default())
                 }
             };
+        let mut votes = Vec::new();
+        if call.is_validated && origin == Origin::Remote {
+            let shards = list_searched_shards(&call, &omissions).zip(&positions);
+            votes.extend(shards.map(|(shard, &position)| cast_early_vote(replicas.find_replica(shard)?, position)));
+        }
         let pin = match origin {
             Origin::Local => Pin::Local(views),
             Origin::Remote => self.pins.insert(views, self.runtime.now(), deadline),
         };
-        Ok(Response::Search(SearchReply { omissions, positions, pin, candidates }))
+        Ok(Response::Search(SearchReply { omissions, positions, votes, pin, candidates }))
     }
 
     /// Takes the views only when the search has its turn, so that its hits are as fresh as they can be.
@@ -145,6 +151,10 @@ struct Findings {
     candidates: Candidates,
 }
 
+fn list_searched_shards(call: &SearchCall, omissions: &Omissions) -> impl Iterator<Item = ShardId> {
+    call.shards.iter().copied().filter(|shard| omissions.binary_search_by_key(shard, |&(shard, _)| shard).is_err())
+}
+
 /// Returns `None` without searching if the search would cost more than `max_cost`.
 fn run_search(
     views: &ViewSet,
@@ -152,9 +162,8 @@ fn run_search(
     omissions: &Omissions,
     max_cost: u64,
 ) -> Result<Option<Findings>, IndexError> {
-    let is_searched = |shard: &&ShardId| omissions.binary_search_by_key(shard, |(shard, _)| shard).is_err();
     let mut columns = (Vec::with_capacity(call.shards.len()), Vec::with_capacity(call.shards.len()));
-    columns.extend(call.shards.iter().filter(is_searched).filter_map(|&shard| views.get_view(shard)));
+    columns.extend(list_searched_shards(call, omissions).filter_map(|shard| views.get_view(shard)));
     let (positions, views) = columns;
     let plan = SearchPlan::new(&views, &call.query)?;
     if estimate_cost(&call.query, plan.get_row_count()) > max_cost {

@@ -39,7 +39,7 @@ pub(super) fn take_views(
         }
         if position < Some(get_minimum_index(call, shard)) {
             omissions.push((shard, Omission::Lagging));
-        } else if call.requires_quorum && !replica.handle.has_quorum_contact() {
+        } else if call.is_validated && !replica.handle.has_quorum_contact() {
             omissions.push((shard, Omission::Unavailable));
         }
     }

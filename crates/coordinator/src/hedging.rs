@@ -1,0 +1,87 @@
+//! Decides whether the work of a late call goes to other replicas.
+//!
+//! A hedge helps only if the late node is an exception. When the query is costly or the whole cluster is busy, all calls
+//! are late, and hedges would add load without saving time.
+
+use std::time::Duration;
+
+use raftsearch_model::NodeId;
+use raftsearch_runtime::Instant;
+
+use crate::Coordinator;
+use crate::health::MAX_HEDGE_DELAY;
+
+/// How often a late call that is no exception is examined again.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(3);
+
+/// The calls of one step of a search, which should all take about as long.
+pub(crate) struct StepProgress {
+    started_at: Instant,
+    call_count: u32,
+    response_count: u32,
+    /// When the step has taken twice the time in which half of its calls answered.
+    straggling_at: Option<Instant>,
+}
+
+impl StepProgress {
+    pub fn new(now: Instant) -> Self {
+        Self { started_at: now, call_count: 0, response_count: 0, straggling_at: None }
+    }
+
+    pub fn record_call(&mut self) {
+        self.call_count += 1;
+    }
+
+    pub fn record_response(&mut self, now: Instant) {
+        self.response_count += 1;
+        if self.response_count * 2 >= self.call_count {
+            self.straggling_at.get_or_insert(now + (now - self.started_at));
+        }
+    }
+
+    fn has_stragglers(&self, now: Instant) -> bool {
+        self.straggling_at.is_some_and(|instant| instant <= now)
+    }
+}
+
+/// What becomes of a late call.
+pub(crate) enum Hedge {
+    /// Its work goes to other replicas.
+    Now,
+    /// It is awaited until this instant, and then examined again.
+    NotBefore(Instant),
+}
+
+impl Coordinator {
+    pub(crate) fn decide_hedge(&self, node: NodeId, sent_at: Instant, step: &StepProgress, now: Instant) -> Hedge {
+        if self.cluster.is_node_alive(node) {
+            if !step.has_stragglers(now) && !self.health.is_silent(node, now) && now - sent_at < MAX_HEDGE_DELAY {
+                return Hedge::NotBefore(now + RECHECK_INTERVAL);
+            }
+            self.health.record_late_call(node, now);
+            if !self.health.try_acquire_hedge() {
+                return Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2);
+            }
+        }
+        self.search_metrics.hedges.increment(1);
+        Hedge::Now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_straggle_after_twice_the_time_of_the_first_half() {
+        let get_instant = |milliseconds| Instant::default() + Duration::from_millis(milliseconds);
+        let mut step = StepProgress::new(get_instant(100));
+        (0..4).for_each(|_| step.record_call());
+        step.record_response(get_instant(101));
+        assert!(!step.has_stragglers(get_instant(200)));
+        step.record_response(get_instant(110));
+        step.record_response(get_instant(119));
+        assert!(!step.has_stragglers(get_instant(119)));
+        assert!(step.has_stragglers(get_instant(120)));
+    }
+}
