@@ -37,6 +37,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if let Err(error) = raftsearch_launcher::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit of open files");
     }
+    #[cfg(target_os = "linux")]
+    if let Err(error) = raftsearch_runtime::system::start_memory_holder() {
+        tracing::warn!(%error, "cannot start the memory holder, so peers may notice a crash of this node late");
+    }
     let recorder = MetricsRecorder::install()?;
     let mut signals = StopSignals::install()?;
     let (id, http_address) = (node_config.id, arguments.http_addr);

@@ -2,6 +2,8 @@
 
 mod clock;
 mod disk;
+#[cfg(target_os = "linux")]
+mod exit;
 mod framing;
 mod network;
 mod tasks;
@@ -9,6 +11,8 @@ mod tls;
 
 use std::sync::Arc;
 
+#[cfg(target_os = "linux")]
+pub use exit::start_memory_holder;
 pub use tls::{TlsNetwork, create_crypto_provider};
 
 use crate::{Random, Runtime};
