@@ -161,6 +161,7 @@ impl Coordinator {
             if is_obsolete() || !self.cluster.is_node_alive(node) {
                 return Err(CallError::NoResponse);
             }
+            self.cluster.probe_node(node);
         }
     }
 }

@@ -54,6 +54,9 @@ pub trait Cluster: Send + Sync {
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;
 
+    /// Has the failure detector check `node` soon, because a call to it is late.
+    fn probe_node(&self, node: NodeId);
+
     /// Returns whether this node has just resumed from a pause, so that live nodes may look dead to it.
     fn is_resuming(&self) -> bool {
         false

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use clap::Parser;
 use futures::future::{join_all, try_join_all};
 use raftsearch_multiraft::{
-    Checkpoint, GroupId, MultiRaft, MultiRaftConfig, Reader, ReplicaHandle, StateMachine, StateMachineFactory, Tuning,
+    Checkpoint, GroupId, MultiRaft, MultiRaftConfig, Reader, RecoveryConfig, ReplicaHandle, StateMachine,
+    StateMachineFactory, Tuning,
 };
 use raftsearch_runtime::BoxFuture;
 use raftsearch_runtime::system::create_runtime;
@@ -77,14 +78,14 @@ async fn start_nodes(directory: &Path) -> anyhow::Result<Vec<MultiRaft>> {
     let addresses = listeners.into_iter().map(|listener| Ok(listener.local_addr()?.to_string()));
     let addresses = addresses.collect::<anyhow::Result<Vec<_>>>()?;
     try_join_all((1..).zip(&addresses).map(|(node_id, address)| {
-        let config = MultiRaftConfig {
+        let recovery = RecoveryConfig {
             node_id,
             data_directory: directory.join(node_id.to_string()),
             listen_address: address.clone(),
             initial_cluster: (1..).zip(addresses.clone()).collect(),
-            tuning: Tuning::default(),
-            ..MultiRaftConfig::default()
+            ..RecoveryConfig::default()
         };
+        let config = MultiRaftConfig { recovery, tuning: Tuning::default() };
         MultiRaft::start(create_runtime(), config, Arc::new(EmptyMachine))
     }))
     .await

@@ -161,7 +161,7 @@ impl Applier {
 
     fn announce_applied(&self) {
         let previous_index = self.handle.applied_index.swap(self.applied.index, AcqRel);
-        self.handle.applied_term.store(self.applied.term, Release);
+
         self.handle.progress.notify(usize::MAX);
         if (previous_index + 1..=self.applied.index).contains(&self.handle.ready_index.load(Acquire)) {
             self.shared.subscribers.notify(&[self.handle.get_group()], false);

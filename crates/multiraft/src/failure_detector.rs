@@ -4,8 +4,8 @@
 
 use crate::Tuning;
 
-/// A peer that has had no control message for this many ticks is idle, and gets a frame only once in as many.
-pub(crate) const IDLE_INTERVAL_TICKS: u64 = 10;
+/// An idle peer gets a frame only once in this many ticks.
+pub(crate) const IDLE_INTERVAL_TICKS: u64 = 25;
 /// A delay of a peer is remembered for this many quorum timeouts.
 const DELAY_MEMORY_QUORUM_TIMEOUTS: u64 = 10;
 /// A peer counts as slow after this many delays. Fewer are separate faults, which must not slow down the next failover.
@@ -43,6 +43,8 @@ pub(crate) struct FailureDetector {
     due_tick: u64,
     /// The tick since which frames have not flowed in both directions.
     contact_tick: u64,
+    /// Whether the peer's last frame announced the idle interval.
+    is_idle: bool,
     /// Whether the peer's last frame said that it hears nothing from this node.
     is_unheard: bool,
     /// The longest recent delays of frames, each with the tick at which it is forgotten.
@@ -51,7 +53,14 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub fn new(timeouts: Timeouts, tick: u64) -> Self {
-        Self { timeouts, due_tick: tick, contact_tick: tick, is_unheard: false, longest_delays: Default::default() }
+        Self {
+            timeouts,
+            due_tick: tick,
+            contact_tick: tick,
+            is_idle: false,
+            is_unheard: false,
+            longest_delays: Default::default(),
+        }
     }
 
     /// Records a frame. A peer that sends but does not receive counts as silent, so that a leader behind a one-way
@@ -74,7 +83,14 @@ impl FailureDetector {
         } else if !self.is_unheard {
             self.contact_tick = self.contact_tick.min(self.due_tick.saturating_sub(self.timeouts.get_report_ticks()));
         }
-        self.is_unheard = is_unheard;
+        (self.is_idle, self.is_unheard) = (is_idle, is_unheard);
+    }
+
+    /// Makes a frame of an idle peer due since `tick`. Returns whether the peer must be asked for that frame.
+    pub fn expect_frame(&mut self, tick: u64) -> bool {
+        self.due_tick = self.due_tick.min(tick);
+        self.contact_tick = self.contact_tick.min(tick);
+        self.is_idle
     }
 
     /// Returns the longest delay that the peer has lately reached [`REPEATED_DELAY_COUNT`] times.
@@ -123,6 +139,15 @@ mod tests {
         assert_eq!(find_last_live_tick(&create_detector([6, 12, 18, 24]), 24), 36);
         assert_eq!(find_last_live_tick(&create_detector([14, 28, 42, 56]), 56), 71);
         assert_eq!(find_last_live_tick(&create_detector([6, 12, 18].into_iter().chain(24..=300)), 300), 307);
+    }
+
+    #[test]
+    fn an_idle_peer_times_out_sooner_once_it_is_probed() {
+        let mut detector = create_detector([]);
+        detector.record_frame(0, true, false);
+        assert_eq!(find_last_live_tick(&detector, 0), IDLE_INTERVAL_TICKS + 7);
+        assert!(detector.expect_frame(2) && detector.expect_frame(3));
+        assert_eq!(find_last_live_tick(&detector, 3), 9);
     }
 
     #[test]

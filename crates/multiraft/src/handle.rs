@@ -34,16 +34,12 @@ pub struct Applied {
 /// What a voter reports along with its tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TailSummary {
-    /// The replica's id.
-    pub replica: ReplicaId,
     /// The index of the newest configuration entry, applied or in the tail.
     pub configuration_index: LogIndex,
     /// The voters of that configuration, unless it is joint or still in the tail.
     pub voter_count: Option<u32>,
     /// The index of the last entry of the log.
     pub last_index: LogIndex,
-    /// The term of the last entry of the log.
-    pub last_term: u64,
 }
 
 /// One local replica. Its getters are atomic loads that do not involve the driver.
@@ -61,7 +57,8 @@ pub struct ReplicaHandle {
     pub(crate) leader: AtomicU64,
     pub(crate) commit_index: AtomicU64,
     pub(crate) applied_index: AtomicU64,
-    pub(crate) applied_term: AtomicU64,
+    /// The last term and vote that were durable.
+    pub(crate) durable_vote: Mutex<(u64, ReplicaId)>,
     /// The applied index from which the replica counts as caught up.
     pub(crate) ready_index: AtomicU64,
     pub(crate) durable_configuration_index: AtomicU64,
@@ -96,7 +93,7 @@ impl ReplicaHandle {
             leader: AtomicU64::new(ABSENT),
             commit_index: AtomicU64::new(checkpoint.index),
             applied_index: AtomicU64::new(0),
-            applied_term: AtomicU64::new(0),
+            durable_vote: Mutex::default(),
             ready_index: AtomicU64::new(ABSENT),
             durable_configuration_index: AtomicU64::new(0),
             has_quorum_contact: AtomicBool::new(false),
@@ -198,19 +195,18 @@ impl ReplicaHandle {
         (last.term, last.index)
     }
 
-    /// Waits until the state machine has published `index`.
-    pub async fn wait_until_applied(&self, index: LogIndex) -> Result<(), ClosedError> {
-        self.wait_until_barrier(u64::MAX, index).await
+    /// Returns the last term that was durable, and the replica that this one voted for in it, or 0.
+    pub fn get_durable_vote(&self) -> (u64, ReplicaId) {
+        *self.durable_vote.lock()
     }
 
-    /// Waits until the state machine has published `index`, or an entry with a term above `term`.
-    pub async fn wait_until_barrier(&self, term: u64, index: LogIndex) -> Result<(), ClosedError> {
+    /// Waits until the state machine has published `index`.
+    pub async fn wait_until_applied(&self, index: LogIndex) -> Result<(), ClosedError> {
         let poll_result = || {
             if self.is_closed() || self.is_damaged() || self.is_halted() {
                 return Some(Err(ClosedError));
             }
-            let is_reached = self.get_applied_index() >= index || self.applied_term.load(Acquire) > term;
-            (is_reached && self.reader.get().is_some()).then_some(Ok(()))
+            (self.get_applied_index() >= index && self.reader.get().is_some()).then_some(Ok(()))
         };
         loop {
             if let Some(result) = poll_result() {
@@ -283,18 +279,12 @@ impl ReplicaHandle {
                 commands.push((index, entry.data.clone()));
             }
         }
-        let last = tail.get_last_position();
+        let last_index = tail.get_last_position().index;
         drop(tail);
         commands.iter().for_each(|(index, data)| visit(*index, data));
         let is_stable = configuration_index == configuration.index && !configuration.is_joint();
         let voter_count = is_stable.then_some(configuration.voters.len() as u32);
-        Some(TailSummary {
-            replica: self.replica,
-            configuration_index,
-            voter_count,
-            last_index: last.index,
-            last_term: last.term,
-        })
+        Some(TailSummary { configuration_index, voter_count, last_index })
     }
 
     /// Runs `update` on the locked tail, and accounts for the change of its size.

@@ -9,6 +9,7 @@
 //! Invariants:
 //!
 //! - A vote or an acknowledgement leaves the node only after the WAL batch that it depends on is durable.
+//! - An entry is applied once it is committed, even if it is not yet durable on this node.
 //! - A replica id is bound to one disk id and is never reused, not even on that disk. A replica that has lost its state
 //!   returns as a new learner.
 //! - Every entry above the published applied index is in the replica's tail, from before it is acknowledged.
@@ -48,7 +49,7 @@ pub use configuration::{Configuration, Member, Target};
 pub use error::{ClosedError, ForcedRecoveryError, ProposeError, ReadError};
 pub use handle::{Applied, ReplicaHandle, TailSummary};
 pub use multi_raft::{MultiRaft, MultiRaftConfig, Startup};
-pub use raftsearch_recovery::{DiskId, Genesis};
+pub use raftsearch_recovery::{DiskId, Genesis, RecoveryConfig};
 pub use state_machine::{Checkpoint, Pressure, Reader, StateMachine, StateMachineFactory};
 pub use subscription::{Changes, Subscription};
 pub use tuning::Tuning;

@@ -29,6 +29,8 @@ struct Append {
     owners: Vec<RecordOwner>,
     /// The driver's ticks since the append started.
     tick_count: u64,
+    /// The writer's byte count at the end of the batch.
+    end_bytes: u64,
     locations: BoxFuture<'static, Vec<RecordLocation>>,
 }
 
@@ -41,6 +43,7 @@ pub(crate) struct LogWriter {
     durable_batch: BatchNumber,
     durable_sequence: Sequence,
     written_bytes: u64,
+    durable_bytes: u64,
     entry_count: u64,
 }
 
@@ -56,6 +59,7 @@ impl LogWriter {
             durable_batch: 0,
             durable_sequence,
             written_bytes: 0,
+            durable_bytes: 0,
             entry_count: 0,
         }
     }
@@ -104,6 +108,11 @@ impl LogWriter {
         self.written_bytes
     }
 
+    /// Returns the bytes of the records that are not durable yet.
+    pub fn get_pending_bytes(&self) -> u64 {
+        self.written_bytes - self.durable_bytes
+    }
+
     /// Returns the last sequence that [`Self::wait_until_appended`] has returned, or that was replayed.
     pub fn get_durable_sequence(&self) -> Sequence {
         self.durable_sequence
@@ -136,7 +145,12 @@ impl LogWriter {
                 }
             }
         });
-        self.append = Some(Append { owners: std::mem::take(&mut self.owners), tick_count: 0, locations });
+        self.append = Some(Append {
+            owners: std::mem::take(&mut self.owners),
+            tick_count: 0,
+            end_bytes: self.written_bytes,
+            locations,
+        });
         true
     }
 
@@ -145,6 +159,7 @@ impl LogWriter {
         let Some(append) = &mut self.append else { return pending().await };
         let locations = (&mut append.locations).await;
         let owners = std::mem::take(&mut append.owners);
+        self.durable_bytes = append.end_bytes;
         self.append = None;
         self.durable_batch += 1;
         self.durable_sequence = locations.last().map_or(self.durable_sequence, |location| location.sequence);

@@ -1,7 +1,5 @@
 //! The entry point: starts the driver, and gives access to the replicas.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,7 +9,6 @@ use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_recovery::{Recovery, RecoveryConfig};
 use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
-use raftsearch_wal::WalConfig;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{Command, Driver, Inbox};
@@ -31,18 +28,8 @@ const MAX_QUEUED_BYTES: u64 = 256 << 20;
 /// The settings of one node.
 #[derive(Clone, Debug, Default)]
 pub struct MultiRaftConfig {
-    /// This node's id.
-    pub node_id: NodeId,
-    /// The directory with the WAL and all replicas' files.
-    pub data_directory: PathBuf,
-    /// The address on which the node listens for peers.
-    pub listen_address: String,
-    /// The address that peers dial. By default, this node's entry of `initial_cluster`, else `listen_address`.
-    pub advertise_address: Option<String>,
-    /// The addresses of the cluster's founders. It is empty for a node that joins.
-    pub initial_cluster: BTreeMap<NodeId, String>,
-    /// The addresses of members through which the node joins.
-    pub join_addresses: Vec<String>,
+    /// The node's identity, directory and addresses. `tuning` sets the size of the WAL's segments.
+    pub recovery: RecoveryConfig,
     /// Timeouts and limits.
     pub tuning: Tuning,
 }
@@ -58,19 +45,11 @@ pub struct Startup {
 impl Startup {
     /// Locks the data directory, reads the WAL and listens. It does not wait for peers.
     pub async fn open(runtime: Runtime, config: MultiRaftConfig) -> anyhow::Result<Self> {
-        #[allow(clippy::needless_update)]
-        let recovery_config = RecoveryConfig {
-            node_id: config.node_id,
-            data_directory: config.data_directory,
-            listen_address: config.listen_address,
-            advertise_address: config.advertise_address,
-            initial_cluster: config.initial_cluster,
-            join_addresses: config.join_addresses,
-            wal: WalConfig { segment_bytes: config.tuning.wal_segment_bytes, ..WalConfig::default() },
-            ..RecoveryConfig::default()
-        };
-        let recovery = raftsearch_recovery::Startup::open(runtime.clone(), recovery_config).await?;
-        Ok(Self { runtime, node: config.node_id, tuning: config.tuning, recovery })
+        let MultiRaftConfig { mut recovery, tuning } = config;
+        recovery.wal.segment_bytes = tuning.wal_segment_bytes;
+        let node = recovery.node_id;
+        let recovery = raftsearch_recovery::Startup::open(runtime.clone(), recovery).await?;
+        Ok(Self { runtime, node, tuning, recovery })
     }
 
     /// Returns the transport, on which further services may be registered.
@@ -173,6 +152,12 @@ impl MultiRaft {
         node == self.shared.node || self.registry.live_peers.load().contains(&node)
     }
 
+    /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without
+    /// this its silence is noticed late.
+    pub fn probe_node(&self, node: NodeId) {
+        self.registry.probed_nodes.lock().insert(node);
+    }
+
     /// Returns whether this process has just resumed from a pause. Its peers may have closed their connections, so that
     /// for a moment they look dead although they are not.
     pub fn is_resuming(&self) -> bool {
@@ -239,6 +224,10 @@ impl MultiRaft {
     /// full disk and for the repair of a damaged replica, so the caller sets a timeout. After an error or a timeout,
     /// nothing is promised until a later call succeeds.
     pub async fn purge_log(&self) -> anyhow::Result<()> {
+        // An applied entry may still be on its way to the WAL.
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::SyncLog(sender));
+        receiver.await.context("the node is stopping")?;
         let log = self.recovery.get_log();
         let (sequence, position) = log.begin_purge().await.context("cannot start a new WAL segment")?;
         let send_purge = async || {

@@ -15,6 +15,8 @@ use crate::{DiskId, Member, Tuning};
 const FRAME_FLUSH_BYTES: usize = 1 << 20;
 /// With at most this many peers, each gets a frame in every tick.
 const MAX_PEERS_WITHOUT_IDLING: usize = 4;
+/// A peer that has had no control message for this many ticks is idle.
+const IDLE_DELAY_TICKS: u64 = 10;
 
 /// A connected peer from which a frame has arrived.
 pub(crate) struct Peer {
@@ -33,6 +35,8 @@ struct Outbox {
     last_control_tick: u64,
     /// What the last frame has announced.
     is_idle: bool,
+    /// Whether the next frame asks for an answer.
+    is_probing: bool,
 }
 
 pub(crate) struct Peers {
@@ -85,7 +89,7 @@ impl Peers {
         peer.is_live |= has_revived;
         let is_live = peer.is_live;
         self.has_liveness_changed |= has_revived;
-        if has_revived || was_silent {
+        if has_revived || was_silent || header.is_probe {
             self.send_empty_frame(node);
         }
         is_live.then_some(disk)
@@ -133,17 +137,24 @@ impl Peers {
             }
         }
         self.has_liveness_changed |= !expired.is_empty();
-        let nodes = match tick.is_multiple_of(IDLE_INTERVAL_TICKS) {
-            true => self.recovery.get_transport().list_connected_peers(),
-            false => self
-                .outboxes
-                .iter()
-                .filter(|(_, outbox)| !outbox.is_idle || !outbox.control.is_empty())
-                .map(|(&node, _)| node)
-                .collect(),
-        };
+        // Idle peers take turns, so that a large cluster causes no burst of frames.
+        let is_due = |node: NodeId| tick % IDLE_INTERVAL_TICKS == node % IDLE_INTERVAL_TICKS;
+        let outboxes = self.outboxes.iter();
+        let nodes: Vec<NodeId> = outboxes
+            .filter(|&(&node, outbox)| !outbox.is_idle || !outbox.control.is_empty() || is_due(node))
+            .map(|(&node, _)| node)
+            .collect();
         nodes.into_iter().for_each(|node| self.send_empty_frame(node));
         expired
+    }
+
+    /// Asks `node` for a frame if it is idle, so that it times out as soon as a peer that shares a group would.
+    pub fn probe_node(&mut self, node: NodeId) {
+        let peer = self.peers.get_mut(&node).filter(|peer| peer.is_live);
+        if peer.is_some_and(|peer| peer.detector.expect_frame(self.tick)) {
+            self.outboxes.entry(node).or_default().is_probing = true;
+            self.send_empty_frame(node);
+        }
     }
 
     /// Makes the next flush send a control frame to `node`, even one without messages.
@@ -200,15 +211,16 @@ impl Peers {
     fn send_frame(&mut self, node: NodeId, lane: Lane) {
         let Some(outbox) = self.outboxes.get_mut(&node) else { return };
         let is_idle =
-            self.peers.len() > MAX_PEERS_WITHOUT_IDLING && self.tick >= outbox.last_control_tick + IDLE_INTERVAL_TICKS;
+            self.peers.len() > MAX_PEERS_WITHOUT_IDLING && self.tick >= outbox.last_control_tick + IDLE_DELAY_TICKS;
         outbox.is_idle = is_idle;
         outbox.is_pending[get_lane_index(lane)] = false;
-        let frame = outbox.get_frame(lane);
+        let frame = if lane == Lane::Control { &mut outbox.control } else { &mut outbox.replication };
         if !frame.is_empty()
             && let Some(watermark) = self.recovery.create_watermark(node)
         {
             let hears_nothing = self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
-            FrameHeader { watermark, health: self.own_health, is_idle, hears_nothing }.encode_into(frame);
+            let is_probe = std::mem::take(&mut outbox.is_probing);
+            FrameHeader { watermark, health: self.own_health, is_idle, hears_nothing, is_probe }.encode_into(frame);
             // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
             if self.recovery.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
                 self.frame_counter.increment(1);

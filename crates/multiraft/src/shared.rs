@@ -1,10 +1,12 @@
 //! The state that the driver shares with handles, appliers and snapshot transfers.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use raftsearch_model::NodeId;
 use raftsearch_runtime::{HashMap, HashSet, Runtime};
 use tokio::sync::mpsc;
@@ -57,6 +59,8 @@ impl Shared {
 pub(crate) struct Registry {
     pub replicas: ArcSwap<HashMap<GroupId, Arc<ReplicaHandle>>>,
     pub live_peers: ArcSwap<HashSet<NodeId>>,
+    /// The nodes that the next tick probes.
+    pub probed_nodes: Mutex<BTreeSet<NodeId>>,
     /// When the driver last ticked, in nanoseconds of the monotonic clock.
     pub tick_time_ns: AtomicU64,
     /// Until when the peers may still be reconnecting after a stall of this process.

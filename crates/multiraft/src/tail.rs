@@ -16,7 +16,7 @@ pub(crate) type ProposalSender = oneshot::Sender<Result<Applied, ProposeError>>;
 pub(crate) struct Tail {
     /// The entry before the first one of `entries`.
     pub applied: Position,
-    /// The entries through this index are committed and durable, so they may be applied.
+    /// The entries through this index are committed, so they may be applied.
     pub commit_index: LogIndex,
     entries: VecDeque<LogEntry>,
     bytes: u64,

@@ -14,7 +14,8 @@ pub struct Tuning {
     pub campaign_interval: Duration,
     /// The time without a majority's acknowledgements after which a leader steps down.
     pub quorum_timeout: Duration,
-    /// The duration of one WAL append above which the disk counts as slow, and the node gives up its leaderships.
+    /// The time spent waiting for late WAL appends after which the disk counts as slow, and the node gives up its
+    /// leaderships.
     pub slow_disk_timeout: Duration,
     /// The time that a slow disk must be fast again before its node receives leaderships.
     pub slow_disk_penalty: Duration,
@@ -25,7 +26,7 @@ pub struct Tuning {
     /// The size of one WAL segment file.
     pub wal_segment_bytes: u32,
     /// A group is checkpointed once this many WAL bytes follow its oldest entry that no checkpoint covers. This bounds
-    /// the work of a restart.
+    /// the work of a restart. A node that writes slowly checkpoints sooner, after a sixteenth of it at the earliest.
     pub checkpoint_wal_bytes: u64,
     /// The WAL bytes that are kept so that a returning follower needs no snapshot.
     pub retained_wal_bytes: u64,

@@ -40,6 +40,8 @@ pub(crate) struct FrameHeader {
     pub is_idle: bool,
     /// Whether the sender has lately received no frame from the recipient.
     pub hears_nothing: bool,
+    /// Whether the recipient must answer with a frame at once, even if it is idle.
+    pub is_probe: bool,
 }
 
 impl FrameHeader {
@@ -50,7 +52,8 @@ impl FrameHeader {
         frame[WATERMARK_BYTES + 1] = u8::from(self.health.declines_leadership)
             | u8::from(self.health.is_disk_full) << 1
             | u8::from(self.is_idle) << 2
-            | u8::from(self.hears_nothing) << 3;
+            | u8::from(self.hears_nothing) << 3
+            | u8::from(self.is_probe) << 4;
     }
 
     /// Returns the header and the encoded envelopes.
@@ -59,7 +62,8 @@ impl FrameHeader {
         let (&[version, status], envelopes) = rest.split_first_chunk().context("the frame has no version")?;
         ensure!(version == WIRE_VERSION, "the frame has version {version}, expected {WIRE_VERSION}");
         let health = NodeHealth { declines_leadership: status & 1 != 0, is_disk_full: status & 2 != 0 };
-        Ok((Self { watermark, health, is_idle: status & 4 != 0, hears_nothing: status & 8 != 0 }, envelopes))
+        let [is_idle, hears_nothing, is_probe] = [4, 8, 16].map(|bit| status & bit != 0);
+        Ok((Self { watermark, health, is_idle, hears_nothing, is_probe }, envelopes))
     }
 }
 

@@ -22,7 +22,7 @@ mod service;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, Startup};
+use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, RecoveryConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
@@ -58,15 +58,16 @@ struct Lifecycle {
 impl Node {
     /// Locks the data directory and listens for peers. It returns before the cluster has formed.
     pub async fn start(runtime: Runtime, config: NodeConfig) -> anyhow::Result<Self> {
-        let multiraft_config = MultiRaftConfig {
+        let recovery = RecoveryConfig {
             node_id: config.id,
             data_directory: config.data_directory.clone(),
             listen_address: config.peer_address.clone(),
             advertise_address: config.advertise_address.clone(),
             initial_cluster: config.initial_cluster.clone(),
             join_addresses: config.join.clone(),
-            tuning: config.tuning.raft.clone(),
+            ..RecoveryConfig::default()
         };
+        let multiraft_config = MultiRaftConfig { recovery, tuning: config.tuning.raft.clone() };
         let startup = Startup::open(runtime.clone(), multiraft_config).await?;
         let lifecycle = Arc::new(Lifecycle {
             runtime: runtime.clone(),

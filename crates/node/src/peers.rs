@@ -54,6 +54,10 @@ impl Cluster for Peers {
         self.0.multiraft.is_node_alive(node)
     }
 
+    fn probe_node(&self, node: NodeId) {
+        self.0.multiraft.probe_node(node);
+    }
+
     fn is_resuming(&self) -> bool {
         self.0.multiraft.is_resuming()
     }

@@ -22,7 +22,7 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Returns after how many idle ticks a lane sends a ping, and after how many silent ticks it is closed. The control
 /// lane detects a partition for all lanes. The others allow for a large frame on a slow network.
 fn get_idle_ticks(lane: Lane) -> (u32, u32) {
-    if lane == Lane::Control { (3, 10) } else { (20, 120) }
+    if lane == Lane::Control { (7, 13) } else { (60, 180) }
 }
 
 /// A node that this one keeps connections to.

@@ -85,8 +85,10 @@ pub(crate) enum Command {
     },
     /// `None` if the fetch failed.
     FinishFetch(Box<Fetch>, Option<Snapshot>),
-    /// The sender is dropped once the driver has stopped.
+    /// Answers once every record that was written so far is durable.
+    SyncLog(oneshot::Sender<()>),
     /// Checkpoints and compacts everything below a WAL position, and ends the leases on older checkpoints.
     PurgeBelow(u64, oneshot::Sender<()>),
+    /// The sender is dropped once the driver has stopped.
     Shutdown(oneshot::Sender<()>),
 }

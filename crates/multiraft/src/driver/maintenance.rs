@@ -3,11 +3,12 @@
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
-use raftsearch_runtime::Instant;
 use raftsearch_wal::Sequence;
-use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::Driver;
+use super::disk_monitor::DiskMonitor;
+use crate::Tuning;
 use crate::group::{Group, Horizons, QUIESCENCE_DELAY_TICKS};
 use crate::log_writer::BatchNumber;
 use crate::wire::NodeHealth;
@@ -18,14 +19,19 @@ const TRANSFERS_PER_TICK: usize = 16;
 const MAINTENANCE_TICKS: u64 = 2;
 /// The interval while nothing is written to the WAL.
 const IDLE_MAINTENANCE_TICKS: u64 = 20;
+/// A group is checkpointed once as many WAL bytes follow its oldest uncovered entry as the node writes in this time at
+/// its present rate. After a bulk load, a restart or a new replica then opens files instead of building them again.
+const CHECKPOINT_INTERVAL_SECONDS: u64 = 120;
+/// That is never fewer bytes than [`Tuning::checkpoint_wal_bytes`] divided by this.
+const MIN_CHECKPOINT_DIVISOR: u64 = 16;
 
 pub(super) struct Maintenance {
     pub is_requested: bool,
     tick_delay: metrics::Histogram,
     /// No record below this WAL position may be kept.
     pub purge_position: u64,
-    /// The node declines leaderships until then.
-    slow_disk_until: Instant,
+    pub sync_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
+    disk: DiskMonitor,
     /// The writer's byte count after the last pass that was allowed to write records again.
     rewrite_bytes: Option<u64>,
     /// The WAL can be released below the sequence once the batch is durable.
@@ -49,7 +55,7 @@ struct Gauges {
 }
 
 impl Maintenance {
-    pub fn new() -> Self {
+    pub fn new(tuning: &Tuning) -> Self {
         let gauges = Gauges {
             replicas: metrics::gauge!("raftsearch_raft_replicas"),
             leaders: metrics::gauge!("raftsearch_raft_leaders"),
@@ -63,7 +69,8 @@ impl Maintenance {
             is_requested: false,
             tick_delay: metrics::histogram!("raftsearch_raft_tick_delay_seconds"),
             purge_position: 0,
-            slow_disk_until: Instant::default(),
+            sync_waiters: Vec::new(),
+            disk: DiskMonitor::new(tuning),
             rewrite_bytes: None,
             pending_release: None,
             cache_bytes: 0,
@@ -80,12 +87,23 @@ impl Driver {
         self.context.tick += 1;
         self.context.transfer_budget = TRANSFERS_PER_TICK;
         self.update_own_health();
+        let probed_nodes = std::mem::take(&mut *self.registry.probed_nodes.lock());
+        probed_nodes.into_iter().for_each(|node| self.context.peers.probe_node(node));
         for node in self.context.peers.advance_tick(self.context.tick) {
             tracing::info!(node, "a peer has timed out");
             self.maintenance.peer_timeouts.increment(1);
             self.update_all_groups(|group, _| group.handle_node_timeout(node));
         }
         self.update_all_groups(Group::tick);
+        let writer = &self.context.writer;
+        let durable_waiters = self.maintenance.sync_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
+        durable_waiters.for_each(|(_, sender)| _ = sender.send(()));
+        if self.maintenance.disk.is_slow()
+            && writer.get_pending_bytes() == 0
+            && let Some(group) = self.groups.values_mut().next()
+        {
+            group.write_probe_record(&mut self.context);
+        }
         let read_count = self.context.shared.read_count.load(Relaxed);
         self.pacing.update_rates(self.context.now, self.context.writer.get_entry_count(), read_count);
         let last_batch = self.context.writer.get_last_batch();
@@ -117,16 +135,10 @@ impl Driver {
 
     fn update_own_health(&mut self) {
         let (context, maintenance) = (&mut self.context, &mut self.maintenance);
-        let tuning = &context.shared.tuning;
         let is_disk_full = context.writer.get_log().is_disk_full();
-        // Ticks measure the append, so that a pause of the whole process does not count as a slow disk.
-        if context.writer.count_tick() > tuning.count_ticks(tuning.slow_disk_timeout) && !is_disk_full {
-            if context.now >= maintenance.slow_disk_until {
-                tracing::warn!("a WAL append has taken over {:?}: giving up leaderships", tuning.slow_disk_timeout);
-            }
-            maintenance.slow_disk_until = context.now + tuning.slow_disk_penalty;
-        }
-        let declines_leadership = is_disk_full || context.now < maintenance.slow_disk_until || self.shutdown.is_some();
+        let append_ticks = context.writer.count_tick();
+        maintenance.disk.record_tick(if is_disk_full { 0 } else { append_ticks }, context.writer.get_written_bytes());
+        let declines_leadership = is_disk_full || maintenance.disk.is_slow() || self.shutdown.is_some();
         let health = NodeHealth { declines_leadership, is_disk_full };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;
@@ -143,7 +155,7 @@ impl Driver {
         gauges.leaderless_replicas.set(count_groups(|group| group.handle.get_leader().is_none()));
         gauges.halted_replicas.set(count_groups(|group| group.handle.is_halted()));
         gauges.unapplied_bytes.set(self.context.shared.unapplied_bytes.load(Relaxed) as f64);
-        gauges.is_disk_slow.set(u8::from(self.context.now < self.maintenance.slow_disk_until));
+        gauges.is_disk_slow.set(u8::from(self.maintenance.disk.is_slow()));
     }
 
     fn compute_horizons(&self) -> Horizons {
@@ -153,10 +165,12 @@ impl Driver {
         let is_disk_full = self.context.peers.own_health.is_disk_full;
         let limit_bytes = if is_disk_full { tuning.retained_wal_bytes } else { tuning.max_wal_bytes };
         let running_checkpoint_count = self.groups.values().filter(|group| group.is_checkpoint_running()).count();
+        let checkpoint_bytes = (self.maintenance.disk.get_bytes_per_second() * CHECKPOINT_INTERVAL_SECONDS)
+            .clamp(tuning.checkpoint_wal_bytes / MIN_CHECKPOINT_DIVISOR, tuning.checkpoint_wal_bytes);
         let purge_position = self.maintenance.purge_position;
         let is_purging = end_position.saturating_sub(writer.get_log().get_byte_count()) < purge_position;
         Horizons {
-            checkpoint_position: end_position.saturating_sub(tuning.checkpoint_wal_bytes).max(purge_position),
+            checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(purge_position),
             retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
             is_purging,
             limit_position: end_position.saturating_sub(limit_bytes),

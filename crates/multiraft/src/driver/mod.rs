@@ -1,6 +1,7 @@
 //! The task that owns all groups of a node.
 
 mod command;
+mod disk_monitor;
 mod fetches;
 mod forced_recovery;
 mod lifecycle;
@@ -87,7 +88,7 @@ impl Driver {
             directory_users: HashMap::default(),
             fetches: Fetches::new(&shared, recovery.get_transport().clone()),
             forced_recoveries: BTreeMap::new(),
-            maintenance: Maintenance::new(),
+            maintenance: Maintenance::new(tuning),
             pacing: Pacing::new(tuning.max_batch_interval),
             next_tick_time: now,
             shutdown: None,
@@ -242,6 +243,9 @@ impl Driver {
                 }
             }
             Command::FinishFetch(fetch, snapshot) => self.finish_fetch(*fetch, snapshot),
+            Command::SyncLog(sender) => {
+                self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender))
+            }
             Command::PurgeBelow(position, sender) => {
                 self.maintenance.purge_position = self.maintenance.purge_position.max(position);
                 self.groups.values_mut().for_each(|group| group.end_superseded_leases());

@@ -152,9 +152,10 @@ impl Group {
         lease.checkpoint.get_files().iter().any(|name| name == file)
     }
 
-    /// Evicts the entries that were applied one tick ago, unless a replicating follower still needs them.
+    /// Evicts the entries that were applied and durable one tick ago, unless a replicating follower still needs them.
     pub fn evict_entries(&mut self, horizons: &Horizons) {
-        let mut index = std::mem::replace(&mut self.evictable_index, self.handle.get_applied_index());
+        let durable_index = self.handle.get_applied_index().min(self.raft.raft_log.applied);
+        let mut index = std::mem::replace(&mut self.evictable_index, durable_index);
         if index < self.raft.store().get_first_cached_index() || self.handle.is_damaged() {
             return;
         }
@@ -221,7 +222,8 @@ impl Group {
             index = index.max(log.find_last_index_below(horizons.limit_position));
         }
         index = index.max(self.checkpoints.unreadable_index).min(self.checkpoints.newest.index);
-        self.raft.mut_store().compact_through(index);
+        let durable_index = self.raft.raft_log.applied;
+        self.raft.mut_store().compact_through(index.min(durable_index));
     }
 
     /// Writes again what no checkpoint can replace: the replica record, and entries that stay unapplied.

@@ -47,6 +47,11 @@ impl Election {
             suspect: INVALID_ID,
         }
     }
+
+    /// Returns whether the replica has run a pre-vote since it last knew a leader, which a transfer skips.
+    pub fn has_campaigned(&self) -> bool {
+        self.attempt_count > 0
+    }
 }
 
 impl Group {

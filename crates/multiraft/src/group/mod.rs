@@ -83,6 +83,7 @@ pub(crate) struct GroupMetrics {
     proposals: metrics::Counter,
     refused_proposals: metrics::Counter,
     elections_won: metrics::Counter,
+    failovers: metrics::Counter,
     leader_timeouts: metrics::Counter,
     transfers: metrics::Counter,
     checkpoints: metrics::Counter,
@@ -94,6 +95,7 @@ impl GroupMetrics {
             proposals: metrics::counter!("raftsearch_raft_proposals_total"),
             refused_proposals: metrics::counter!("raftsearch_raft_refused_proposals_total"),
             elections_won: metrics::counter!("raftsearch_raft_elections_won_total"),
+            failovers: metrics::counter!("raftsearch_raft_failovers_total"),
             leader_timeouts: metrics::counter!("raftsearch_raft_leader_timeouts_total"),
             transfers: metrics::counter!("raftsearch_raft_leadership_transfers_total"),
             checkpoints: metrics::counter!("raftsearch_raft_checkpoints_total"),
@@ -108,8 +110,8 @@ pub(crate) struct Group {
     pub is_queued: bool,
     /// The tick in which the group was last processed.
     active_tick: u64,
-    /// Its applied index is the last entry that was handed to the applier, so a slow state machine delays neither
-    /// configuration changes nor elections.
+    /// Its applied index is the last durable entry that was handed to the applier, so a slow state machine delays
+    /// neither configuration changes nor elections.
     raft: Raft<ReplicaLog>,
     configuration: Arc<Configuration>,
     /// The newest target that was set on this node.
@@ -125,6 +127,8 @@ pub(crate) struct Group {
     reads: Vec<ReadSender>,
     /// The tick at which proposals of a past leadership get the outcome `Unknown`.
     abandon_tick: Option<u64>,
+    /// The last entry that was handed to the applier, which need not be durable on this node.
+    dispatched_index: LogIndex,
     /// The applied index at the previous tick.
     evictable_index: LogIndex,
     /// Whether the evicted entries were requested from the WAL after the replica was damaged.
@@ -169,6 +173,7 @@ impl Group {
             proposals: Vec::new(),
             reads: Vec::new(),
             abandon_tick: None,
+            dispatched_index: checkpoint.index,
             evictable_index: 0,
             has_reloaded_entries: false,
         };
@@ -194,6 +199,7 @@ impl Group {
     pub fn process(&mut self, context: &mut Context) {
         self.active_tick = context.tick;
         self.acknowledge_durable_entries();
+        self.publish_durable_vote(context);
         self.observe_role(context);
         self.append_proposals(context);
         self.write_changes(context);
@@ -246,6 +252,7 @@ impl Group {
         if is_leader && self.leadership.is_none() {
             tracing::debug!(group = %self.id, term, "became the leader");
             context.metrics.elections_won.increment(1);
+            context.metrics.failovers.increment(u64::from(term > 1 && self.election.has_campaigned()));
             let first = Position { index: self.raft.raft_log.last_index(), term };
             self.leadership = Some(Leadership::new(first, &self.configuration, self.raft.id, context.tick));
         }
@@ -258,7 +265,7 @@ impl Group {
             let log = &self.raft.raft_log;
             let (first_index, last_index) = (log.applied + 1, log.committed.min(log.persisted));
             if first_index > last_index {
-                return;
+                break;
             }
             let entries = log.store.iter_cached(first_index).take_while(|&(index, _)| index <= last_index);
             let changes: Vec<_> =
@@ -269,9 +276,27 @@ impl Group {
                 }
             }
             self.raft.commit_apply(last_index);
-            self.handle.update_tail(|tail| tail.commit_index = last_index);
+        }
+        let index = self.find_last_applicable_index(context);
+        if index > self.dispatched_index {
+            self.dispatched_index = index;
+            self.handle.update_tail(|tail| tail.commit_index = index);
             self.handle.work.notify_one();
         }
+    }
+
+    /// A committed command is durable on a majority, so it need not wait for this node's disk. A configuration does
+    /// wait, and so does every entry once the disk is far behind, which fills the tail and so stops further appends.
+    fn find_last_applicable_index(&self, context: &Context) -> LogIndex {
+        let log = &self.raft.raft_log;
+        if context.writer.get_pending_bytes() > context.shared.tuning.max_group_unapplied_bytes {
+            return log.applied;
+        }
+        let index = self.dispatched_index.max(log.applied);
+        let last_index = log.committed.min(log.unstable.offset - 1);
+        let entries = log.store.iter_cached(index + 1);
+        let commands = entries.take_while(|&(index, entry)| index <= last_index && !entry.is_configuration);
+        commands.last().map_or(index, |(index, _)| index)
     }
 
     /// Copies the leader, the commit index and the quorum contact to the handle.

@@ -23,6 +23,8 @@ pub(super) struct Durability {
     pub record_location: Option<RecordLocation>,
     /// The last entry that became durable and that `raft-rs` has not been told of.
     durable_entry: Option<Position>,
+    /// Whether the handle has the term and the vote of `written`.
+    is_vote_published: bool,
     /// The commit index at the previous tick.
     idle_commit_index: u64,
 }
@@ -37,6 +39,7 @@ impl Durability {
             record_batch: 0,
             record_location: None,
             durable_entry: None,
+            is_vote_published: false,
             idle_commit_index: 0,
         }
     }
@@ -93,6 +96,7 @@ impl Group {
         self.durability.written = state;
         if (state.term, state.vote) != (previous.term, previous.vote) {
             (self.durability.vote_batch, self.durability.entry_batch) = (batch, batch);
+            self.durability.is_vote_published = false;
         }
     }
 
@@ -159,6 +163,20 @@ impl Group {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn publish_durable_vote(&mut self, context: &Context) {
+        let Durability { written, vote_batch, is_vote_published, .. } = &mut self.durability;
+        if !*is_vote_published && context.writer.is_durable(*vote_batch) {
+            *is_vote_published = true;
+            *self.handle.durable_vote.lock() = (written.term, written.vote);
+        }
+    }
+
+    /// Writes a record that changes nothing, so that an idle node measures its disk.
+    pub fn write_probe_record(&mut self, context: &mut Context) {
+        self.write_changes(context);
+        self.write_hard_state(context);
     }
 
     pub(super) fn acknowledge_durable_entries(&mut self) {

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use raftsearch_multiraft::{GroupId, Tuning};
 use raftsearch_runtime::Pool;
 
-use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
+use crate::harness::{Cluster, GROUP, TIMEOUT, milliseconds, run_cluster, run_group};
 
 fn list_groups(count: u64) -> impl Iterator<Item = GroupId> {
     (1..=count).map(GroupId)
@@ -185,6 +185,49 @@ fn a_slow_disk_loses_its_leadership_until_it_is_fast_again() {
         cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
         let _ = first_write.await;
         cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn a_disk_with_steadily_late_appends_delays_no_write_and_gets_no_leadership_while_idle() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(1).set_pool_latency(Pool::Log, milliseconds(300)..=milliseconds(300));
+        for round in 0..100 {
+            let start = cluster.simulation.get_elapsed();
+            let index = cluster.write_through(&[1, 2, 3], GROUP, 8).await;
+            // A new leader sends node 1 no entries until it has acknowledged the first.
+            if round >= 80 {
+                cluster
+                    .wait_until("node 1 applies", || cluster.get_replica(1, GROUP).get_applied_index() >= index)
+                    .await;
+            }
+            assert!(cluster.simulation.get_elapsed() - start < milliseconds(100));
+            cluster.sleep(40).await;
+        }
+        assert!(!cluster.simulation.wait_until(TIMEOUT, || cluster.list_leaders(GROUP) == [1]).await);
+        cluster.get_host(1).set_pool_latency(Pool::Log, milliseconds(1)..=milliseconds(1));
+        cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
+    });
+}
+
+#[test]
+fn a_probed_peer_that_shares_no_group_times_out_only_if_it_is_silent() {
+    run_cluster(1, 7, Tuning::default(), async |cluster| {
+        cluster.sleep(3000).await;
+        let node = cluster.find_node(1).unwrap();
+        let probe_for = async |duration_ms: u64| {
+            for _ in 0..duration_ms / 20 {
+                node.probe_node(2);
+                cluster.sleep(20).await;
+            }
+            node.is_node_alive(2)
+        };
+        for _ in 0..10 {
+            assert!(probe_for(300).await);
+        }
+        cluster.sleep(700).await;
+        cluster.get_host(2).pause();
+        assert!(!probe_for(460).await);
     });
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftsearch_multiraft::{DiskId, GroupId, MultiRaft, MultiRaftConfig, ProposeError, ReplicaHandle, Target, Tuning};
+use raftsearch_multiraft::{
+    DiskId, GroupId, MultiRaft, MultiRaftConfig, ProposeError, RecoveryConfig, ReplicaHandle, Target, Tuning,
+};
 use raftsearch_simulation::{Host, Simulation, initialize_logging};
 
 use crate::list_machine::{Commands, ListFactory, ListReader};
@@ -81,14 +83,14 @@ impl Cluster {
     pub fn start(&self, node: u64) {
         self.nodes.lock().remove(&node);
         let runtime = self.get_host(node).start();
-        let config = MultiRaftConfig {
+        let recovery = RecoveryConfig {
             node_id: node,
             data_directory: "/data".into(),
             listen_address: format!("n{node}:7801"),
             initial_cluster: self.list_nodes().map(|node| (node, format!("n{node}:7801"))).collect(),
-            tuning: self.tuning.clone(),
-            ..MultiRaftConfig::default()
+            ..RecoveryConfig::default()
         };
+        let config = MultiRaftConfig { recovery, tuning: self.tuning.clone() };
         let (nodes, plans) = (self.nodes.clone(), self.plans.clone());
         runtime.clone().spawn(async move {
             let factory = Arc::new(ListFactory { runtime: runtime.clone() });

@@ -1,8 +1,9 @@
 //! The removal of applied entries from the WAL's files.
 
 use raftsearch_multiraft::{GroupId, Tuning};
+use raftsearch_runtime::Pool;
 
-use crate::harness::{Cluster, GROUP, run_group};
+use crate::harness::{Cluster, GROUP, milliseconds, run_group};
 
 const SECRET: &[u8] = b"text that must be purged";
 
@@ -55,4 +56,19 @@ fn a_purge_leaves_no_applied_entry_in_any_wal_file_and_loses_nothing() {
             assert_eq!(cluster.get_commands(3, GROUP).iter().filter(|(_, data)| data.starts_with(SECRET)).count(), 300);
         });
     }
+}
+
+#[test]
+fn a_purge_covers_entries_that_were_applied_before_they_were_durable() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(2).set_pool_latency(Pool::Log, milliseconds(90)..=milliseconds(90));
+        cluster.write_many(GROUP, 1).await;
+        let index = cluster.get_replica(1, GROUP).propose(SECRET.into()).await.unwrap().index;
+        cluster.wait_until("node 2 applies", || cluster.get_replica(2, GROUP).get_applied_index() >= index).await;
+        assert!(!is_secret_in_wal(cluster, 2));
+        let multi_raft = cluster.find_node(2).unwrap();
+        cluster.get_host(2).run(async move { multi_raft.purge_log().await }).await.unwrap().unwrap();
+        cluster.sleep(500).await;
+        assert!(!is_secret_in_wal(cluster, 2));
+    });
 }

@@ -45,6 +45,15 @@ fn idle_groups_and_dead_followers_do_not_pin_the_wal() {
     });
 }
 
+#[test]
+fn a_burst_of_writes_is_checkpointed_once_it_is_over() {
+    run_group(Tuning { checkpoint_wal_bytes: 1 << 20, ..Tuning::default() }, async |cluster| {
+        cluster.write_many(GROUP, 1500).await;
+        assert_eq!(cluster.list_files(1, "groups/1"), []);
+        cluster.wait_until("a checkpoint exists", || !cluster.list_files(1, "groups/1").is_empty()).await;
+    });
+}
+
 /// <https://github.com/typesense/typesense/issues/2859>
 #[test]
 fn one_slow_snapshot_suffices_while_the_log_grows() {
