@@ -94,6 +94,7 @@ impl Cluster {
         let supervise = async {
             loop {
                 self.simulation.sleep(POLL_INTERVAL).await;
+                self.check_votes();
                 self.restart_stopped_processes();
             }
         };

@@ -26,6 +26,7 @@ mod inspection;
 mod member;
 mod run;
 mod scenario;
+mod votes;
 mod workload;
 
 use std::ops::RangeInclusive;

@@ -10,6 +10,8 @@ use raftsearch_node::{Node, NodeConfig, StopReason};
 use raftsearch_runtime::Runtime;
 use raftsearch_simulation::{Exit, Host};
 
+use crate::votes::Votes;
+
 /// The reason with which the process of a drained node stops.
 pub(crate) const REMOVED_REASON: &str = "the node has left the cluster";
 /// The start of the reason with which a process stops if [`Node::start`] fails.
@@ -78,6 +80,7 @@ pub struct Member {
     pub(crate) is_leaving: Cell<bool>,
     /// Whether the node is never started again.
     pub(crate) is_retired: Cell<bool>,
+    pub(crate) votes: RefCell<Votes>,
 }
 
 impl Member {
@@ -96,6 +99,7 @@ impl Member {
             has_served: Cell::default(),
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
+            votes: RefCell::default(),
         }
     }
 

@@ -144,6 +144,7 @@ impl FaultInjector<'_> {
         tracing::info!(node = member.id, is_block_level, "rolling a disk back");
         self.note_state_loss();
         member.host.kill();
+        member.votes.take();
         if is_block_level {
             member.host.get_disk().restore_image(&image);
         } else {
