@@ -12,11 +12,10 @@ from matplotlib.figure import Figure
 Json = dict[str, Any]
 
 DOTS_PER_INCH = 80
-NODE_METRICS = {
-    "raftsearch_wal_sync_seconds_count": "fsyncs/s",
-    "raftsearch_transport_sent_frames_total": "frames/s",
-    "raftsearch_raft_leaders": "leaders",
-}
+SYNC_METRIC = "raftsearch_wal_sync_seconds_count"
+FRAME_METRIC = "raftsearch_raft_frames_sent_total"
+LEADER_METRIC = "raftsearch_raft_leaders"
+NODE_METRICS = {SYNC_METRIC: "fsyncs/s", FRAME_METRIC: "Raft frames/s", LEADER_METRIC: "leaders"}
 """The metrics that a timeline shows for each node, if the report has them."""
 
 

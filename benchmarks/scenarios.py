@@ -8,15 +8,27 @@ import json
 import subprocess
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import mean, median
 
-from plot import NODE_METRICS, Json, get_last_phase, list_values, plot_timeline
+from plot import (
+    FRAME_METRIC,
+    LEADER_METRIC,
+    NODE_METRICS,
+    SYNC_METRIC,
+    Json,
+    get_last_phase,
+    list_seconds,
+    list_values,
+    plot_timeline,
+)
 
 LOAD_FRACTION = 0.7
 EVENT_SECOND = 5
+REPAIR_SECOND = 11
 OVERLOAD_END_SECOND = 15
+WRITES_PER_SEARCH = 6 / 25
 
 
 @dataclass(frozen=True)
@@ -34,6 +46,8 @@ class Scenario:
     seconds: int
     events: str
     targets: list[Target]
+    options: dict[str, object] = field(default_factory=dict)
+    """Further options of `raftsearch bench`."""
 
 
 def count_failures(phase: Json, kind: str) -> float:
@@ -61,6 +75,31 @@ def get_recovered_p99(phase: Json) -> float:
     return max(list_values(phase, "search", "succeeded", "p99_ms")[OVERLOAD_END_SECOND + 1 :])
 
 
+def list_node_values(phase: Json, metric: str) -> list[list[float]]:
+    """Returns, for each second, the values of the nodes that answered."""
+    return [[values.get(metric, 0) for values in second["nodes"].values()] for second in list_seconds(phase)]
+
+
+def limit_growth(metric: str, limit: float) -> Target:
+    """Compares the busiest node in the 3 seconds after the first event with the busiest one before it."""
+
+    def measure(phase: Json) -> float:
+        peaks = [max(values) for values in list_node_values(phase, metric)]
+        return max(peaks[EVENT_SECOND : EVENT_SECOND + 3]) / mean(peaks[:EVENT_SECOND])
+
+    return Target(f"{NODE_METRICS[metric]}, times the usual", limit, measure)
+
+
+def compute_leader_spread(phase: Json) -> float:
+    counts = list_node_values(phase, LEADER_METRIC)[-1]
+    return max(counts) - min(counts)
+
+
+def count_slow_node_leaders(phase: Json) -> float:
+    """Covers the time from 4 seconds after the disk becomes slow until it is fast again."""
+    return max(map(min, list_node_values(phase, LEADER_METRIC)[EVENT_SECOND + 3 : REPAIR_SECOND]))
+
+
 def limit_write_stall(limit_ms: float) -> Target:
     """Covers the 3 seconds around the first event."""
     window = slice(EVENT_SECOND - 1, EVENT_SECOND + 2)
@@ -85,13 +124,38 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
         Target("errors other than 429", 0, count_other_errors),
         Target("worst 1 s search p99 from 1 s afterward, ms", 25, get_recovered_p99),
     ]
+    no_failovers = Target("failovers", 0, lambda phase: phase["summary"]["failover_count"])
+    rebalanced = Target("final spread of the leader counts", 3, compute_leader_spread)
+    failover = [*invisible, limit_growth(SYNC_METRIC, 1.5), limit_growth(FRAME_METRIC, 1.5), rebalanced]
+    silent_failover = [*failover, limit_write_stall(500)]
+    slow_disk = [*silent_failover, Target("leaders on the slow disk", 0, count_slow_node_leaders)]
+    extra_writes = 9 * WRITES_PER_SEARCH * LOAD_FRACTION * capacity
+
+    def list_events(fault: str, repair: str, nodes: range = range(1, 2)) -> str:
+        steps = [f"{start}:{fault}:{node}" for node in nodes] + [f"{REPAIR_SECOND}:{repair}:{node}" for node in nodes]
+        return ",".join([*steps, f"{REPAIR_SECOND}:wait"])
+
+    zone_events = list_events("kill", "start", range(1, node_count + 1, 3))
     return {
-        "kill": Scenario(node_count, 25, f"{start}:kill:1,12:start:1,12:wait", [*invisible, limit_write_stall(100)]),
-        "pause": Scenario(node_count, 25, f"{start}:pause:1,12:resume:1,12:wait", [*invisible, limit_write_stall(500)]),
-        "replace": Scenario(node_count, 30, f"{start}:replace:1,{start}:wait", invisible),
-        "rolling-restart": Scenario(node_count, 30, restarts, invisible),
-        "drain": Scenario(node_count, 40, f"{start}:drain:{node_count}", invisible),
-        "join": Scenario(3, 60, f"{start}:join:6,59:wait", no_failures),
+        "kill": Scenario(node_count, 17, list_events("kill", "start"), [*failover, limit_write_stall(100)]),
+        "pause": Scenario(node_count, 17, list_events("pause", "resume"), silent_failover),
+        "partition": Scenario(node_count, 17, list_events("isolate", "heal"), silent_failover),
+        "starve": Scenario(node_count, 17, list_events("starve", "heal"), [*invisible, limit_write_stall(500)]),
+        "slow-disk": Scenario(node_count, 26, list_events("slow-disk", "heal"), slow_disk),
+        "zone": Scenario(node_count, 17, zone_events, [*invisible, rebalanced], {"zones": "a,b,c"}),
+        "replace": Scenario(node_count, 17, f"{start}:replace:1,{start}:wait", [*invisible, rebalanced]),
+        "dead": Scenario(
+            node_count, 25, f"{start}:kill:1,{start}:wait", invisible, {"node-argument": "--replacement-delay=3"}
+        ),
+        "rolling-restart": Scenario(node_count, 17, restarts, [*invisible, no_failovers, rebalanced]),
+        "drain": Scenario(node_count, 20, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
+        "join": Scenario(3, 35, f"{start}:join:6,34:wait", [*invisible, no_failovers]),
+        "write-burst": Scenario(
+            node_count,
+            20,
+            f"{start}:writes:{extra_writes},{end}:writes:0",
+            [Target("errors other than 429", 0, count_other_errors), limit_search_p99(100), no_failovers],
+        ),
         "overload": Scenario(
             node_count, 22, f"{start}:rate:{3 * capacity},{end}:rate:{LOAD_FRACTION * capacity}", overload_targets
         ),
@@ -103,7 +167,7 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
 def run_bench(command: list[str], report_path: Path, **options: object) -> tuple[Json, bool]:
     """Returns the report, and whether every answer was right."""
     report_path.unlink(missing_ok=True)
-    arguments = [text for name, value in options.items() for text in (f"--{name}", str(value))]
+    arguments = [f"--{name}={value}" for name, value in options.items()]
     process = subprocess.run([*command, *arguments, "--json", report_path], check=False)
     if not report_path.exists():
         sys.exit(f"`raftsearch bench` exited with status {process.returncode} and wrote no report")
@@ -134,9 +198,8 @@ def main() -> None:
     scenarios = create_scenarios(capacity, arguments.nodes, arguments.documents)
     for name in arguments.scenario or names:
         scenario, rate, path = scenarios[name], round(LOAD_FRACTION * capacity), directory / f"{name}.json"
-        report, is_right = run_bench(
-            command, path, nodes=scenario.node_count, rate=rate, duration=scenario.seconds, events=scenario.events
-        )
+        options = {"nodes": scenario.node_count, "rate": rate, "duration": scenario.seconds, "events": scenario.events}
+        report, is_right = run_bench(command, path, **options, **scenario.options)
         title = f"{name}: {scenario.node_count} nodes, {arguments.shards} shards, {rate:,} searches/s"
         plot_timeline(report, title, path.with_suffix(".png"))
         figures = [(target.name, target.measure(get_last_phase(report)), target.limit) for target in scenario.targets]

@@ -80,7 +80,7 @@ pub(crate) struct RunOptions {
     /// directory of a local cluster, otherwise in the temporary directory].
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
-    /// Record these metrics of every node in the timeline, besides CPU time and memory.
+    /// Record these metrics of every node in the timeline, besides CPU time, memory and elections.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     pub metrics: Vec<String>,
     #[command(flatten)]
@@ -205,8 +205,9 @@ pub(crate) struct TrafficOptions {
     #[arg(long, default_value = "25", value_parser = parse_positive)]
     pub p99_ms: f64,
     /// SECOND:ACTION[:VALUE], run in order during `mixed`. With a node id: kill, stop, start, restart, replace (with an
-    /// empty disk), pause, resume, drain. With a number: join (nodes), rate (searches/s), flood (searches/s of
-    /// the largest tenant), import (documents of a new tenant). Alone: wait (until every replica is ready).
+    /// empty disk), pause, resume, drain, isolate (from its peers), starve (of CPU time), slow-disk (needs strace), heal
+    /// (ends those three). With a number: join (nodes), rate (searches/s), flood (searches/s of the largest tenant),
+    /// writes (extra writes/s), import (documents of a new tenant). Alone: wait (until every replica is ready).
     #[arg(long, value_delimiter = ',', value_name = "EVENT")]
     pub events: Vec<Event>,
     /// Send traffic only to tenants with MIN to MAX documents, to measure their CPU time per search.

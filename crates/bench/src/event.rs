@@ -24,6 +24,7 @@ pub(crate) enum Action {
     Join(usize),
     Rate(f64),
     Flood(f64),
+    Writes(f64),
     Import(u64),
     Wait,
 }
@@ -38,6 +39,10 @@ pub(crate) enum NodeAction {
     Pause,
     Resume,
     Drain,
+    Isolate,
+    Starve,
+    SlowDisk,
+    Heal,
 }
 
 impl Action {
@@ -66,9 +71,14 @@ impl FromStr for Event {
             "pause" => on_node(NodeAction::Pause)?,
             "resume" => on_node(NodeAction::Resume)?,
             "drain" => on_node(NodeAction::Drain)?,
+            "isolate" => on_node(NodeAction::Isolate)?,
+            "starve" => on_node(NodeAction::Starve)?,
+            "slow-disk" => on_node(NodeAction::SlowDisk)?,
+            "heal" => on_node(NodeAction::Heal)?,
             "join" => Action::Join(parse_integer()? as usize),
             "rate" => Action::Rate(parse_quantity(value)?),
             "flood" => Action::Flood(parse_quantity(value)?),
+            "writes" => Action::Writes(parse_quantity(value)?),
             "import" => Action::Import(parse_integer()?),
             "wait" if value.is_empty() => Action::Wait,
             _ => return Err(format!("\"{label}\" is not an action; see --help")),

@@ -15,6 +15,7 @@ mod event;
 mod export;
 mod history;
 mod http;
+mod impairment;
 mod ledger;
 mod load;
 mod monitor;
@@ -32,6 +33,7 @@ use raftsearch_launcher::{ClusterConfig, LocalCluster, parse_cpu_list, raise_fil
 
 pub use arguments::Arguments;
 use arguments::{ClusterOptions, Command, RunOptions};
+use impairment::ImpairedCluster;
 use report::Report;
 
 /// The distance between a local node's HTTP port and its peer port when `--first-port` is given.
@@ -56,19 +58,25 @@ fn run_benchmark(mut options: RunOptions) -> Result<()> {
     }
     let temporary_directory = tempfile::Builder::new().prefix("raftsearch-bench-").tempdir()?;
     let data_directory = options.cluster.data_dir.as_deref().unwrap_or(temporary_directory.path());
-    let mut cluster = start_cluster(&options.cluster, data_directory)?;
+    let mut cluster =
+        ImpairedCluster::start(create_cluster(&options.cluster, data_directory)?, &options.traffic.events)?;
     options.history.get_or_insert(data_directory.join(format!("{}.history", options.collection.collection)));
-    options.cluster.urls = cluster.list_urls();
+    options.cluster.urls = cluster.nodes.list_urls();
     let report = phases::run_phases(options, Some(&mut cluster));
     let result = report.and_then(|report| publish_report(&report, json_path.as_deref()));
     // A crashed node explains other failures, so its error comes first.
-    cluster.check_processes().and_then(|()| cluster.stop_all()).and(result)
+    cluster
+        .nodes
+        .check_processes()
+        .and_then(|()| cluster.heal_all())
+        .and_then(|()| cluster.nodes.stop_all())
+        .and(result)
 }
 
-fn start_cluster(options: &ClusterOptions, data_directory: &Path) -> Result<LocalCluster> {
+fn create_cluster(options: &ClusterOptions, data_directory: &Path) -> Result<LocalCluster> {
     let binary = options.node_binary.clone().map_or_else(std::env::current_exe, Ok)?;
     eprintln!("Starting {} nodes in {}", options.nodes, data_directory.display());
-    LocalCluster::start(ClusterConfig {
+    LocalCluster::create(ClusterConfig {
         first_ports: options.first_port.map(|port| (port, port.saturating_add(PEER_PORT_OFFSET))),
         cpus: options.cpus.as_deref().map(parse_cpu_list).transpose()?,
         zones: options.zones.clone(),

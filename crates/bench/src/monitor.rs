@@ -9,7 +9,7 @@ use hyper::Method;
 
 use crate::driver::Driver;
 use crate::http::Request;
-use crate::report::{CPU_METRIC, MEMORY_METRIC, NodeMetrics};
+use crate::report::{NodeMetrics, STANDARD_METRICS};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(900);
 
@@ -49,14 +49,14 @@ fn is_counter(name: &str) -> bool {
     ["_total", "_count", "_sum"].iter().any(|suffix| name.ends_with(suffix))
 }
 
-/// Sums CPU time, memory and each of `names` over their label sets in the Prometheus `text`.
+/// Sums the standard metrics and each of `names` over their label sets in the Prometheus `text`.
 fn sum_metrics(text: &str, names: &[String]) -> BTreeMap<String, f64> {
     let mut sums = BTreeMap::new();
     for (series, value) in text.lines().filter_map(|line| line.rsplit_once(' ')) {
         let name = series.split('{').next().unwrap_or(series);
         if let Ok(value) = value.parse::<f64>()
             && value.is_finite()
-            && (name == CPU_METRIC || name == MEMORY_METRIC || names.iter().any(|selected| selected == name))
+            && (STANDARD_METRICS.contains(&name) || names.iter().any(|selected| selected == name))
         {
             *sums.entry(name.to_owned()).or_default() += value;
         }
@@ -67,6 +67,7 @@ fn sum_metrics(text: &str, names: &[String]) -> BTreeMap<String, f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::report::CPU_METRIC;
 
     #[test]
     fn selected_metrics_are_summed_over_labels() {

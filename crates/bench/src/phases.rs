@@ -6,12 +6,12 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use raftsearch_launcher::LocalCluster;
 use tokio::runtime::Handle;
 
 use crate::arguments::{Phase, RunOptions, TrafficOptions};
 use crate::driver::Driver;
 use crate::event::Event;
+use crate::impairment::ImpairedCluster;
 use crate::recorder::{PhaseLength, PhasePlan, Recorder};
 use crate::report::{PhaseReport, Report, Setup};
 use crate::scenario::Scenario;
@@ -21,7 +21,7 @@ const MAX_DEFAULT_THREADS: usize = 8;
 /// The part of `--samples` that a warm-up or a trial of `max-rate` takes.
 const TRIAL_SAMPLE_DIVISOR: u64 = 20;
 
-pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut LocalCluster>) -> Result<Report> {
+pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedCluster>) -> Result<Report> {
     let thread_count =
         options.traffic.threads.unwrap_or(thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS));
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
@@ -78,7 +78,7 @@ async fn prepare_collection(driver: &Driver) -> Result<()> {
 struct Runner<'a> {
     driver: &'a Arc<Driver>,
     runtime: &'a Handle,
-    cluster: Option<&'a mut LocalCluster>,
+    cluster: Option<&'a mut ImpairedCluster>,
     reports: Vec<PhaseReport>,
     max_rate: Option<f64>,
 }

@@ -19,6 +19,8 @@ use crate::report::{CPU_METRIC, EventRecord, PhaseReport, RequestKind, Second};
 
 /// A node that uses less than this fraction of a core has no background work.
 const IDLE_CORES: f64 = 0.2;
+/// A leader compacts a shard up to 2 s after its last write, so a shorter pause does not prove that the work is done.
+const IDLE_SECOND_COUNT: usize = 3;
 
 /// What a phase is going to do.
 pub(crate) struct PhasePlan {
@@ -119,12 +121,15 @@ impl Recorder {
         }
     }
 
-    /// Blocks until a whole second has passed in which every node was nearly idle, or for `timeout`.
+    /// Blocks until every node has been nearly idle for [`IDLE_SECOND_COUNT`] seconds, or for `timeout`.
     pub fn wait_until_nodes_idle(&self, timeout: Duration) {
         let is_idle = |second: &Second| {
             second.nodes.values().all(|metrics| metrics.get(CPU_METRIC).is_none_or(|&seconds| seconds < IDLE_CORES))
         };
-        while self.start.elapsed() < timeout && !self.phase.lock().timeline.last().is_some_and(is_idle) {
+        let is_settled = |timeline: &[Second]| {
+            timeline.last_chunk::<IDLE_SECOND_COUNT>().is_some_and(|seconds| seconds.iter().all(is_idle))
+        };
+        while self.start.elapsed() < timeout && !is_settled(&self.phase.lock().timeline) {
             std::thread::sleep(POLL_INTERVAL);
         }
     }

@@ -6,18 +6,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hyper::Method;
-use raftsearch_launcher::LocalCluster;
 use raftsearch_model::NodeId;
 use tokio::runtime::Handle;
 
 use crate::driver::Driver;
 use crate::event::{Action, Event, NodeAction};
 use crate::http::{Endpoint, Request};
+use crate::impairment::ImpairedCluster;
 use crate::recorder::Recorder;
 use crate::traffic::Rates;
 
-/// How long before a node stops, pauses or drains its clients move to other nodes. A request that a paused node has
-/// accepted would measure the client's timeout, not the cluster. A kill comes without warning.
+/// How long before a node stops, pauses, drains, is isolated or starves its clients move to other nodes. A request that
+/// such a node has accepted would measure the client's timeout, not the cluster. A kill comes without warning.
 const CLIENT_MOVE_TIME: Duration = Duration::from_millis(300);
 const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -26,7 +26,7 @@ pub(crate) struct Scenario<'a> {
     pub runtime: &'a Handle,
     pub recorder: &'a Arc<Recorder>,
     pub rates: &'a Rates,
-    pub cluster: Option<&'a mut LocalCluster>,
+    pub cluster: Option<&'a mut ImpairedCluster>,
 }
 
 impl Scenario<'_> {
@@ -36,9 +36,9 @@ impl Scenario<'_> {
     }
 
     fn run_event(&mut self, event: &Event) -> Result<()> {
-        use NodeAction::{Drain, Pause, Restart, Stop};
+        use NodeAction::{Drain, Isolate, Pause, Restart, Starve, Stop};
         let delay = event.time.saturating_sub(self.recorder.start.elapsed());
-        if let Action::Node(Stop | Restart | Pause | Drain, node) = event.action {
+        if let Action::Node(Stop | Restart | Pause | Drain | Isolate | Starve, node) = event.action {
             thread::sleep(delay.saturating_sub(CLIENT_MOVE_TIME));
             self.get_endpoint(node)?.set_excluded(true);
             thread::sleep(CLIENT_MOVE_TIME);
@@ -51,6 +51,7 @@ impl Scenario<'_> {
             Action::Join(count) => (0..count).try_for_each(|_| self.add_node())?,
             Action::Rate(rate) => self.rates.set_search_rate(rate),
             Action::Flood(rate) => self.rates.set_flood_rate(rate),
+            Action::Writes(rate) => self.rates.set_extra_write_rate(rate),
             Action::Import(count) => self.runtime.block_on(self.driver.import_documents(count, self.recorder))?,
             Action::Wait => self.runtime.block_on(self.driver.wait_until_replicated(true))?,
         }
@@ -68,15 +69,20 @@ impl Scenario<'_> {
     }
 
     fn add_node(&mut self) -> Result<()> {
-        let cluster = self.cluster.as_deref_mut().context("the cluster is not local")?;
+        let cluster = &mut self.cluster.as_deref_mut().context("the cluster is not local")?.nodes;
         let node = cluster.add_node()?;
         self.driver.endpoints.add(&cluster.get_url(node))
     }
 
     fn control_node(&mut self, action: NodeAction, node: NodeId) -> Result<()> {
         let endpoint = self.get_endpoint(node)?;
-        let cluster = self.cluster.as_deref_mut().context("the cluster is not local")?;
+        let impaired = self.cluster.as_deref_mut().context("the cluster is not local")?;
+        let cluster = &mut impaired.nodes;
         match action {
+            NodeAction::Isolate => return impaired.isolate_node(node),
+            NodeAction::Starve => return impaired.starve_node(node),
+            NodeAction::SlowDisk => return impaired.slow_down_disk(node),
+            NodeAction::Heal => impaired.heal_node(node)?,
             NodeAction::Kill => return cluster.kill_node(node),
             NodeAction::Stop => return cluster.stop_node(node),
             NodeAction::Pause => return cluster.pause_node(node),
@@ -95,6 +101,6 @@ impl Scenario<'_> {
             }
         }
         endpoint.set_excluded(false);
-        cluster.wait_until_ready(node)
+        impaired.nodes.wait_until_ready(node)
     }
 }

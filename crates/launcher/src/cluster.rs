@@ -106,7 +106,7 @@ impl LocalCluster {
     }
 
     /// Makes founder `id` dial founder `peer` at `address`, such as that of a proxy, from its next start on.
-    pub fn set_dial_address(&mut self, id: NodeId, peer: NodeId, address: SocketAddr) {
+    pub(crate) fn set_dial_address(&mut self, id: NodeId, peer: NodeId, address: SocketAddr) {
         self.get_node_mut(id).dial_addresses.insert(peer, address);
     }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::arguments::RunOptions;
 pub(crate) use checks::Checks;
 use latency::Latency;
-pub(crate) use phase::{CPU_METRIC, EventRecord, MEMORY_METRIC, NodeMetrics, PhaseReport, RequestKind, Second};
+pub(crate) use phase::{CPU_METRIC, EventRecord, NodeMetrics, PhaseReport, RequestKind, STANDARD_METRICS, Second};
 
 const FORMAT_VERSION: u32 = 1;
 

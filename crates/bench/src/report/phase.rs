@@ -8,7 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::{Latency, Merge};
 
 pub(crate) const CPU_METRIC: &str = "process_cpu_seconds_total";
-pub(crate) const MEMORY_METRIC: &str = "process_resident_memory_bytes";
+const MEMORY_METRIC: &str = "process_resident_memory_bytes";
+
+const ELECTION_METRIC: &str = "raftsearch_raft_elections_won_total";
+const FAILOVER_METRIC: &str = "raftsearch_raft_failovers_total";
+/// The metrics that every timeline has.
+pub(crate) const STANDARD_METRICS: [&str; 4] = [CPU_METRIC, MEMORY_METRIC, ELECTION_METRIC, FAILOVER_METRIC];
 
 /// For each node's address, the value of each metric.
 pub(crate) type NodeMetrics = BTreeMap<String, BTreeMap<String, f64>>;
@@ -70,6 +75,10 @@ pub(crate) struct Summary {
     pub server_cores: f64,
     /// The highest sum of the nodes' resident memory.
     pub server_memory_bytes: f64,
+    /// All changes of leader, including transfers.
+    pub election_count: f64,
+    /// The elections that followed the suspected failure of a leader.
+    pub failover_count: f64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -111,6 +120,8 @@ impl PhaseReport {
             }
             let sum_metric = |name| second.nodes.values().filter_map(|metrics| metrics.get(name)).sum::<f64>();
             cpu_seconds += sum_metric(CPU_METRIC);
+            summary.election_count += sum_metric(ELECTION_METRIC);
+            summary.failover_count += sum_metric(FAILOVER_METRIC);
             summary.server_memory_bytes = summary.server_memory_bytes.max(sum_metric(MEMORY_METRIC));
             loaded_count += second.loaded_count;
         }

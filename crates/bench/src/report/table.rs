@@ -83,6 +83,7 @@ impl PhaseReport {
             format!("{:.0}", self.summary.server_memory_bytes / f64::from(1 << 20)),
             format!("{:.2}", self.driver_cpu_seconds / self.duration_seconds),
             format!("{:.2}", self.send_delay.get_quantile_ms(0.99)),
+            format!("{:.0} ({:.0})", self.summary.election_count, self.summary.failover_count),
             format_counts(&self.retries),
         ]
     }
@@ -101,6 +102,7 @@ impl Report {
             "MiB",
             "Driver cores",
             "Send delay p99",
+            "Elections (failovers)",
             "Retried",
         ];
         write_table(formatter, &header, self.phases.iter().map(PhaseReport::format_cost_row).collect())?;

@@ -18,12 +18,12 @@ const MAX_STEP_SECONDS: f64 = 0.05;
 const FOLLOW_UPS_PER_WRITE: f64 = 0.5;
 const FLOODING_TENANT: u32 = 0;
 
-/// The searches per second of all instances: the workload's, and those of a flooding tenant.
-pub(crate) struct Rates(Mutex<(f64, f64)>);
+/// The requests per second of all instances: the workload's searches, those of a flooding tenant, and extra writes.
+pub(crate) struct Rates(Mutex<(f64, f64, f64)>);
 
 impl Rates {
     pub fn new(search_rate: f64) -> Self {
-        Self(Mutex::new((search_rate, 0.0)))
+        Self(Mutex::new((search_rate, 0.0, 0.0)))
     }
 
     pub fn set_search_rate(&self, rate: f64) {
@@ -32,6 +32,10 @@ impl Rates {
 
     pub fn set_flood_rate(&self, rate: f64) {
         self.0.lock().1 = rate;
+    }
+
+    pub fn set_extra_write_rate(&self, rate: f64) {
+        self.0.lock().2 = rate;
     }
 }
 
@@ -50,11 +54,12 @@ impl Driver {
         let (task_guard, mut all_tasks) = mpsc::channel::<()>(1);
         let mut elapsed = Duration::ZERO;
         while elapsed < duration {
-            let (search_rate, flood_rate) = *rates.0.lock();
+            let (search_rate, flood_rate, extra_write_rate) = *rates.0.lock();
             let flood_rate = if self.is_tenant_driven(FLOODING_TENANT) { flood_rate } else { 0.0 };
             let write_rate = search_rate * self.traffic_fraction * self.options.traffic.write_ratio;
             let search_rate = search_rate * self.traffic_fraction - write_rate * FOLLOW_UPS_PER_WRITE;
-            let total_rate = search_rate + write_rate + flood_rate;
+            let extra_write_rate = extra_write_rate * self.traffic_fraction;
+            let total_rate = search_rate + write_rate + extra_write_rate + flood_rate;
 
             let gap_seconds = random.draw_exponential() / total_rate;
             elapsed += Duration::from_secs_f64(gap_seconds.min(MAX_STEP_SECONDS));
@@ -64,6 +69,9 @@ impl Driver {
                 let arrival = match random.draw_fraction() * total_rate {
                     draw if draw < search_rate => Arrival::Search(self.take_search_index()),
                     draw if draw < search_rate + write_rate => Arrival::Write(self.take_write()),
+                    draw if draw < total_rate - flood_rate => {
+                        Arrival::Write(Write { has_follow_up: false, ..self.take_write() })
+                    }
                     _ => Arrival::Flood(random.draw_bits()),
                 };
                 let tenant = match &arrival {

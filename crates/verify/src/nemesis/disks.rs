@@ -4,12 +4,11 @@ use std::fs;
 
 use anyhow::Result;
 use hyper::Method;
-use raftsearch_launcher::NodeId;
+use raftsearch_launcher::{Condition, NodeId};
 use raftsearch_model::json::SuccessJson;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::proxy::Condition;
 use super::{Fault, Nemesis, Repair, files};
 use crate::generator::Generator;
 use crate::health::format_collection_path;

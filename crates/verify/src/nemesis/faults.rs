@@ -5,12 +5,11 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::ValueEnum;
 use hyper::Method;
-use raftsearch_launcher::NodeId;
+use raftsearch_launcher::{Condition, Direction, NodeId};
 use raftsearch_model::json::SuccessJson;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::proxy::{Condition, Direction};
 use super::{Nemesis, Repair};
 use crate::http::Request;
 

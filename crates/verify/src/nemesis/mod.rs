@@ -6,7 +6,6 @@
 mod disks;
 mod faults;
 mod files;
-mod proxy;
 
 use std::fmt::Debug;
 use std::fs::File;
@@ -18,7 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
-use raftsearch_launcher::{ClusterConfig, LocalCluster, NodeId};
+use raftsearch_launcher::{ClusterConfig, Direction, LocalCluster, Network, NodeId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde_json::Value;
@@ -29,7 +28,6 @@ use crate::generator::Generator;
 use crate::health::Cluster;
 pub use faults::Fault;
 pub use files::remove_subdirectories;
-use proxy::{Direction, Network};
 
 const PEER_PORT_OFFSET: u16 = 100;
 /// The probability that an episode begins with a lasting fault.
@@ -80,13 +78,7 @@ impl<'a> Nemesis<'a> {
             ..ClusterConfig::new(binary, directory, founder_count as usize)
         })?;
         let (network, members) = (Network::default(), nodes.list_nodes());
-        for &dialer in &members {
-            for &listener in members.iter().filter(|&&listener| listener != dialer) {
-                let address =
-                    runtime.block_on(network.start_proxy(dialer, listener, nodes.get_peer_address(listener)))?;
-                nodes.set_dial_address(dialer, listener, address);
-            }
-        }
+        runtime.block_on(network.start_proxies(&mut nodes, |_| true))?;
         nodes.start_all()?;
         cluster.set_urls(nodes.list_urls());
         let log = File::create(directory.join("faults.log"))?;

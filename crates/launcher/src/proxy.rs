@@ -1,15 +1,16 @@
-//! One loopback TCP proxy for each ordered pair of founders.
+//! Loopback TCP proxies between founders, which can delay, stall or reset their connections.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use raftsearch_launcher::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+
+use crate::{LocalCluster, NodeId};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -29,14 +30,32 @@ pub enum Condition {
 
 type Conditions = BTreeMap<Direction, Condition>;
 
+/// The conditions of the links that have a proxy.
 #[derive(Default)]
 pub struct Network {
     conditions: watch::Sender<Conditions>,
 }
 
 impl Network {
+    /// Starts a proxy on the current tokio runtime for each pair of founders that `is_selected`, before they start.
+    pub async fn start_proxies(
+        &self,
+        cluster: &mut LocalCluster,
+        is_selected: impl Fn(Direction) -> bool,
+    ) -> io::Result<()> {
+        for dialer in cluster.list_nodes() {
+            for listener in cluster.list_nodes() {
+                if dialer != listener && is_selected((dialer, listener)) {
+                    let address = self.start_proxy(dialer, listener, cluster.get_peer_address(listener)).await?;
+                    cluster.set_dial_address(dialer, listener, address);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Starts the proxy through which `dialer` reaches `listener` at `target`, and returns its address.
-    pub async fn start_proxy(&self, dialer: NodeId, listener: NodeId, target: SocketAddr) -> io::Result<SocketAddr> {
+    async fn start_proxy(&self, dialer: NodeId, listener: NodeId, target: SocketAddr) -> io::Result<SocketAddr> {
         let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let (address, conditions) = (socket.local_addr()?, self.conditions.subscribe());
         tokio::spawn(async move {
