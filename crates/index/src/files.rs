@@ -42,6 +42,15 @@ impl Directory {
         Ok(Arc::new(directory))
     }
 
+    /// Returns a second user of the directory, which counts its temporary files separately.
+    pub fn share_path(&self) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: self.runtime.clone(),
+            path: self.path.clone(),
+            temporary_file_count: AtomicUsize::new(0),
+        })
+    }
+
     /// Removes the checkpoint files that are not in `retained_names`.
     pub fn remove_unused_files(&self, retained_names: &HashSet<&str>) -> io::Result<()> {
         self.remove_files(|name| {

@@ -1,6 +1,6 @@
 //! Hashes that stored data depends on.
 
-use raftsearch_model::DocumentKey;
+use raftsearch_model::{DocumentKey, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::segment::format::InlineString;
@@ -49,6 +49,12 @@ pub(crate) struct HashedKey<'a> {
 impl<'a> HashedKey<'a> {
     pub fn new(tenant: HashedTenant<'a>, id: &'a str) -> Self {
         Self { tenant, id, hash: xxh3_64_with_seed(id.as_bytes(), tenant.hash) }
+    }
+
+    /// Returns what [`DocumentKey::compute_shard`] returns.
+    #[inline]
+    pub fn compute_shard(&self, shard_count: u32) -> ShardId {
+        (self.hash % u64::from(shard_count)) as ShardId
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! An [`Index`] is a memtable and a few immutable, memory-mapped segments. One row holds a document's text, metadata and
 //! vector. Deletions and metadata patches are logs beside the rows. The single writer publishes immutable [`View`]s,
-//! and a [`SearchPlan`] searches any number of views under one threshold.
+//! and a [`SearchPlan`] searches any number of views under one threshold. A [`CombinedIndex`] makes that faster for many
+//! small shards.
 //!
 //! Invariants:
 //!
@@ -20,11 +21,13 @@ mod bitmap;
 mod build;
 mod changes;
 mod chunked_array;
+mod combined;
 mod digest;
 mod error;
 mod export;
 mod files;
 mod hashing;
+mod history;
 mod memtable;
 mod posting;
 mod search;
@@ -34,6 +37,7 @@ mod text;
 mod view;
 mod writer;
 
+pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
 pub use files::verify_file;
 pub use search::{

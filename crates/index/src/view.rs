@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::files::Directory;
+use crate::history::{History, Revision};
 use crate::source::{Snapshot, find_live_row, read_live_row};
 use crate::{IndexError, Result};
 
@@ -26,6 +27,8 @@ pub struct RowAddress {
 #[repr(C)]
 pub struct View {
     pub(crate) log_index: LogIndex,
+    /// It is constant unless there is a `history`.
+    pub(crate) revision: Revision,
     /// Ordered by age.
     pub(crate) snapshots: SmallVec<[Snapshot; 4]>,
     pub(crate) needs_compaction: bool,
@@ -33,6 +36,8 @@ pub struct View {
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
     pub(crate) directory: Arc<Directory>,
+    /// Only in a collection that may have a combined index.
+    pub(crate) history: Option<Arc<History>>,
 }
 
 impl View {
@@ -140,12 +145,14 @@ impl IndexReader {
     pub(crate) fn new(space: VectorSpace, analyzer: Analyzer, directory: Arc<Directory>) -> Self {
         let view = View {
             log_index: 0,
+            revision: 0,
             snapshots: SmallVec::new(),
             needs_compaction: false,
             space,
             analyzer,
             has_pending_builds: false,
             directory,
+            history: None,
         };
         Self { view: Arc::new(ArcSwap::from_pointee(view)) }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use event_listener::Event;
 use raftsearch_coordinator::{CollectionRoutes, ViewSet};
-use raftsearch_index::IndexError;
+use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_multiraft::{Member, ReplicaHandle};
@@ -53,11 +53,22 @@ pub(crate) struct LocalReplicas {
     /// The views that searches last used. A finished build replaces a view without a new log index, so this is
     /// cleared regularly.
     pub views: ArcSwap<ViewSet>,
+    /// That of the [`CollectionEntry`], if the node knows the collection.
+    pub combined: Option<Arc<CombinedIndex>>,
 }
 
 impl LocalReplicas {
     pub fn find_replica(&self, shard: ShardId) -> Option<&LocalReplica> {
         self.by_shard.get(shard as usize)?.as_ref()
+    }
+
+    /// Returns the current view of each shard that can be searched.
+    pub fn list_ready_views(&self) -> Vec<(ShardId, Arc<View>)> {
+        let replicas = (0..).zip(&self.by_shard).filter_map(|(shard, replica)| Some((shard, replica.as_ref()?)));
+        replicas
+            .filter(|(_, replica)| replica.is_ready())
+            .map(|(shard, replica)| (shard, replica.reader.get_view()))
+            .collect()
     }
 }
 
@@ -65,6 +76,7 @@ impl LocalReplicas {
 pub(crate) struct CollectionEntry {
     pub routes: CollectionRoutes,
     pub replicas: ArcSwap<LocalReplicas>,
+    pub combined: Arc<CombinedIndex>,
 }
 
 /// The metadata at one log index, with the entries of its collections.

@@ -61,7 +61,12 @@ impl Tuning {
     pub fn create_for_simulation() -> Self {
         Self {
             raft: raftsearch_multiraft::Tuning::create_for_small_logs(),
-            index: IndexOptions { max_memtable_rows: 6, large_build_bytes: 24 << 10, ..IndexOptions::default() },
+            index: IndexOptions {
+                max_memtable_rows: 6,
+                min_combined_shards: 3,
+                large_build_bytes: 24 << 10,
+                ..IndexOptions::default()
+            },
             replacement_delay: Duration::from_secs(3),
             scrub_interval: Duration::from_secs(10),
             ..Self::default()

@@ -8,11 +8,12 @@ mod workload;
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use raftsearch_blockfile::BlockFile;
-use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, Query, SearchPlan, View};
+use raftsearch_index::{Backlog, CombinedIndex, Index, IndexOptions, IndexReader, Query, View};
 use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation};
 use raftsearch_runtime::Runtime;
 use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
@@ -25,6 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Searches and writes alternate at 25:6.
 const WRITES_PER_25_SEARCHES: u64 = 6;
+const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 const FETCHED_HIT_COUNT: usize = 10;
 
 #[derive(Parser)]
@@ -65,6 +67,9 @@ struct Arguments {
     /// Joins the text of this many searches in each query.
     #[arg(long, default_value_t = 1)]
     joined_searches: u64,
+    /// Searches every shard directly, however many there are.
+    #[arg(long)]
+    no_combined_index: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -114,9 +119,8 @@ impl Benchmark {
         self.arguments.directory.join(format!("{shard}.manifest"))
     }
 
-    /// Returns whether the shards were loaded earlier.
-    fn open_shards(&mut self, runtime: &Runtime) -> anyhow::Result<bool> {
-        let settings = CollectionSettings {
+    fn get_settings(&self) -> CollectionSettings {
+        CollectionSettings {
             field_weights: Default::default(),
             dimensions: self.arguments.dimensions as u32,
             metric: Metric::Cosine,
@@ -125,8 +129,12 @@ impl Benchmark {
             multi_tenant: !self.arguments.single_tenant,
             analyzer: "standard".into(),
             analyzer_version: 1,
-        };
-        self.shards.clear();
+        }
+    }
+
+    /// Returns whether the shards were loaded earlier.
+    fn open_shards(&mut self, runtime: &Runtime) -> anyhow::Result<bool> {
+        let settings = self.get_settings();
         for number in 0..self.arguments.shards {
             let manifest = std::fs::read(self.get_manifest_path(number)).ok();
             let directory = self.arguments.directory.join(number.to_string());
@@ -206,7 +214,28 @@ impl Benchmark {
         Ok(())
     }
 
-    fn measure_searches(&mut self, kind: SearchKind, first_search: u64) -> anyhow::Result<()> {
+    /// Returns a combined index that has finished its builds. It has no rows unless there are many small shards.
+    fn build_combined_index(&self) -> Arc<CombinedIndex> {
+        let combined = Arc::new(CombinedIndex::new(self.get_settings(), IndexOptions::default()));
+        let (start_time, mut previous_time, mut idle_count) = (get_process_time(), 0.0, 0);
+        while idle_count < 3 && !self.arguments.no_combined_index {
+            let get_view = |shard: &Shard| (shard.number, shard.index.get_reader().get_view());
+            combined.start_maintenance(|| self.shards.iter().map(get_view).collect());
+            std::thread::sleep(IDLE_INTERVAL);
+            let busy_time = get_process_time() - std::mem::replace(&mut previous_time, get_process_time());
+            idle_count = if busy_time < IDLE_INTERVAL.as_micros() as f64 / 20.0 { idle_count + 1 } else { 0 };
+        }
+        let build_time = (get_process_time() - start_time) / self.arguments.documents as f64;
+        println!("combined index: {} shards, {build_time:.2} µs per document", combined.count_shards());
+        combined
+    }
+
+    fn measure_searches(
+        &mut self,
+        combined: &CombinedIndex,
+        kind: SearchKind,
+        first_search: u64,
+    ) -> anyhow::Result<()> {
         let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
         let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
         for index in first_search..first_search + self.arguments.searches {
@@ -214,7 +243,7 @@ impl Benchmark {
             query.keyword.take_if(|_| kind == SearchKind::Vector);
             query.vector.take_if(|_| kind == SearchKind::Keyword);
             let mut search_time = 0.0;
-            score_sum += run_search(&readers, &query, &mut search_time, &mut fetch_time)?;
+            score_sum += run_search(combined, &readers, &query, &mut search_time, &mut fetch_time)?;
             search_times.push(search_time);
             if self.arguments.writes > 0 && index % 25 < WRITES_PER_25_SEARCHES {
                 self.apply_write(&mut 0.0)?;
@@ -266,6 +295,7 @@ fn load_shards(arguments: &Arguments, workload: &Workload, shards: &mut [Shard])
 /// Searches and fetches the best hits. Returns the sum of the keyword scores, by which runs can be compared.
 #[inline(never)]
 fn run_search(
+    combined: &CombinedIndex,
     readers: &[IndexReader],
     query: &Query,
     search_time: &mut f64,
@@ -273,7 +303,8 @@ fn run_search(
 ) -> anyhow::Result<f64> {
     let (views, candidates) = measure_time(search_time, || {
         let views: Vec<_> = readers.iter().map(IndexReader::get_view).collect();
-        let candidates = SearchPlan::new(&views.iter().map(AsRef::as_ref).collect::<Vec<&View>>(), query)?.execute()?;
+        let (shards, references): (Vec<_>, Vec<&View>) = (0..).zip(views.iter().map(AsRef::as_ref)).unzip();
+        let candidates = combined.search_views(&shards, &references, query, |_| true)?.unwrap_or_default();
         anyhow::Ok((views, candidates))
     })?;
     let keyword_hits = candidates.keyword.iter().map(|hit| &hit.candidate);
@@ -310,8 +341,9 @@ fn main() -> anyhow::Result<()> {
     if benchmark.arguments.writes > 0 {
         benchmark.measure_writes()?;
     }
+    let combined = benchmark.build_combined_index();
     for (round, kind) in (0..).zip(benchmark.arguments.kinds.clone()) {
-        benchmark.measure_searches(kind, round * benchmark.arguments.searches)?;
+        benchmark.measure_searches(&combined, kind, round * benchmark.arguments.searches)?;
     }
     benchmark.print_storage();
     Ok(())

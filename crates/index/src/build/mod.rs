@@ -36,6 +36,8 @@ pub(crate) struct Builder {
     pub directory: Arc<Directory>,
     pub space: VectorSpace,
     pub analyzer: Analyzer,
+    /// Without it, a segment can be searched and merged, but its documents have no text.
+    pub stores_text: bool,
 }
 
 /// A new segment.
@@ -61,7 +63,7 @@ impl Builder {
         writer
             .write_section(section::HEADER, &[Header { version: FORMAT_VERSION, row_count: order.get_row_count() }])?;
 
-        let mut rows = RowsWriter::new(&order, compresses_text, &mut writer)?;
+        let mut rows = RowsWriter::new(&order, self.stores_text, compresses_text, &mut writer)?;
         for (tenant, partition) in &mut partitions {
             if is_cancelled() {
                 return Ok(None);

@@ -13,6 +13,7 @@ use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
 use crate::segment::compression::PartCompressor;
 use crate::segment::format::{InlineString, Partition, RowHeader, section};
 use crate::segment::record::{RecordHeader, compute_record_checksum};
+use crate::text::TextLayout;
 
 const SAMPLE_ROW_COUNT: usize = 256;
 const SAMPLE_BYTES_PER_ROW: usize = 1024;
@@ -20,6 +21,7 @@ const SAMPLE_BYTES_PER_ROW: usize = 1024;
 /// Writes the records, row headers, metadata columns and key table.
 pub(super) struct RowsWriter<'a> {
     order: &'a RowOrder<'a>,
+    stores_text: bool,
     /// For the metadata and the text.
     compressors: Option<[PartCompressor; 2]>,
     headers: Vec<RowHeader>,
@@ -30,7 +32,12 @@ pub(super) struct RowsWriter<'a> {
 
 impl<'a> RowsWriter<'a> {
     /// Begins the section of records.
-    pub fn new(order: &'a RowOrder<'a>, compresses_text: bool, writer: &mut BlockFileWriter) -> Result<Self> {
+    pub fn new(
+        order: &'a RowOrder<'a>,
+        stores_text: bool,
+        compresses_text: bool,
+        writer: &mut BlockFileWriter,
+    ) -> Result<Self> {
         let row_count = order.get_row_count() as usize;
         let compressors = compresses_text.then(|| train_compressors(order)).transpose()?;
         let symbol_tables: Vec<_> = compressors.iter().flatten().map(PartCompressor::get_symbol_table).collect();
@@ -38,6 +45,7 @@ impl<'a> RowsWriter<'a> {
         writer.begin_section(section::RECORDS)?;
         Ok(Self {
             order,
+            stores_text,
             compressors,
             headers: Vec::with_capacity(row_count + 1),
             key_slots: vec![0; row_count + row_count / 2 + 1],
@@ -56,7 +64,10 @@ impl<'a> RowsWriter<'a> {
         for row in partition.first_row..partition.first_row + partition.row_count {
             self.order.prefetch_row(row + 2);
             let (snapshot, input_row) = self.order.get_origin(row);
-            let stored = snapshot.read_row(input_row)?;
+            let mut stored = snapshot.read_row(input_row)?;
+            if !self.stores_text {
+                (stored.layout, stored.text) = (Cow::Owned(TextLayout::Absent), Cow::Borrowed(""));
+            }
             let id = InlineString::new(stored.id);
             let row_header =
                 RowHeader::new(stored.version, writer.get_section_length(), partition.index, stored.length, id);

@@ -6,6 +6,7 @@ use raftsearch_blockfile::Corruption;
 
 use super::inversion::Inversion;
 use super::order::{NO_ROW, Piece, RowOrder};
+use crate::source::Snapshot;
 
 /// An input's term in the new segment.
 #[derive(Clone, Copy, Default)]
@@ -52,20 +53,21 @@ impl<'a> MergedTerms<'a> {
         let to_unmapped = |hash| MappedTerm { hash, ordinal: 0 };
         let mut maps = Vec::new();
         let mut input_terms = Vec::new();
+        let count_terms =
+            |snapshot: &Snapshot| snapshot.as_segment().map_or(0, |segment| segment.vocabulary.get_term_count());
+        let mut live_flags: Vec<_> =
+            order.inputs.iter().map(|snapshot| vec![snapshot.counts.deletions == 0; count_terms(snapshot)]).collect();
+        for piece in order.pieces.iter().filter(|piece| order.inputs[piece.input].counts.deletions > 0) {
+            mark_live_terms(piece, &order.row_maps[piece.input], &mut live_flags[piece.input])?;
+        }
         for (input, snapshot) in order.inputs.iter().enumerate() {
             let Some(segment) = snapshot.as_segment() else {
                 maps.push(Vec::new());
                 continue;
             };
-            let mut is_live = vec![snapshot.counts.deletions == 0; segment.vocabulary.get_term_count()];
-            if snapshot.counts.deletions > 0 {
-                for piece in order.pieces.iter().filter(|piece| piece.input == input) {
-                    mark_live_terms(piece, &order.row_maps[input], &mut is_live)?;
-                }
-            }
             for (ordinal, term) in segment.vocabulary.iterate_terms(0).enumerate() {
                 let term = term?;
-                if is_live[ordinal] {
+                if live_flags[input][ordinal] {
                     input_terms.push(InputTerm::new(term, input, ordinal));
                 }
             }

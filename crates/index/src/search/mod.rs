@@ -34,6 +34,8 @@ pub struct SearchPlan<'a> {
     /// The views, if the query has an extension.
     extended_views: Vec<&'a View>,
     scopes: Scopes<'a>,
+    /// See [`SearchPlan::restrict_first_view`].
+    first_view_shards: Option<&'a [bool]>,
 }
 
 impl<'a> SearchPlan<'a> {
@@ -52,7 +54,12 @@ impl<'a> SearchPlan<'a> {
             return Err(IndexError::InvalidArgument(message));
         }
         let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
-        Ok(Self { query, space, extended_views, scopes })
+        Ok(Self { query, space, extended_views, scopes, first_view_shards: None })
+    }
+
+    /// Leaves out the documents of the first view whose shards are false in `shards`, which has every shard.
+    pub(crate) fn restrict_first_view(&mut self, shards: &'a [bool]) {
+        self.first_view_shards = Some(shards);
     }
 
     /// Returns about how many rows the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
@@ -72,8 +79,9 @@ impl<'a> SearchPlan<'a> {
     /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
     #[inline(always)]
     fn compute_candidates(self) -> Result<Candidates> {
-        let Self { query, space, extended_views, mut scopes } = self;
+        let Self { query, space, extended_views, mut scopes, first_view_shards } = self;
         scopes.compute_live_masks()?;
+        first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             scopes.apply_filter(CompiledFilter::new(filter))?;
         }

@@ -9,7 +9,7 @@ use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
 
 use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits, iterate_word};
-use crate::hashing::HashedTenant;
+use crate::hashing::{HashedKey, HashedTenant};
 use crate::memtable::Memtable;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
@@ -184,6 +184,46 @@ impl<'a> Scopes<'a> {
                     self.document_count += 1;
                     self.total_length = self.total_length.wrapping_add(memtable.get_length(row).into());
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.
+    pub fn restrict_first_view(&mut self, shards: &[bool]) -> Result<(), Corruption> {
+        let shard_count = shards.len() as u32;
+        for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0) {
+            let (word_count, row_count) = (scope.get_word_count(), scope.rows.len() as u32);
+            let id = *scope.live_mask.get_or_insert_with(|| {
+                let (id, mask) = allocate_mask(&mut self.words, word_count);
+                mask.fill(u64::MAX);
+                clear_trailing_bits(mask, row_count);
+                id
+            });
+            scope.candidate_mask = Some(id);
+            let words = &mut self.words[id.0 as usize..][..word_count];
+            let mut removed = vec![0; word_count];
+            match scope.tenant_rows {
+                TenantRows::Segment(segment, _) => {
+                    let row_shards = &segment.load_row_shards(shard_count)?[scope.rows.start as usize..];
+                    for ((removed, live), chunk) in removed.iter_mut().zip(&*words).zip(row_shards.chunks(64)) {
+                        let kept =
+                            chunk.iter().rev().fold(0, |word, &shard| word << 1 | u64::from(shards[shard as usize]));
+                        *removed = live & !kept;
+                    }
+                }
+                TenantRows::Memtable(memtable, _) => {
+                    for row in iterate_bits(words) {
+                        let shard = HashedKey::new(self.tenant, &memtable.get_row(row).id).compute_shard(shard_count);
+                        removed[row as usize / 64] |= u64::from(!shards[shard as usize]) << (row % 64);
+                    }
+                }
+            }
+            words.iter_mut().zip(&removed).for_each(|(word, removed)| *word &= !removed);
+            for offset in iterate_bits(&removed) {
+                let length = scope.snapshot.read_length(scope.rows.start + offset)?;
+                self.document_count = self.document_count.saturating_sub(1);
+                self.total_length = self.total_length.wrapping_sub(length.into());
             }
         }
         Ok(())

@@ -13,9 +13,11 @@ mod varint;
 pub(crate) mod vocabulary;
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch_lines};
 use raftsearch_columns::ColumnsReader;
+use raftsearch_model::ShardId;
 use raftsearch_vector::{SegmentVectors, VectorSpace};
 
 use crate::files::SegmentFile;
@@ -45,6 +47,7 @@ pub(crate) struct Segment {
     /// A copy, so that later damage of the file cannot change what records decode to.
     symbols: Option<Box<[SymbolTable; 2]>>,
     keys: Section,
+    row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the mapping.
     pub file: SegmentFile,
@@ -78,6 +81,7 @@ impl Segment {
             records: blocks.get_section(section::RECORDS)?,
             symbols: (!symbols.is_empty()).then(|| symbols.read_value(0).map(Box::new)).transpose()?,
             keys: blocks.get_section(section::KEYS)?,
+            row_shards: OnceLock::new(),
             blocks,
             file,
         })
@@ -192,6 +196,39 @@ impl Segment {
     #[inline]
     pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
         self.keys.prefetch(get_home_slot(key.hash, self.keys.len() / size_of::<u32>()) * size_of::<u32>());
+    }
+
+    #[inline]
+    pub fn prefetch_key_fields(&self) {
+        prefetch_lines(self, 2);
+        [&self.keys, &self.rows, &self.partitions].into_iter().for_each(|section| prefetch_lines(section, 2));
+    }
+
+    /// Returns the first row whose slot has the tag of `key`, and starts loading its header.
+    #[inline]
+    pub fn prefetch_key_row(&self, key: HashedKey<'_>) -> Option<u32> {
+        let slots = probe_slots(key.hash, self.keys.len() / size_of::<u32>());
+        let mut values = slots.map_while(|slot| self.keys.read_element(slot).ok().filter(|&value: &u32| value != 0));
+        let row = values.find_map(|value| tagged_slot::decode(value, key.hash))?;
+        self.prefetch_row_header(row);
+        Some(row)
+    }
+
+    /// Returns the shard of each row. They are computed at the first call, so `shard_count` must not change.
+    pub fn load_row_shards(&self, shard_count: u32) -> Result<&[ShardId], Corruption> {
+        let compute_shards = || {
+            let mut shards = vec![0; self.row_count as usize];
+            for first in self.iterate_tenants() {
+                let first = first?;
+                let tenant = HashedTenant::new(self.read_tenant_name(first)?);
+                for row in first.get_tenant_rows() {
+                    let id = self.read_id(row, self.read_row_header(row)?)?;
+                    shards[row as usize] = HashedKey::new(tenant, id).compute_shard(shard_count);
+                }
+            }
+            Ok(shards.into())
+        };
+        self.row_shards.get_or_init(compute_shards).as_deref().map_err(Clone::clone)
     }
 
     /// Returns the row of `key`, which may be deleted, and its header.

@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, MutexGuard};
 use raftsearch_analyzer::Analyzer;
+use raftsearch_blockfile::Corruption;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, LogIndex, Metadata};
 use raftsearch_runtime::Runtime;
@@ -24,6 +25,8 @@ pub use policy::IndexOptions;
 
 use crate::build::Builder;
 use crate::files::Directory;
+use crate::history::History;
+use crate::segment::Segment;
 use crate::source::{Snapshot, read_live_row};
 use crate::text::count_text_bytes;
 use crate::{IndexError, IndexReader, Result};
@@ -71,7 +74,20 @@ impl Index {
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric),
             directory: Directory::open(runtime, directory)?,
+            stores_text: true,
         };
+        let index = Self::create_empty(builder, settings, options);
+        {
+            let mut state = index.state.lock();
+            manifest.map_or(Ok(()), |manifest| state.restore_checkpoint(manifest))?;
+            state.publish();
+        }
+        Ok(index)
+    }
+
+    pub(crate) fn create_empty(builder: Builder, settings: &CollectionSettings, options: IndexOptions) -> Self {
+        let has_history = settings.shards >= options.min_combined_shards;
+        let revision = if has_history { builder.directory.runtime.random.generate_u64() } else { 0 };
         let state = Arc::new_cyclic(|this| {
             Mutex::new(State {
                 this: this.clone(),
@@ -81,6 +97,8 @@ impl Index {
                 layout: Default::default(),
                 snapshots: Vec::new(),
                 log_index: 0,
+                revision,
+                history: has_history.then(|| Arc::new(History::new(revision, settings.shards))),
                 buffers: Default::default(),
                 is_entry_changed: false,
                 has_unpublished_changes: false,
@@ -91,12 +109,17 @@ impl Index {
                 corruption: None,
             })
         });
-        {
-            let mut state = state.lock();
-            manifest.map_or(Ok(()), |manifest| state.restore_checkpoint(manifest))?;
-            state.publish();
-        }
-        Ok(Self { state })
+        Self { state }
+    }
+
+    /// Adds the rows of `segment`, none of whose keys the index has ever had.
+    pub(crate) fn add_segment(&mut self, segment: Segment) -> Result<()> {
+        Ok(self.lock_intact_state()?.add_segment(segment)?)
+    }
+
+    /// Replaces the metadata of the document with `key`, if it exists, and sets its version to 0.
+    pub(crate) fn replace_metadata(&mut self, key: &DocumentKey, metadata: Metadata) -> Result<()> {
+        self.lock_intact_state()?.update_metadata(key.into(), 0, |_, _| Ok(metadata)).map(drop)
     }
 
     /// Returns the version of the document with `key`.
@@ -120,18 +143,26 @@ impl Index {
     pub fn put(&mut self, key: &DocumentKey, content: Content, version: LogIndex) -> Result<bool> {
         let mut state = self.lock_intact_state()?;
         check_content(&content, state.builder.space.get_dimensions())?;
+        state.record_key(key, false);
         state.put(key.into(), content, version)
     }
 
     /// Merges `patch` as [`Metadata::merge_patch`] does, without indexing the text or the vector again. Returns whether
     /// the document exists.
     pub fn patch_metadata(&mut self, key: &DocumentKey, patch: &Metadata, version: LogIndex) -> Result<bool> {
-        self.lock_intact_state()?.patch_metadata(key.into(), patch, version)
+        let mut state = self.lock_intact_state()?;
+        state.record_key(key, true);
+        state.update_metadata(key.into(), version, |snapshot, row| {
+            let merged = snapshot.read_metadata(row)?.try_merge_patch(patch);
+            merged.map_err(|error| Corruption::new(format!("the metadata of row {row} is malformed: {error}")))
+        })
     }
 
     /// Deletes the document with `key` in constant time. Returns whether it existed.
     pub fn delete(&mut self, key: &DocumentKey) -> Result<bool> {
-        self.lock_intact_state()?.delete(key.into())
+        let mut state = self.lock_intact_state()?;
+        state.record_key(key, false);
+        state.delete(key.into())
     }
 
     /// Seals the memtable and merges the segments that are not much larger than the newer ones.

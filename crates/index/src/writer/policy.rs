@@ -49,6 +49,8 @@ pub struct IndexOptions {
     /// A build that writes this many bytes waits for `build_limiter`. Replacing as many bytes of the last checkpoint
     /// calls for a new one.
     pub large_build_bytes: u64,
+    /// A node with at least this many small shards of a collection keeps a [`crate::CombinedIndex`] of them.
+    pub min_combined_shards: u32,
     /// Admits large builds.
     pub build_limiter: BuildLimiter,
 }
@@ -59,6 +61,7 @@ impl Default for IndexOptions {
             max_memtable_rows: 8192,
             min_compressed_tokens: 8 << 20,
             large_build_bytes: 64 << 20,
+            min_combined_shards: 48,
             build_limiter: BuildLimiter::default(),
         }
     }

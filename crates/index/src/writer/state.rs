@@ -9,13 +9,15 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::{Content, LogIndex, Metadata};
+use raftsearch_model::{Content, DocumentKey, LogIndex, Metadata};
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
 use crate::build::Builder;
 use crate::hashing::HashedKey;
+use crate::history::{History, Revision};
 use crate::memtable::{InsertBuffers, Memtable};
+use crate::segment::Segment;
 use crate::source::{Counts, Snapshot, find_live_row};
 use crate::{IndexOptions, IndexReader, Result, View};
 
@@ -69,6 +71,8 @@ pub(super) struct State {
     pub snapshots: Vec<Snapshot>,
     pub reader: IndexReader,
     pub log_index: LogIndex,
+    pub revision: Revision,
+    pub history: Option<Arc<History>>,
     pub buffers: InsertBuffers,
     /// Whether the current entry has changed a document.
     pub is_entry_changed: bool,
@@ -114,12 +118,32 @@ impl State {
         Ok(true)
     }
 
-    pub fn patch_metadata(&mut self, key: HashedKey<'_>, patch: &Metadata, version: LogIndex) -> Result<bool> {
+    /// Appends a coming change of `key` to the history.
+    pub fn record_key(&mut self, key: &DocumentKey, is_patch: bool) {
+        if let Some(history) = &self.history {
+            self.revision = history.append_change(key, is_patch);
+            self.has_unpublished_changes = true;
+        }
+    }
+
+    /// Adds `segment` as the oldest.
+    pub fn add_segment(&mut self, segment: Segment) -> Result<(), Corruption> {
+        let lengths = (0..segment.get_partition_count()).map(|index| Ok(segment.read_partition(index)?.total_length));
+        let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
+        self.layout.segments.insert(0, LogicalSegment { size, build: None });
+        self.snapshots.insert(0, Snapshot::from_segment(segment));
+        Ok(())
+    }
+
+    /// Replaces the metadata of the document with `key` by what `compute_metadata` returns for its row.
+    pub fn update_metadata(
+        &mut self,
+        key: HashedKey<'_>,
+        version: LogIndex,
+        compute_metadata: impl FnOnce(&Snapshot, u32) -> Result<Metadata, Corruption>,
+    ) -> Result<bool> {
         let Some((index, row)) = find_live_row(&self.snapshots, key)? else { return Ok(false) };
-        let metadata = self.snapshots[index]
-            .read_metadata(row)?
-            .try_merge_patch(patch)
-            .map_err(|error| Corruption::new(format!("the metadata of row {row} is malformed: {error}")))?;
+        let metadata = compute_metadata(&self.snapshots[index], row)?;
         self.get_size(index).record_patch(metadata.as_json().len());
         self.snapshots[index].patch_row(row, metadata, version);
         self.record_change();
@@ -169,12 +193,14 @@ impl State {
         let snapshots = self.snapshots.iter().cloned().collect();
         let view = View {
             log_index: self.log_index,
+            revision: self.revision,
             snapshots,
             needs_compaction,
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
             directory: self.builder.directory.clone(),
+            history: self.history.clone(),
         };
         self.reader.view.store(Arc::new(view));
         self.has_unpublished_changes = false;

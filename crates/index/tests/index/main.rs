@@ -1,5 +1,6 @@
 //! Tests of the index against a simple model, on a simulated disk.
 
+mod combined;
 mod concurrency;
 mod corruption;
 mod generator;

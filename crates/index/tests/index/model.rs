@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_index::{Bm25, Candidate, Query, SearchPlan, Statistics, View};
+use raftsearch_index::{Bm25, Candidate, Candidates, Query, SearchPlan, Statistics, View};
 use raftsearch_model::{Change, Document, DocumentKey, LogIndex, Metric, Text};
 use raftsearch_oracle::matches_filter;
 use raftsearch_vector::VectorSpace;
@@ -54,7 +54,11 @@ impl Model {
 
     /// Asserts that a search of `views`, which together hold the model's documents, is exact.
     pub fn check_search(&self, views: &[&View], query: &Query) {
-        let actual = SearchPlan::new(views, query).unwrap().execute().unwrap();
+        self.check_candidates(views, query, SearchPlan::new(views, query).unwrap().execute().unwrap());
+    }
+
+    /// Asserts that `actual` is the exact answer to a search of `views`, which together hold the model's documents.
+    pub fn check_candidates(&self, views: &[&View], query: &Query, actual: Candidates) {
         let documents: Vec<_> =
             self.documents.values().filter(|document| document.key.tenant == query.tenant).collect();
         let is_matching = |document: &Document| {

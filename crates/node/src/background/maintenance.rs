@@ -50,8 +50,9 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
     reports
 }
 
-/// Releases expired pins and cached views, and compacts the idle shards that this node leads. Replicas seal and merge by the log alone,
-/// so the decision that depends on time is made here and travels as an entry.
+/// Releases expired pins and cached views, maintains the combined indexes, and compacts the idle shards that this node
+/// leads. Replicas seal and merge by the log alone, so the decision that depends on time is made here and travels as an
+/// entry.
 pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
     let mut applied_indexes = HashMap::<GroupId, LogIndex>::default();
     loop {
@@ -62,6 +63,7 @@ pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
         let mut idle_handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {
             entry.replicas.load().views.store(Arc::default());
+            entry.combined.start_maintenance(|| entry.replicas.load().list_ready_views());
             for replica in entry.replicas.load().by_shard.iter().flatten().filter(|replica| replica.handle.is_leader())
             {
                 let (group, index) = (replica.handle.get_group(), replica.handle.get_applied_index());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use raftsearch_coordinator::{CollectionRoutes, Placement};
+use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
 use raftsearch_model::NodeId;
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
@@ -59,7 +60,8 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     let topology = Topology::new(&state, |_| false);
     let mut entries = BTreeMap::new();
     for collection in state.collections.values() {
-        let Some(entry) = previous.entries.get(&collection.first_group).cloned().or_else(|| create_entry(collection))
+        let Some(entry) =
+            previous.entries.get(&collection.first_group).cloned().or_else(|| create_entry(member, collection))
         else {
             continue;
         };
@@ -123,11 +125,12 @@ fn destroy_dropped_groups(member: &Member, state: &ClusterState, groups: impl In
     }
 }
 
-fn create_entry(collection: &Collection) -> Option<Arc<CollectionEntry>> {
+fn create_entry(member: &Member, collection: &Collection) -> Option<Arc<CollectionEntry>> {
     let Collection { id, name, first_group, settings, .. } = collection;
     let routes = CollectionRoutes::new(*id, name.clone(), *first_group, settings.clone());
     let routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
-    Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default() }))
+    let combined = Arc::new(CombinedIndex::new(settings.clone(), member.config.tuning.index.clone()));
+    Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default(), combined }))
 }
 
 /// Searches prefer this node's failure domain, which usually holds one full copy. Votes come from the domain of the next
@@ -180,5 +183,9 @@ fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collec
         follow_target(member, &handle, &placement.target);
         LocalReplica::new(handle)
     });
-    entry.replicas.store(Arc::new(LocalReplicas { by_shard: replicas.collect(), views: ArcSwap::default() }));
+    entry.replicas.store(Arc::new(LocalReplicas {
+        by_shard: replicas.collect(),
+        views: ArcSwap::default(),
+        combined: Some(entry.combined.clone()),
+    }));
 }

@@ -33,6 +33,14 @@ impl Service {
                     }
                 }
             }
+            // Every view that a later combined index is built from follows the purge entries.
+            let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
+            if let Some(combined) = combined.filter(|_| !is_final) {
+                let _suspension = combined.suspend();
+                while combined.has_files() {
+                    self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                }
+            }
             if is_final { self.multiraft.purge_log().await } else { Ok(()) }
         };
         let result = self.runtime.timeout_at(deadline, purge).await.unwrap_or_else(|timeout| Err(timeout.into()));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use raftsearch_coordinator::ViewSet;
 use raftsearch_coordinator::protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply};
-use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
+use raftsearch_index::{Candidates, CombinedIndex, IndexError, Query, SearchPlan};
 use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_runtime::{Instant, Pool, Runtime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -107,12 +107,15 @@ impl Service {
             Some(views) => (views, Vec::new()),
             None => take_views(replicas, call).map_err(|DroppedError| SearchError::Dropped)?,
         };
-        let mut findings = run_search(&views, call, &omissions, MAX_INLINE_COST);
+        let mut findings = run_search(replicas.combined.as_deref(), &views, call, &omissions, MAX_INLINE_COST);
         drop(slot);
         if matches!(findings, Ok(None)) {
             let _slot = self.acquire_slot(&self.search_queues.offloaded, call, deadline).await?;
             let (views, call, omissions) = (views.clone(), call.clone(), omissions.clone());
-            let job = self.runtime.run_blocking(Pool::Compute, move || run_search(&views, &call, &omissions, u64::MAX));
+            let combined = replicas.combined.clone();
+            let job = self.runtime.run_blocking(Pool::Compute, move || {
+                run_search(combined.as_deref(), &views, &call, &omissions, u64::MAX)
+            });
             findings = job.await;
         }
         Ok((views, omissions, findings.map_err(SearchError::Index)?.unwrap_or_default()))
@@ -157,19 +160,21 @@ fn list_searched_shards(call: &SearchCall, omissions: &Omissions) -> impl Iterat
 
 /// Returns `None` without searching if the search would cost more than `max_cost`.
 fn run_search(
+    combined: Option<&CombinedIndex>,
     views: &ViewSet,
     call: &SearchCall,
     omissions: &Omissions,
     max_cost: u64,
 ) -> Result<Option<Findings>, IndexError> {
-    let mut columns = (Vec::with_capacity(call.shards.len()), Vec::with_capacity(call.shards.len()));
-    columns.extend(list_searched_shards(call, omissions).filter_map(|shard| views.get_view(shard)));
-    let (positions, views) = columns;
-    let plan = SearchPlan::new(&views, &call.query)?;
-    if estimate_cost(&call.query, plan.get_row_count()) > max_cost {
-        return Ok(None);
-    }
-    Ok(Some(Findings { positions, candidates: plan.execute()? }))
+    let count = call.shards.len();
+    let mut columns = (Vec::with_capacity(count), (Vec::with_capacity(count), Vec::with_capacity(count)));
+    columns.extend(list_searched_shards(call, omissions).filter_map(|shard| Some((shard, views.get_view(shard)?))));
+    let (shards, (positions, views)) = columns;
+    // A node that does not know the collection has no view.
+    let Some(combined) = combined else { return Ok(Some(Findings::default())) };
+    let is_admitted = |row_count| estimate_cost(&call.query, row_count) <= max_cost;
+    let candidates = combined.search_views(&shards, &views, &call.query, is_admitted)?;
+    Ok(candidates.map(|candidates| Findings { positions, candidates }))
 }
 
 /// Returns the work of a search of `row_count` rows, in units of one quantized vector.

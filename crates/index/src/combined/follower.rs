@@ -1,0 +1,117 @@
+//! The writer of a combined index, which repeats the shards' changes on it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use raftsearch_model::{CollectionSettings, DocumentKey, LogIndex, ShardId};
+
+use super::CombinedView;
+use crate::build::Builder;
+use crate::history::{KeyChange, Revision};
+use crate::segment::Segment;
+use crate::source::{Snapshot, read_live_row};
+use crate::{Backlog, Index, IndexOptions, Result, View};
+
+/// The index seals and merges like one of this many shards, which suits an index that receives every write.
+const POLICY_SHARD_COUNT: u32 = 12;
+
+pub(super) struct Follower {
+    index: Index,
+    /// By shard, the revision whose documents `index` has.
+    revisions: Vec<Option<Revision>>,
+    /// The shards whose rows have been added, and those whose segments are being built.
+    added_shard_count: usize,
+    pending_shard_count: usize,
+    entry_count: LogIndex,
+    /// It is set when the follower is dropped.
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+impl Follower {
+    /// Creates an empty index that awaits the rows of `pending_shard_count` shards.
+    pub fn new(
+        builder: Builder,
+        settings: &CollectionSettings,
+        options: &IndexOptions,
+        pending_shard_count: usize,
+    ) -> Self {
+        let policy_settings = CollectionSettings { shards: POLICY_SHARD_COUNT, ..settings.clone() };
+        let options =
+            IndexOptions { min_compressed_tokens: u64::MAX, min_combined_shards: u32::MAX, ..options.clone() };
+        Self {
+            index: Index::create_empty(builder, &policy_settings, options),
+            revisions: vec![None; settings.shards as usize],
+            added_shard_count: 0,
+            pending_shard_count,
+            entry_count: 0,
+            is_cancelled: Arc::default(),
+        }
+    }
+
+    /// Adds `segment`, which has the live rows of `views` and their tokens. It is `None` if there are no such rows.
+    pub fn add_shards(&mut self, views: &[(ShardId, Arc<View>)], segment: Option<Segment>) -> Result<()> {
+        segment.map_or(Ok(()), |segment| self.index.add_segment(segment))?;
+        views.iter().for_each(|(shard, view)| self.revisions[*shard as usize] = Some(view.revision));
+        self.added_shard_count += views.len();
+        self.pending_shard_count -= views.len();
+        if self.pending_shard_count == 0 {
+            self.index.compact();
+        }
+        Ok(())
+    }
+
+    /// Brings `shard` to the revision of `view`, unless that takes more than `max_change_count` changes or is
+    /// impossible. Returns the number of applied changes.
+    pub fn follow_view(&mut self, shard: ShardId, view: &View, max_change_count: u64) -> Result<u64> {
+        let (Some(revision), Some(history)) = (self.revisions[shard as usize], &view.history) else { return Ok(0) };
+        let change_count = view.revision.wrapping_sub(revision);
+        if !(1..=max_change_count).contains(&change_count) || self.index.get_backlog() != Backlog::Normal {
+            return Ok(0);
+        }
+        let Some(changes) = history.read_changes(revision, view.revision) else { return Ok(0) };
+        changes.into_iter().try_for_each(|change| self.copy_document(view, change))?;
+        self.entry_count += 1;
+        self.index.finish_entry(self.entry_count);
+        self.revisions[shard as usize] = Some(view.revision);
+        Ok(change_count)
+    }
+
+    /// Returns the number of shards that a search of the current `views` has to mask or to search directly, and always
+    /// will.
+    pub fn count_lost_shards(&self, views: &[(ShardId, Arc<View>)]) -> usize {
+        let can_follow = |(shard, view): &&(ShardId, Arc<View>)| {
+            let pair = self.revisions[*shard as usize].zip(view.history.as_ref());
+            pair.is_some_and(|(revision, history)| history.has_revision(revision))
+        };
+        let usable_count = views.iter().filter(can_follow).count() + self.pending_shard_count;
+        views.len().max(self.added_shard_count + self.pending_shard_count).saturating_sub(usable_count)
+    }
+
+    pub fn publish(&mut self) -> CombinedView {
+        self.index.publish(self.entry_count);
+        let view = self.index.get_reader().get_view();
+        CombinedView { view, revisions: self.revisions.clone(), shard_count: self.added_shard_count }
+    }
+
+    /// Copies what `change` may have changed from `view`, which may reflect later changes of the document as well.
+    fn copy_document(&mut self, view: &View, change: KeyChange) -> Result<()> {
+        let key = DocumentKey::new(change.tenant, change.id);
+        if change.is_patch {
+            if let Some(metadata) = read_live_row(&view.snapshots, &key, Snapshot::read_metadata)? {
+                self.index.replace_metadata(&key, metadata.into_owned())?;
+            }
+            return Ok(());
+        }
+        match view.get_document(&key)? {
+            Some(document) => self.index.put(&key, document.content, 0)?,
+            None => self.index.delete(&key)?,
+        };
+        Ok(())
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.is_cancelled.store(true, Ordering::Relaxed);
+    }
+}

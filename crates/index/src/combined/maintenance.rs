@@ -1,0 +1,169 @@
+//! Decides whether a combined index pays off, builds it, and keeps it current while no search does.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use raftsearch_model::ShardId;
+use raftsearch_runtime::Pool;
+
+use super::CombinedIndex;
+use super::follower::Follower;
+use crate::View;
+use crate::build::Builder;
+use crate::history::Revision;
+use crate::source::Snapshot;
+
+/// Above this mean of rows per shard, the cost per shard is too small a part of a search to justify a copy.
+const MAX_MEAN_SHARD_ROWS: u64 = 16 << 10;
+/// Following one change costs as much as searching this many shards directly.
+const SHARDS_PER_CHANGE: u64 = 10;
+/// The changes per maintenance interval that are followed even without searches.
+const MIN_FOLLOWED_CHANGES: u64 = 1000;
+/// The index is rebuilt when its shards divided by this have moved, or have changed more than their histories retain.
+const LOST_SHARD_DIVISOR: usize = 16;
+/// The index leaves the disk's capacity divided by this to data that cannot be recomputed.
+const RESERVE_DIVISOR: u64 = 16;
+/// The maintenance intervals from the start of one build to that of the next.
+const MIN_BUILD_INTERVALS: u32 = 10;
+/// The shards that are merged into one of the first segments, which bounds the memory of merging their vocabularies.
+const SHARDS_PER_SEGMENT: usize = 32;
+/// One such segment is built at a time for each this many cores.
+const CORES_PER_BUILD: usize = 4;
+
+/// The current view of each local shard.
+type ShardViews = Vec<(ShardId, Arc<View>)>;
+
+/// What one maintenance remembers for the next.
+#[derive(Default)]
+pub(super) struct Schedule {
+    pub is_running: bool,
+    /// The wrapping sum of the shards' revisions.
+    revision_sum: Revision,
+    intervals_until_build: u32,
+}
+
+impl CombinedIndex {
+    /// Builds, updates or discards the index in the background. Call it about once a second, with a function that
+    /// returns the current view of each local shard.
+    pub fn start_maintenance(self: &Arc<Self>, list_views: impl FnOnce() -> Vec<(ShardId, Arc<View>)>) {
+        let mut schedule = self.schedule.lock();
+        let is_suspended = self.suspension_count.load(Ordering::SeqCst) > 0;
+        if self.settings.shards < self.options.min_combined_shards || schedule.is_running || is_suspended {
+            return;
+        }
+        let views = list_views();
+        schedule.is_running = views.len() >= self.options.min_combined_shards.max(1) as usize;
+        if !schedule.is_running {
+            return self.discard(&mut self.follower.lock());
+        }
+        drop(schedule);
+        let (this, runtime) = (self.clone(), views[0].1.directory.runtime.clone());
+        let job = move || {
+            this.run_maintenance(views);
+            this.schedule.lock().is_running = false;
+        };
+        runtime.tasks.spawn_blocking(Pool::Background, Box::new(job));
+    }
+
+    fn run_maintenance(self: &Arc<Self>, views: ShardViews) {
+        let revision_sum = views.iter().fold(0, |sum: Revision, (_, view)| sum.wrapping_add(view.revision));
+        let (change_count, may_build) = {
+            let mut schedule = self.schedule.lock();
+            schedule.intervals_until_build = schedule.intervals_until_build.saturating_sub(1);
+            let previous_sum = std::mem::replace(&mut schedule.revision_sum, revision_sum);
+            (revision_sum.wrapping_sub(previous_sum), schedule.intervals_until_build == 0)
+        };
+        let saved_changes = self.search_count.swap(0, Ordering::Relaxed) * views.len() as u64 / SHARDS_PER_CHANGE;
+        let pays_off = change_count <= MIN_FOLLOWED_CHANGES + saved_changes;
+
+        let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
+        let max_row_count = views.len() as u64 * MAX_MEAN_SHARD_ROWS;
+        let space = views[0].1.directory.get_space().ok();
+        let spare_bytes =
+            space.map_or(0, |space| space.available_bytes.saturating_sub(space.total_bytes / RESERVE_DIVISOR));
+        let lost_count = self.follower.lock().as_ref().map(|follower| follower.count_lost_shards(&views));
+        match lost_count {
+            Some(count)
+                if count * LOST_SHARD_DIVISOR > views.len() || row_count > 2 * max_row_count || spare_bytes == 0 =>
+            {
+                self.discard(&mut self.follower.lock())
+            }
+            Some(_) => self.follow_views(if pays_off { &views } else { &[] }),
+            None => {
+                let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);
+                // The merge of the first segments needs their space again.
+                let fits = 2 * snapshots.map(Snapshot::get_byte_count).sum::<u64>() < spare_bytes;
+                if pays_off && may_build && fits && (1..=max_row_count).contains(&row_count) {
+                    self.schedule.lock().intervals_until_build = MIN_BUILD_INTERVALS;
+                    self.start_builds(views);
+                }
+            }
+        }
+    }
+
+    /// Also publishes the index's finished merges.
+    fn follow_views(&self, views: &[(ShardId, Arc<View>)]) {
+        let Some(published) = self.published.load_full() else { return };
+        for (shard, view) in views {
+            if published.revisions[*shard as usize] != Some(view.revision) {
+                let follow = |follower: &mut Follower| follower.follow_view(*shard, view, u64::MAX).map(drop);
+                self.update_follower(&mut self.follower.lock(), follow);
+            }
+        }
+        self.update_follower(&mut self.follower.lock(), |_| Ok(()));
+        // Otherwise the first search that masks a shard computes them. It also reports a failure.
+        for segment in published.view.snapshots.iter().filter_map(Snapshot::as_segment) {
+            segment.load_row_shards(self.settings.shards).ok();
+        }
+    }
+
+    fn start_builds(self: &Arc<Self>, views: ShardViews) {
+        let mut slot = self.follower.lock();
+        if self.suspension_count.load(Ordering::SeqCst) > 0 {
+            return;
+        }
+        let View { space, analyzer, directory, .. } = &*views[0].1;
+        let builder =
+            Builder { directory: directory.share_path(), space: *space, analyzer: *analyzer, stores_text: false };
+        let mut directories = self.directories.lock();
+        directories.retain(|directory| directory.strong_count() > 0);
+        directories.push(Arc::downgrade(&builder.directory));
+        let follower = slot.insert(Follower::new(builder.clone(), &self.settings, &self.options, views.len()));
+        let job_count = (directory.runtime.tasks.get_parallelism() / CORES_PER_BUILD).max(1);
+        for views in views.chunks(views.len().div_ceil(job_count)) {
+            let (builder, is_cancelled) = (builder.clone(), follower.is_cancelled.clone());
+            SegmentJob { combined: Arc::downgrade(self), builder, is_cancelled, views: views.to_vec() }.spawn();
+        }
+    }
+}
+
+/// Adds the rows of `views` to the follower that `is_cancelled` belongs to, one segment at a time.
+struct SegmentJob {
+    combined: Weak<CombinedIndex>,
+    builder: Builder,
+    is_cancelled: Arc<AtomicBool>,
+    views: ShardViews,
+}
+
+impl SegmentJob {
+    fn spawn(self) {
+        let runtime = self.builder.directory.runtime.clone();
+        runtime.tasks.spawn_blocking(Pool::Background, Box::new(move || self.run()));
+    }
+
+    fn run(mut self) {
+        let views = self.views.split_off(self.views.len().saturating_sub(SHARDS_PER_SEGMENT));
+        let inputs: Vec<_> = views.iter().flat_map(|(_, view)| &view.snapshots).cloned().collect();
+        let has_rows = inputs.iter().any(|input| input.count_live_rows() > 0);
+        let built = if has_rows { self.builder.build_segment(&inputs, false, &self.is_cancelled) } else { Ok(None) };
+        let Some(combined) = self.combined.upgrade() else { return };
+        let mut slot = combined.follower.lock();
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return;
+        }
+        combined.update_follower(&mut slot, |follower| follower.add_shards(&views, built?.map(|built| built.segment)));
+        if slot.is_some() && !self.views.is_empty() {
+            self.spawn();
+        }
+    }
+}

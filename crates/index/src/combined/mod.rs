@@ -1,0 +1,117 @@
+//! One index over all of a node's replicas of a collection that has many small shards.
+//!
+//! A search pays for every memtable and segment that has a row of its tenant, and with hundreds of small shards that is
+//! nearly all of its cost. A combined index is an ordinary [`crate::Index`] with a copy of those shards' rows, without
+//! their text. It is derived state: never replicated or checkpointed, and discarded at any error.
+//!
+//! It answers for a shard only if it holds exactly the revision of the searched view. The rows of all other shards are
+//! masked, and their views are searched directly under the same threshold. The answer thus depends on the views alone.
+
+mod follower;
+mod maintenance;
+mod search;
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+
+use arc_swap::ArcSwapOption;
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use raftsearch_model::CollectionSettings;
+
+use crate::files::Directory;
+use crate::history::Revision;
+use crate::{IndexError, IndexOptions, View};
+use follower::Follower;
+use maintenance::Schedule;
+
+/// An immutable state of a combined index.
+struct CombinedView {
+    view: Arc<View>,
+    /// By shard, the revision whose documents `view` has.
+    revisions: Vec<Option<Revision>>,
+    /// The shards of which `view` may have rows.
+    shard_count: usize,
+}
+
+/// Speeds up the searches of a node that has many small shards of one collection. See journal/combined-index.md.
+pub struct CombinedIndex {
+    settings: CollectionSettings,
+    options: IndexOptions,
+    /// It is replaced only under the lock of `follower`.
+    published: ArcSwapOption<CombinedView>,
+    /// Searches never wait for the lock.
+    follower: Mutex<Option<Follower>>,
+    schedule: Mutex<Schedule>,
+    /// The directories of this and earlier followers, as long as they have files.
+    directories: Mutex<Vec<Weak<Directory>>>,
+    /// The searches since the last maintenance.
+    search_count: AtomicU64,
+    suspension_count: AtomicUsize,
+    /// The searches that the index answered for all of their shards, and for some of them.
+    search_counters: [Counter; 2],
+}
+
+impl CombinedIndex {
+    /// Creates an index that has no rows until [`CombinedIndex::start_maintenance`] finds that they pay off.
+    pub fn new(settings: CollectionSettings, options: IndexOptions) -> Self {
+        Self {
+            settings,
+            options,
+            published: ArcSwapOption::empty(),
+            follower: Mutex::new(None),
+            schedule: Mutex::default(),
+            directories: Mutex::default(),
+            search_count: AtomicU64::new(0),
+            suspension_count: AtomicUsize::new(0),
+            search_counters: ["all", "some"]
+                .map(|shards| counter!("raftsearch_index_combined_searches_total", "shards" => shards)),
+        }
+    }
+
+    /// Returns the number of shards whose rows the index has.
+    pub fn count_shards(&self) -> usize {
+        self.published.load().as_ref().map_or(0, |published| published.shard_count)
+    }
+
+    /// Discards the index, and builds none until the result is dropped.
+    pub fn suspend(&self) -> Suspension<'_> {
+        self.suspension_count.fetch_add(1, Ordering::SeqCst);
+        self.discard(&mut self.follower.lock());
+        Suspension(self)
+    }
+
+    /// Returns whether the index has a file, or a build that may still create one.
+    pub fn has_files(&self) -> bool {
+        let is_maintaining = self.schedule.lock().is_running;
+        is_maintaining || self.directories.lock().iter().any(|directory| directory.strong_count() > 0)
+    }
+
+    fn discard(&self, follower: &mut Option<Follower>) {
+        self.published.store(None);
+        *follower = None;
+    }
+
+    fn discard_after_error(&self, follower: &mut Option<Follower>, error: &IndexError) {
+        tracing::warn!(%error, "the combined index of a collection is discarded");
+        self.discard(follower);
+    }
+
+    /// Applies `update` to the follower, if there is one, and publishes the result.
+    fn update_follower(&self, slot: &mut Option<Follower>, update: impl FnOnce(&mut Follower) -> crate::Result<()>) {
+        let Some(follower) = slot else { return };
+        match update(follower) {
+            Ok(()) => self.published.store(Some(Arc::new(follower.publish()))),
+            Err(error) => self.discard_after_error(slot, &error),
+        }
+    }
+}
+
+/// See [`CombinedIndex::suspend`].
+pub struct Suspension<'a>(&'a CombinedIndex);
+
+impl Drop for Suspension<'_> {
+    fn drop(&mut self) {
+        self.0.suspension_count.fetch_sub(1, Ordering::SeqCst);
+    }
+}

@@ -1,0 +1,148 @@
+//! Searches views through a combined index.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use raftsearch_blockfile::{Corruption, prefetch_lines};
+use raftsearch_model::ShardId;
+
+use super::{CombinedIndex, CombinedView};
+use crate::hashing::{HashedKey, HashedTenant};
+use crate::source::find_live_row;
+use crate::{Candidate, Candidates, Query, Result, RowAddress, SearchPlan, View};
+
+/// A search follows no further shard after this many changes, and no shard that has more than four times as many.
+const MAX_FOLLOWED_CHANGES: u64 = 64;
+/// The index is used only if it answers for its shards divided by this, because it reads the masked rows as well.
+const MIN_COVERAGE_DIVISOR: usize = 8;
+
+impl CombinedIndex {
+    /// Returns what a [`SearchPlan`] of `views` and `query` returns, or `None` if `is_admitted` refuses its
+    /// [`SearchPlan::get_row_count`]. `shards` has the distinct shard of each view.
+    pub fn search_views(
+        &self,
+        shards: &[ShardId],
+        views: &[&View],
+        query: &Query,
+        is_admitted: impl Fn(u64) -> bool,
+    ) -> Result<Option<Candidates>> {
+        let mut has_failed = false;
+        if views.len() > 1 && self.settings.shards >= self.options.min_combined_shards && query.extension.is_none() {
+            self.search_count.fetch_add(1, Ordering::Relaxed);
+            if let Some((combined, direct_indexes)) = self.catch_up(shards, views) {
+                self.search_counters[usize::from(!direct_indexes.is_empty())].increment(1);
+                match combined.search_views(shards, views, &direct_indexes, query, &is_admitted) {
+                    Ok(candidates) => return Ok(candidates),
+                    Err(_) => has_failed = true,
+                }
+            }
+        }
+        let plan = SearchPlan::new(views, query)?;
+        let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute()).transpose()?;
+        // Neither the query nor a shard has caused the failure.
+        if has_failed && candidates.is_some() {
+            let error = Corruption::new("a search failed, but not on the shards themselves").into();
+            self.discard_after_error(&mut self.follower.lock(), &error);
+        }
+        Ok(candidates)
+    }
+
+    /// Follows `views` as far as that is cheap. Returns the index's state and the indexes of the views that it does not
+    /// answer for, unless it answers for too few.
+    fn catch_up(&self, shards: &[ShardId], views: &[&View]) -> Option<(Arc<CombinedView>, Vec<usize>)> {
+        let mut combined = self.published.load_full()?;
+        views.iter().for_each(|&view| prefetch_lines(view, 1));
+        let mut direct_indexes = combined.find_other_revisions(shards, views);
+        if !direct_indexes.is_empty()
+            && let Some(mut slot) = self.follower.try_lock()
+        {
+            self.update_follower(&mut slot, |follower| {
+                let mut change_count = 0;
+                for &index in &direct_indexes {
+                    if change_count < MAX_FOLLOWED_CHANGES {
+                        change_count += follower.follow_view(shards[index], views[index], 4 * MAX_FOLLOWED_CHANGES)?;
+                    }
+                }
+                Ok(())
+            });
+            combined = self.published.load_full()?;
+            drop(slot);
+            direct_indexes = combined.find_other_revisions(shards, views);
+        }
+        let covered_count = views.len() - direct_indexes.len();
+        (covered_count * MIN_COVERAGE_DIVISOR > combined.shard_count).then_some((combined, direct_indexes))
+    }
+}
+
+impl CombinedView {
+    /// Returns the indexes of the `views` whose revisions this state does not hold.
+    fn find_other_revisions(&self, shards: &[ShardId], views: &[&View]) -> Vec<usize> {
+        (0..views.len())
+            .filter(|&index| self.revisions[shards[index] as usize] != Some(views[index].revision))
+            .collect()
+    }
+
+    fn search_views(
+        &self,
+        shards: &[ShardId],
+        views: &[&View],
+        direct_indexes: &[usize],
+        query: &Query,
+        is_admitted: &impl Fn(u64) -> bool,
+    ) -> Result<Option<Candidates>> {
+        let direct_views = direct_indexes.iter().map(|&index| views[index]);
+        let searched_views: Vec<&View> = std::iter::once(&*self.view).chain(direct_views).collect();
+        let mut plan = SearchPlan::new(&searched_views, query)?;
+        if !is_admitted(plan.get_row_count()) {
+            return Ok(None);
+        }
+        let mut covered_shards = Vec::new();
+        if views.len() - direct_indexes.len() < self.shard_count {
+            covered_shards.resize(self.revisions.len(), false);
+            shards.iter().for_each(|&shard| covered_shards[shard as usize] = true);
+            direct_indexes.iter().for_each(|&index| covered_shards[shards[index] as usize] = false);
+            plan.restrict_first_view(&covered_shards);
+        }
+        let mut candidates = plan.execute()?;
+
+        let keyword_hits = candidates.keyword.iter_mut().map(|hit| &mut hit.candidate);
+        let mut combined_hits = Vec::with_capacity(keyword_hits.len() + candidates.vector.len());
+        for hit in keyword_hits.chain(&mut candidates.vector) {
+            match hit.view.checked_sub(1) {
+                Some(index) => hit.view = direct_indexes[index as usize] as u32,
+                None => combined_hits.push(hit),
+            }
+        }
+        locate_hits(&mut combined_hits, &query.tenant, shards, views, self.revisions.len())?;
+        Ok(Some(candidates))
+    }
+}
+
+/// Replaces the addresses of `hits` by those of their documents in `views`, in passes that each prefetch for the next.
+fn locate_hits(
+    hits: &mut [&mut Candidate],
+    tenant: &str,
+    shards: &[ShardId],
+    views: &[&View],
+    shard_count: usize,
+) -> Result<(), Corruption> {
+    let tenant = HashedTenant::new(tenant);
+    let create_error = |id: &str| Corruption::new(format!("document \"{id}\" of the combined index is in no shard"));
+    let mut view_indexes = vec![u32::MAX; shard_count];
+    (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = index);
+    let mut keys = Vec::with_capacity(hits.len());
+    for Candidate { view, row, id, .. } in hits.iter_mut().map(|hit| &mut **hit) {
+        let key = HashedKey::new(tenant, id);
+        *view = view_indexes[key.compute_shard(shard_count as u32) as usize];
+        let snapshots = &views.get(*view as usize).ok_or_else(|| create_error(id))?.snapshots;
+        snapshots.iter().for_each(|snapshot| snapshot.prefetch_key_fields());
+        keys.push((key, snapshots, row));
+    }
+    keys.iter().for_each(|(key, snapshots, _)| snapshots.iter().for_each(|snapshot| snapshot.prefetch_key(*key)));
+    keys.iter().for_each(|(key, snapshots, _)| snapshots.iter().for_each(|snapshot| snapshot.prefetch_key_row(*key)));
+    for (key, snapshots, address) in keys {
+        let (source, row) = find_live_row(snapshots, key)?.ok_or_else(|| create_error(key.id))?;
+        *address = RowAddress { source: source as u32, row };
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Searches of many shards through a combined index.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_index::{CombinedIndex, Index, IndexOptions, View};
+use raftsearch_model::{CollectionSettings, LogIndex, ShardId};
+use rand::Rng;
+
+use crate::generator::Generator;
+use crate::model::{Entry, Model};
+use crate::replica::{Replica, apply_entry, create_settings};
+
+/// More than one first segment holds.
+const SHARD_COUNT: u32 = 40;
+
+/// The shards of one collection on one host, each with the model of its documents.
+struct Node {
+    host: Replica,
+    settings: CollectionSettings,
+    shards: Vec<(Index, Model)>,
+    combined: Arc<CombinedIndex>,
+    generator: Generator,
+    log_index: LogIndex,
+}
+
+impl Node {
+    /// Creates a node whose combined index has every shard.
+    fn new(seed: u64) -> Self {
+        let options = IndexOptions { max_memtable_rows: 16, min_combined_shards: 8, ..IndexOptions::default() };
+        let settings = CollectionSettings { shards: SHARD_COUNT, ..create_settings() };
+        let mut node = Self {
+            host: Replica::new(seed, &options),
+            combined: Arc::new(CombinedIndex::new(settings.clone(), options)),
+            settings,
+            shards: Vec::new(),
+            generator: Generator::new(seed, 300),
+            log_index: 0,
+        };
+        node.shards = (0..SHARD_COUNT).map(|shard| (node.open_shard(shard, None), Model::default())).collect();
+        node.apply_writes(1500);
+        node.run_maintenance(5);
+        assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize);
+        node
+    }
+
+    fn open_shard(&self, shard: ShardId, manifest: Option<&[u8]>) -> Index {
+        let (path, options) = (format!("/{shard}"), self.host.options.clone());
+        Index::open(self.host.runtime.clone(), Path::new(&path), &self.settings, options, manifest).unwrap()
+    }
+
+    fn apply_writes(&mut self, count: usize) {
+        for _ in 0..count {
+            let operation = self.generator.draw_operation();
+            let (index, model) = &mut self.shards[operation.0.compute_shard(SHARD_COUNT) as usize];
+            let entry = Entry::Write(vec![operation]);
+            self.log_index += 1;
+            assert_eq!(apply_entry(index, self.log_index, &entry), model.apply_entry(self.log_index, &entry));
+            index.publish(self.log_index);
+        }
+    }
+
+    fn run_maintenance(&self, interval_count: usize) {
+        for _ in 0..interval_count {
+            let views = self.shards.iter().map(|(index, _)| index.get_reader().get_view());
+            self.combined.start_maintenance(|| (0..).zip(views).collect());
+            self.host.advance_time(Duration::from_secs(1));
+        }
+    }
+
+    /// Returns the views of a random `fraction` of the shards, and the model of their documents.
+    fn pin_shards(&mut self, fraction: f64) -> (Vec<(ShardId, Arc<View>)>, Model) {
+        let (mut views, mut union) = (Vec::new(), Model::default());
+        for (shard, (index, model)) in (0..).zip(&self.shards).filter(|_| self.generator.random.random_bool(fraction)) {
+            views.push((shard, index.get_reader().get_view()));
+            union.documents.extend(model.documents.clone());
+        }
+        (views, union)
+    }
+
+    fn check_searches(&mut self, (views, model): &(Vec<(ShardId, Arc<View>)>, Model)) {
+        let (shards, views): (Vec<_>, Vec<&View>) = views.iter().map(|(shard, view)| (*shard, view.as_ref())).unzip();
+        for _ in 0..if views.is_empty() { 0 } else { 3 } {
+            let query = self.generator.draw_query();
+            let candidates = self.combined.search_views(&shards, &views, &query, |_| true).unwrap();
+            model.check_candidates(&views, &query, candidates.unwrap());
+        }
+    }
+
+    fn count_temporary_files(&self) -> usize {
+        let names = self.host.runtime.disk.list_directory(Path::new("/0")).unwrap();
+        names.iter().filter(|name| name.ends_with(".building")).count()
+    }
+}
+
+#[test]
+fn searches_of_any_shards_and_revisions_match_the_model() {
+    for seed in 0..3 {
+        let mut node = Node::new(seed);
+        let mut previous = node.pin_shards(1.0);
+        for round in 0..60 {
+            node.apply_writes([1, 5, 150][round % 3]);
+            let current = node.pin_shards([1.0, 1.0, 0.9, 0.4][round % 4]);
+            node.check_searches(&current);
+            node.check_searches(&std::mem::replace(&mut previous, current));
+            node.host.advance_time(Duration::from_millis(100));
+            node.run_maintenance(usize::from(round % 7 == 0));
+        }
+        assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize, "the index was discarded");
+    }
+}
+
+#[test]
+fn reopened_shards_are_searched_directly_until_the_index_is_rebuilt() {
+    let mut node = Node::new(7);
+    for shard in 0..4 {
+        let checkpoint = node.shards[shard as usize].0.begin_checkpoint().run().unwrap();
+        node.shards[shard as usize].0 = node.open_shard(shard, Some(&checkpoint.manifest));
+        node.apply_writes(100);
+        let current = node.pin_shards(1.0);
+        node.check_searches(&current);
+    }
+    node.run_maintenance(1);
+    assert_eq!(node.combined.count_shards(), 0);
+    node.run_maintenance(15);
+    assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize);
+    let current = node.pin_shards(1.0);
+    node.check_searches(&current);
+}
+
+#[test]
+fn suspension_removes_the_files_and_prevents_builds() {
+    let mut node = Node::new(8);
+    node.shards[0].0.begin_checkpoint().run().unwrap();
+    assert!(node.combined.has_files() && node.count_temporary_files() > 0);
+    let combined = node.combined.clone();
+    let suspension = combined.suspend();
+    node.run_maintenance(15);
+    assert_eq!((combined.has_files(), node.count_temporary_files()), (false, 0));
+    drop(suspension);
+    node.run_maintenance(15);
+    assert_eq!(combined.count_shards(), SHARD_COUNT as usize);
+}
