@@ -5,14 +5,16 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::Counter;
 use parking_lot::Mutex;
-use raftsearch_runtime::{FrameReceiver, FrameSender, HashMap};
+use raftsearch_runtime::{FrameReceiver, FrameSender, HashMap, Instant, Runtime};
 use tokio::sync::{Notify, oneshot};
 
 use crate::frame::{self, DuplicateFilter, FrameBuilder, MessageHeader, MessageKind};
+use crate::pacer::FramePacer;
 use crate::request::IncomingCall;
 use crate::transport::Shared;
 use crate::{CallError, Lane, MAX_MESSAGE_BYTES, NodeId, Request, Responder, SendError, ServiceId};
@@ -67,6 +69,7 @@ pub(crate) struct Channel {
     /// Whether the node with the lower id dialed.
     pub is_preferred: bool,
     state: Mutex<ChannelState>,
+    pacer: FramePacer,
     closed: Notify,
     ticks_since_send: AtomicU32,
     ticks_since_receive: AtomicU32,
@@ -81,6 +84,7 @@ impl Channel {
             peer_process,
             is_preferred,
             state: Mutex::default(),
+            pacer: FramePacer::default(),
             closed: Notify::new(),
             ticks_since_send: AtomicU32::new(0),
             ticks_since_receive: AtomicU32::new(0),
@@ -146,12 +150,16 @@ impl Channel {
     }
 
     /// Sends queued messages until the channel is closed or the connection fails.
-    pub async fn write_frames(&self, sender: &mut dyn FrameSender) -> io::Result<()> {
-        while let Some(frame) = self.wait_for_frame().await {
+    pub async fn write_frames(&self, sender: &mut dyn FrameSender, runtime: &Runtime) -> io::Result<()> {
+        loop {
+            self.wait_for_message().await;
+            if self.lane == Lane::Request {
+                self.wait_for_more_messages(runtime).await;
+            }
+            let Some(frame) = self.take_frame() else { return Ok(()) };
             self.ticks_since_send.store(0, Ordering::Relaxed);
             sender.send(&[frame]).await?;
         }
-        Ok(())
     }
 
     /// Dispatches incoming messages until the connection fails.
@@ -203,32 +211,50 @@ impl Channel {
         Ok(())
     }
 
-    /// Returns the queued messages as one frame, or `None` once the channel is closed.
-    async fn wait_for_frame(&self) -> Option<Bytes> {
-        // On the shared workers, tasks that are ready run first and may add their messages to this frame.
-        let mut must_yield = self.lane == Lane::Request;
+    /// Completes once a message is queued or the channel is closed.
+    async fn wait_for_message(&self) {
         poll_fn(|context| {
             let mut state = self.state.lock();
             state.in_flight_bytes = 0;
-            if state.is_closed {
-                return Poll::Ready(None);
+            if state.is_closed || state.message_count > 0 {
+                return Poll::Ready(());
             }
-            if state.message_count == 0 {
-                state.writer = Some(context.waker().clone());
-                return Poll::Pending;
-            }
-            if std::mem::take(&mut must_yield) {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
-            let frame = state.frame.take_frame();
-            state.in_flight_bytes = frame.len();
-            self.metrics.sent_messages.increment(std::mem::take(&mut state.message_count));
-            self.metrics.sent_frames.increment(1);
-            self.metrics.sent_bytes.increment(frame.len() as u64);
-            Poll::Ready(Some(frame))
+            state.writer = Some(context.waker().clone());
+            Poll::Pending
         })
-        .await
+        .await;
+    }
+
+    /// Lets other tasks add their messages to the next frame: those that are ready, or all until the timer's next tick.
+    async fn wait_for_more_messages(&self, runtime: &Runtime) {
+        if self.pacer.should_wait(runtime.now()) {
+            runtime.sleep(Duration::from_micros(1)).await;
+        } else {
+            let mut must_yield = true;
+            poll_fn(|context| {
+                if !std::mem::take(&mut must_yield) {
+                    return Poll::Ready(());
+                }
+                context.waker().wake_by_ref();
+                Poll::Pending
+            })
+            .await;
+        }
+        self.pacer.record_frame(runtime.now());
+    }
+
+    /// Returns the queued messages as one frame, or `None` once the channel is closed.
+    fn take_frame(&self) -> Option<Bytes> {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return None;
+        }
+        let frame = state.frame.take_frame();
+        state.in_flight_bytes = frame.len();
+        self.metrics.sent_messages.increment(std::mem::take(&mut state.message_count));
+        self.metrics.sent_frames.increment(1);
+        self.metrics.sent_bytes.increment(frame.len() as u64);
+        Some(frame)
     }
 
     fn dispatch_message(self: &Arc<Self>, header: MessageHeader, payload: Bytes, shared: &Shared) {
@@ -252,7 +278,7 @@ impl Channel {
                 let call = is_call.then(|| IncomingCall {
                     channel: Arc::clone(self),
                     call_id: header.call_id,
-                    deadline: shared.runtime.now() + std::time::Duration::from_millis(header.timeout_ms.into()),
+                    deadline: shared.runtime.now() + Duration::from_millis(header.timeout_ms.into()),
                 });
                 handler(Request { sender: self.peer, payload, responder: Responder(call) });
             }
@@ -271,9 +297,10 @@ pub(crate) struct PendingCall {
 }
 
 impl PendingCall {
-    pub async fn wait_for_response(mut self) -> CallResult {
+    pub async fn wait_for_response(mut self, runtime: &Runtime, sent_at: Instant) -> CallResult {
         let result = (&mut self.receiver).await.unwrap_or(Err(CallError::Lost));
         self.is_finished = true;
+        self.channel.pacer.record_call(runtime.now() - sent_at);
         result
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Two peers share one connection per [`Lane`], which carries one-way messages, calls and responses in both
 //! directions. Senders append to the connection's queue without blocking, and its writer sends everything that has
-//! accumulated as one frame, so batches grow with load and no timer delays an idle connection.
+//! accumulated as one frame, so batches grow with load. Only a busy request lane with a long round trip also waits for
+//! the timer's next tick.
 //!
 //! Invariants:
 //!
@@ -23,6 +24,7 @@ mod error;
 mod frame;
 mod handshake;
 mod io_thread;
+mod pacer;
 mod peer;
 mod request;
 mod transport;

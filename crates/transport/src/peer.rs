@@ -143,11 +143,11 @@ async fn run_channel(shared: Arc<Shared>, peer: Arc<Peer>, channel: Arc<Channel>
     let result = async {
         let (mut sender, mut receiver) = connection.split()?;
         let (_reader_guard, reader_stopped) = tokio::sync::oneshot::channel::<()>();
-        let writer_channel = Arc::clone(&channel);
+        let (writer_channel, runtime) = (Arc::clone(&channel), shared.runtime.clone());
         spawn_for_lane(&shared, channel.lane, async move {
             tokio::select! {
                 biased;
-                _ = writer_channel.write_frames(&mut *sender) => writer_channel.close(),
+                _ = writer_channel.write_frames(&mut *sender, &runtime) => writer_channel.close(),
                 _ = reader_stopped => {}
             }
         });

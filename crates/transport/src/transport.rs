@@ -208,13 +208,15 @@ impl Transport {
         payload: &[u8],
         deadline: Instant,
     ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
-        let timeout_ms = (deadline - self.shared.runtime.now()).as_micros().div_ceil(1000);
+        let sent_at = self.shared.runtime.now();
+        let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000);
         let call = self
             .get_channel(peer, lane)
             .and_then(|channel| channel.start_call(service, timeout_ms.try_into().unwrap_or(u32::MAX), payload));
         let shared = Arc::clone(&self.shared);
         async move {
-            shared.runtime.timeout_at(deadline, call?.wait_for_response()).await.unwrap_or(Err(CallError::Timeout))
+            let response = call?.wait_for_response(&shared.runtime, sent_at);
+            shared.runtime.timeout_at(deadline, response).await.unwrap_or(Err(CallError::Timeout))
         }
     }
 
