@@ -102,7 +102,7 @@ fn is_vector_exact(part: &Part, last_hit: Option<&Ranked>) -> bool {
 /// Whether no document that the part left out belongs in the window.
 ///
 /// Such a document scored at most the part's cutoff under the provisional statistics. The cluster-wide statistics
-/// raise a term's score by at most the ratio of the two IDFs, times the ratio of the average lengths if it exceeds 1.
+/// raise the score of a term that it may contain by at most the ratio of the two IDFs, times the ratio of the average lengths if it exceeds 1.
 fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit: Option<&Ranked>) -> bool {
     let candidates = &part.candidates.keyword;
     let is_truncated = part.query.keyword.as_ref().is_some_and(|query| candidates.len() >= query.limit);
@@ -115,8 +115,15 @@ fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit:
     }
     let provisional = Bm25::new(provisional_statistics);
     let local_frequencies = part.candidates.statistics.document_frequencies.iter().enumerate();
+    // The IDF of a rare term differs most between nodes, but its documents are usually all among the candidates.
+    let count_candidates = |term: usize| match part.query.extension {
+        None => {
+            candidates.iter().filter(|found| found.term_frequencies.get(term).is_some_and(|&count| count > 0)).count()
+        }
+        Some(_) => 0,
+    };
     let idf_ratio = local_frequencies
-        .filter(|&(_, &frequency)| frequency > 0)
+        .filter(|&(term, &frequency)| frequency > candidates.len() as u64 || frequency > count_candidates(term) as u64)
         .map(|(term, _)| bm25.get_idf(term) / provisional.get_idf(term))
         .fold(0.0, f64::max);
     let length_ratio = (bm25.get_average_length() / provisional.get_average_length()).max(1.0);
