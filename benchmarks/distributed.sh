@@ -34,9 +34,10 @@ run_node() {
         --insecure "$@"
 }
 
-# A driver uses its own part of the nodes and the next two, so all nodes get equal traffic and it can fail over.
+# A driver uses its own part of the nodes and the next driver's, so it can fail over. All nodes get equal traffic if
+# COUNT divides their number.
 run_driver() {
-    local urls=() first=$((index * ${#hosts[@]} / count)) length=$(((${#hosts[@]} + count - 1) / count + 2)) offset
+    local urls=() first=$((index * ${#hosts[@]} / count)) length=$(((${#hosts[@]} + count - 1) / count * 2)) offset
     for ((offset = 0; offset < length && offset < ${#hosts[@]}; offset++)); do
         local host=${hosts[(first + offset) % ${#hosts[@]}]}
         [[ $host == "${AVOIDED_HOST:-}" ]] || urls+=("$host:$http_port")
