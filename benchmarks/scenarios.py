@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from statistics import mean, median
 
@@ -26,6 +27,7 @@ from plot import (
 
 LOAD_FRACTION = 0.7
 EVENT_SECOND = 5
+JOINED_NODE_COUNT = 9
 REPAIR_SECOND = 11
 OVERLOAD_END_SECOND = 15
 WRITES_PER_SEARCH = 6 / 25
@@ -149,7 +151,7 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
         ),
         "rolling-restart": Scenario(node_count, 17, restarts, [*invisible, no_failovers, rebalanced]),
         "drain": Scenario(node_count, 20, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
-        "join": Scenario(3, 35, f"{start}:join:6,34:wait", [*invisible, no_failovers]),
+        "join": Scenario(3, 35, f"{start}:join:{JOINED_NODE_COUNT - 3},34:wait", [*invisible, no_failovers]),
         "write-burst": Scenario(
             node_count,
             20,
@@ -183,21 +185,25 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--shards", type=int, default=512)
     parser.add_argument("--documents", type=int, default=300_000)
-    parser.add_argument("--capacity", type=float, help="searches/s; by default measured with one node fewer")
+    parser.add_argument("--capacity", type=float, help="searches/s; by default measured without the failed node")
     arguments, bench_arguments = parser.parse_known_args()
     directory: Path = arguments.directory
     directory.mkdir(parents=True, exist_ok=True)
     command = [str(arguments.binary), "bench", f"--shards={arguments.shards}", f"--documents={arguments.documents}"]
     command += [f"--metrics={','.join(NODE_METRICS)}", *bench_arguments]
 
-    capacity = arguments.capacity
-    if capacity is None:
-        report, _ = run_bench(command, directory / "capacity.json", nodes=arguments.nodes - 1, phases="load,max-rate")
-        capacity = report["max_rate"] or sys.exit("no rate was sustained")
+    @cache
+    def measure_capacity(node_count: int) -> float:
+        path = directory / f"capacity-{node_count}.json"
+        options = {"nodes": node_count, "phases": "load,max-rate", "step-duration": 3, "duration": 8}
+        return float(run_bench(command, path, **options)[0]["max_rate"] or sys.exit("no rate was sustained"))
+
     rows = ["| Scenario | Figure | Measured | Limit | |", "|---|---|---:|---:|---|"]
-    scenarios = create_scenarios(capacity, arguments.nodes, arguments.documents)
     for name in arguments.scenario or names:
-        scenario, rate, path = scenarios[name], round(LOAD_FRACTION * capacity), directory / f"{name}.json"
+        # The nodes share their cores, so more of them sustain less.
+        capacity = arguments.capacity or measure_capacity(JOINED_NODE_COUNT if name == "join" else arguments.nodes - 1)
+        scenario = create_scenarios(capacity, arguments.nodes, arguments.documents)[name]
+        rate, path = round(LOAD_FRACTION * capacity), directory / f"{name}.json"
         options = {"nodes": scenario.node_count, "rate": rate, "duration": scenario.seconds, "events": scenario.events}
         report, is_right = run_bench(command, path, **options, **scenario.options)
         title = f"{name}: {scenario.node_count} nodes, {arguments.shards} shards, {rate:,} searches/s"

@@ -57,7 +57,7 @@ impl Driver {
     /// Waits until every replica is ready and has applied what any replica of its shard had applied at the start.
     /// Replicas on unreachable nodes count only if `includes_down_replicas`.
     pub async fn wait_until_replicated(&self, includes_down_replicas: bool) -> Result<()> {
-        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        let start = Instant::now();
         let mut shards = self.get_shards(false).await?;
         let get_highest_index = |shard: &ShardStatus| shard.replicas.iter().map(|replica| replica.applied_index).max();
         let targets: Vec<_> = shards.iter().map(get_highest_index).collect();
@@ -71,10 +71,11 @@ impl Driver {
             });
             match lagging {
                 None => return Ok(()),
-                Some((shard, _)) if Instant::now() > deadline => {
+                Some((shard, _)) if start.elapsed() > CATCH_UP_TIMEOUT => {
                     bail!("a replica lags after {CATCH_UP_TIMEOUT:?}: {shard:?}")
                 }
-                Some(_) => tokio::time::sleep(POLL_INTERVAL).await,
+                // Listing hundreds of shards costs every node milliseconds, which would disturb a measurement.
+                Some(_) => tokio::time::sleep((start.elapsed() / 4).clamp(POLL_INTERVAL, 10 * POLL_INTERVAL)).await,
             }
             shards = self.get_shards(false).await?;
         }
