@@ -1,8 +1,7 @@
 //! Chooses the replicas that a search asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
@@ -11,9 +10,8 @@ use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use crate::CollectionRoutes;
+use crate::penalty::Penalty;
 
-/// How long searches avoid a replica that could not serve one.
-const AVOIDANCE: Duration = Duration::from_millis(500);
 /// The cost of an avoided replica, which exceeds every distance.
 const AVOIDANCE_COST: u32 = 4;
 
@@ -36,8 +34,14 @@ pub(crate) struct Cover {
 #[derive(Default)]
 struct Preferences {
     distances: BTreeMap<NodeId, u32>,
-    /// When the avoidance of each replica ends.
-    avoided_replicas: BTreeMap<(ShardId, NodeId), Instant>,
+    avoidances: BTreeMap<NodeId, Avoidance>,
+}
+
+/// The replicas of one node that could not serve a search. They are tried again together.
+#[derive(Default)]
+struct Avoidance {
+    shards: BTreeSet<ShardId>,
+    penalty: Penalty,
 }
 
 /// The cover, which is computed when its inputs change and not for each search.
@@ -53,25 +57,28 @@ impl CollectionRoutes {
         if cover.expires_at.is_some_and(|expires_at| expires_at <= now)
             && let Some(mut preferences) = self.cover.preferences.try_lock()
         {
-            // Avoidances that end soon end together, which bounds the rate of rebuilds.
-            preferences.avoided_replicas.retain(|_, end| *end > now + AVOIDANCE / 2);
+            let ended = preferences.avoidances.values_mut().filter(|avoidance| !avoidance.penalty.is_active(now));
+            ended.for_each(|avoidance| avoidance.shards.clear());
             self.rebuild_cover(&preferences);
         }
         cover
     }
 
-    /// Keeps the next searches away from the replicas of `shards` on `node`, which may be recovering for minutes.
+    /// Keeps the next searches away from the replicas of `shards` on `node`, which may be down or recovering for minutes.
     pub(crate) fn avoid_replicas(&self, node: NodeId, shards: impl Iterator<Item = ShardId>, now: Instant) {
         let mut preferences = self.cover.preferences.lock();
-        let previous_count = preferences.avoided_replicas.len();
-        preferences.avoided_replicas.extend(shards.map(|shard| ((shard, node), now + AVOIDANCE)));
-        if preferences.avoided_replicas.len() > previous_count {
+        let avoidance = preferences.avoidances.entry(node).or_default();
+        let previous_count = avoidance.shards.len();
+        avoidance.shards.extend(shards);
+        if avoidance.shards.len() > previous_count {
+            avoidance.penalty.impose(now);
             self.rebuild_cover(&preferences);
         }
     }
 
     pub(crate) fn set_distances(&self, distances: BTreeMap<NodeId, u32>) {
         let mut preferences = self.cover.preferences.lock();
+        preferences.avoidances.retain(|node, _| distances.contains_key(node));
         preferences.distances = distances;
         self.rebuild_cover(&preferences);
     }
@@ -79,7 +86,8 @@ impl CollectionRoutes {
     fn rebuild_cover(&self, preferences: &Preferences) {
         let shards: Vec<_> = (0..self.settings.shards).collect();
         let get_cost = |shard, node| {
-            let is_avoided = preferences.avoided_replicas.contains_key(&(shard, node));
+            let is_avoided =
+                preferences.avoidances.get(&node).is_some_and(|avoidance| avoidance.shards.contains(&shard));
             Some(preferences.distances.get(&node)? + AVOIDANCE_COST * u32::from(is_avoided))
         };
         let (assignments, _) = self.assign_shards(&shards, get_cost);
@@ -94,7 +102,8 @@ impl CollectionRoutes {
             .filter(|(_, placement)| placement.epoch > placement.first_epoch)
             .map(|(shard, placement)| (shard, placement.epoch))
             .collect();
-        let expires_at = preferences.avoided_replicas.values().min().copied();
+        let active = preferences.avoidances.values().filter(|avoidance| !avoidance.shards.is_empty());
+        let expires_at = active.map(|avoidance| avoidance.penalty.get_end()).min();
         self.cover.cover.store(Arc::new(Cover { assignments, replicas, epochs, expires_at }));
     }
 

@@ -7,9 +7,8 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 
 use crate::Coordinator;
+use crate::penalty::Penalty;
 
-/// How long a node is avoided after it fell silent, was slow or failed.
-const PENALTY: Duration = Duration::from_millis(200);
 /// The shortest and the longest wait before a request is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(40);
@@ -32,7 +31,7 @@ const NODE_SLOT_COUNT: usize = 1024;
 /// Times in nanoseconds. Concurrent updates may lose a sample, which does not bias a mean.
 #[derive(Default)]
 struct Observations {
-    penalty_end: AtomicU64,
+    penalty: Penalty,
     last_response: AtomicU64,
     mean_latency: AtomicU64,
 }
@@ -57,11 +56,11 @@ impl NodeHealth {
     }
 
     pub fn is_penalized(&self, node: NodeId, now: Instant) -> bool {
-        now.as_nanos() < self.get_observations(node).penalty_end.load(Relaxed)
+        self.get_observations(node).penalty.is_active(now)
     }
 
     pub fn penalize(&self, node: NodeId, now: Instant) {
-        self.get_observations(node).penalty_end.store((now + PENALTY).as_nanos(), Relaxed);
+        self.get_observations(node).penalty.impose(now);
     }
 
     /// Records the response of a remote node.
@@ -148,8 +147,8 @@ mod tests {
     fn penalty_applies_to_one_node_and_expires() {
         let (health, start) = (NodeHealth::default(), Instant::from_nanos(1));
         health.penalize(2, start);
-        assert!(health.is_penalized(2, start + PENALTY / 2));
+        assert!(health.is_penalized(2, start + Duration::from_millis(100)));
         assert!(!health.is_penalized(3, start));
-        assert!(!health.is_penalized(2, start + PENALTY));
+        assert!(!health.is_penalized(2, start + Duration::from_millis(200)));
     }
 }

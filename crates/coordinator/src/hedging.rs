@@ -59,6 +59,7 @@ impl Coordinator {
                 return Hedge::NotBefore(now + RECHECK_INTERVAL);
             }
             self.health.record_late_call(node, now);
+            self.cluster.probe_node(node);
             if !self.health.try_acquire_hedge() {
                 return Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2);
             }

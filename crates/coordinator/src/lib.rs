@@ -15,6 +15,7 @@ mod health;
 mod hedging;
 mod leader;
 mod pacing;
+mod penalty;
 pub mod protocol;
 mod purge;
 mod read;

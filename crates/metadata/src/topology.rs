@@ -55,6 +55,11 @@ impl Topology {
         self.domains.get(&node).map(|&(domain, _)| domain)
     }
 
+    /// Returns how many nodes of its domain have a lower id.
+    pub fn get_rank(&self, node: NodeId) -> usize {
+        self.get_rotated_rank(node, 0)
+    }
+
     /// Returns the node's rank in its domain after each domain has rotated `round` times by its own number. Nodes of
     /// equal rank in one round therefore differ in the next.
     pub(crate) fn get_rotated_rank(&self, node: NodeId, round: usize) -> usize {

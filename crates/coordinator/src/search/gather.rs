@@ -114,7 +114,7 @@ impl Gathering<'_, '_> {
         covered_count + self.search.abandoned_shards.len() == self.search.routes.shards.len()
     }
 
-    /// Sends the precomputed requests, except to nodes that are dead or penalized.
+    /// Sends the precomputed requests, except to nodes that are dead or penalized, which the next cover leaves out.
     fn send_usual_requests(&mut self) {
         let coordinator = self.search.coordinator;
         let now = coordinator.runtime.now();
@@ -129,6 +129,8 @@ impl Gathering<'_, '_> {
                 assigned_count += shards.len();
                 let query = self.search.queries.build_query(shards.len());
                 self.send_request(*node, shards.clone(), query, None);
+            } else {
+                self.search.routes.avoid_replicas(*node, shards.iter().copied(), now);
             }
         }
         self.has_unassigned_shards = assigned_count < self.search.routes.shards.len();

@@ -133,8 +133,9 @@ fn create_entry(member: &Member, collection: &Collection) -> Option<Arc<Collecti
     Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default(), combined }))
 }
 
-/// Searches prefer this node's failure domain, which usually holds one full copy. Votes come from the domain of the next
-/// higher node id, so that they share few connections and the coordinators spread over the domains.
+/// Searches prefer this node's failure domain, which usually holds one full copy. Votes and a failed node's searches go to
+/// one other domain, so that they share few connections. A domain's nodes take turns between the domain of the next
+/// higher node id and that of the next lower one, which halves the extra load on a failed node's peers.
 fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: &Topology, node_id: NodeId) {
     let convert = |shard: &ShardPlacement| {
         let mut placement = Placement {
@@ -147,8 +148,10 @@ fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: 
     };
     let domain = topology.get_domain(node_id);
     let nodes = collection.shards.iter().flat_map(ShardPlacement::iter_nodes);
-    let next_node =
-        nodes.filter(|&node| topology.get_domain(node) != domain).min_by_key(|node| node.wrapping_sub(node_id));
+    let is_ascending = topology.get_rank(node_id).is_multiple_of(2);
+    let get_offset =
+        |&node: &NodeId| if is_ascending { node.wrapping_sub(node_id) } else { node_id.wrapping_sub(node) };
+    let next_node = nodes.filter(|&node| topology.get_domain(node) != domain).min_by_key(get_offset);
     let next_domain = next_node.map(|node| topology.get_domain(node));
     let get_distance = |node| match topology.get_domain(node) {
         _ if node == node_id => 0,

@@ -1,0 +1,60 @@
+//! How long searches stay away from a node or a replica that has let one down.
+//!
+//! The searches that follow the end of a penalty are the probes, and are delayed if the fault lasts. So a penalty
+//! doubles whenever it is renewed soon after its end. See `journal/hedging.md`.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use raftsearch_runtime::Instant;
+
+const FIRST_DURATION: Duration = Duration::from_millis(200);
+const MAX_DURATION: Duration = Duration::from_millis(3200);
+/// A fault within this time after the end of a penalty is the same fault.
+const RELAPSE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Times in nanoseconds. Concurrent renewals may skip or repeat a doubling.
+#[derive(Default)]
+pub(crate) struct Penalty {
+    end: AtomicU64,
+    duration: AtomicU64,
+}
+
+impl Penalty {
+    pub fn get_end(&self) -> Instant {
+        Instant::from_nanos(self.end.load(Relaxed))
+    }
+
+    pub fn is_active(&self, now: Instant) -> bool {
+        now < self.get_end()
+    }
+
+    /// Starts the penalty, unless it is active.
+    pub fn impose(&self, now: Instant) {
+        if self.is_active(now) {
+            return;
+        }
+        let is_relapse = now - self.get_end() <= RELAPSE_INTERVAL;
+        let doubled = Duration::from_nanos(if is_relapse { self.duration.load(Relaxed) * 2 } else { 0 });
+        let duration = doubled.clamp(FIRST_DURATION, MAX_DURATION);
+        self.end.store((now + duration).as_nanos(), Relaxed);
+        self.duration.store(duration.as_nanos() as u64, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_penalty_doubles_only_while_the_fault_lasts() {
+        let penalty = Penalty::default();
+        let durations = [0, 10, 10, 10, 10, 10, 300].map(|delay_ms| {
+            let start = penalty.get_end() + Duration::from_millis(delay_ms);
+            penalty.impose(start);
+            penalty.impose(start + Duration::from_millis(100));
+            (penalty.get_end() - start).as_millis()
+        });
+        assert_eq!(durations, [200, 400, 800, 1600, 3200, 3200, 200]);
+    }
+}
