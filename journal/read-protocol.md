@@ -52,11 +52,30 @@ are kept only for the repetition that exact statistics require.
 
 **A search without hits validates one shard.** Otherwise a lagging node would answer for a dropped collection.
 
+## One confirming call per hit
+
+At first the second round called each hit's searched node, for the document and its vote, and one more voter. On nine
+machines that made 8.5 calls per search, and on 90 it would make about 48. Three changes remove the first of those calls:
+
+- **The searched node votes with its candidates.** If its log ends at the view, its vote holds for every document of the
+  view, and it was cast after the search began. A shard with an entry in flight gets no such vote and is asked as before.
+- **The next voter returns the document, by id.** A replica that has applied the view's position and holds a version no
+  later than it has the same document. If it lags or has a later version, the searched node is asked for its pinned view.
+  The same request hedges a late fetch, which used to repeat the node's whole search.
+- **Votes come from one other zone**, that of the next higher node id.
+
+| Considered | Why not |
+|---|---|
+| Send each node's best documents with its candidates | With 30 nodes about 60 documents would travel for 10 hits, and the round of votes would remain |
+| Probe the log positions of another zone during the first round, to finish in one round trip | 30 probes replace about 9 calls, and any write in flight to a hit's shard still needs the second round: an estimated half of the searches |
+| Let the searched node collect the second vote, in batches | Fewer packets, but the vote's round trip then follows the request's, inside the slowest of 30 calls |
+
 ## Exact BM25 in one round
 
 Each node scores with its own statistics and returns its best candidates with their term frequencies and lengths. A
 document that it left out scores at most `cutoff × max(idf / idf′) × max(1, avgdl / avgdl′)` under the summed statistics.
-If that is below the end of the window, the ranking is exact; otherwise that node searches again. In the prototype (4M
+If that is below the end of the window, the ranking is exact; otherwise that node searches again. A term whose
+local documents are all among the candidates is left out of the maximum, since no omitted document has it. In the prototype (4M
 documents, 30 nodes, window 50), 1.4% of searches needed this with 50 candidates per node, 5.2% with 16 and 18% with 8.
 Cached cluster-wide statistics would have cut that to 0.76% with 8, but after 2M queries a cache still lacked a term
 of 73% of them.
