@@ -31,7 +31,7 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use leader::{GroupRoute, LeaderFailure};
-pub use pacing::RateMeter;
+pub use pacing::{Throttle, Turn};
 pub use routes::{CollectionRoutes, Placement};
 pub use views::ViewSet;
 
@@ -76,7 +76,8 @@ pub struct Coordinator {
     session: u64,
     attempt_sequence: attempts::Sequence,
     health: NodeHealth,
-    bulk_pacer: pacing::BulkPacer,
+    /// Delays the entries of bulk writes. The caller records the searches that it protects.
+    pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
 }
 
@@ -85,12 +86,12 @@ impl Coordinator {
     pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId) -> Self {
         Self {
             session: runtime.random.generate_u64(),
+            bulk_throttle: Throttle::new(runtime.clone()),
             runtime,
             cluster,
             node_id,
             attempt_sequence: attempts::Sequence::default(),
             health: NodeHealth::default(),
-            bulk_pacer: pacing::BulkPacer::new(),
             search_metrics: search::SearchMetrics::new(),
         }
     }

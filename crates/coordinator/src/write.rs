@@ -13,6 +13,8 @@ use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
 /// How long a bulk write waits before it offers its entry to an overloaded leader again.
 const BULK_BACKOFF: Duration = Duration::from_millis(50);
+/// A bulk write up to this size is an application's edit and not a load.
+const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
 
 impl Coordinator {
     /// Commits one operation.
@@ -38,6 +40,7 @@ impl Coordinator {
         idempotency_key: Option<&str>,
         deadline: Instant,
     ) -> Vec<Result<WriteResult>> {
+        let is_throttled = operations.len() > MAX_UNTHROTTLED_OPERATIONS;
         let mut results = Vec::with_capacity(operations.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<Operation>)>::new();
         for (line, operation) in operations.into_iter().enumerate() {
@@ -51,12 +54,14 @@ impl Coordinator {
             }
         }
         let now = self.runtime.now();
-        let latest_start = now + (deadline - now) / 2;
-        let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            let operation_count = operations.len();
+        // The throttle delays entries but never fails them: all have started, one by one, after half of the time.
+        let max_interval = (deadline - now) / 2 / batches.len().max(1) as u32;
+        let writes = batches.into_iter().zip(1..).map(|((shard, (lines, operations)), number)| async move {
+            let latest_start = now + max_interval * number;
+            let _turn =
+                if is_throttled { self.bulk_throttle.wait_for_turn(lines.len(), latest_start).await } else { None };
             let idempotency = idempotency_key.map(|key| Idempotency { key: key.to_owned(), is_bulk: true });
-            let write = self.write_shard(routes, shard, operations, idempotency, true, deadline);
-            (lines, self.bulk_pacer.pace_entry(&self.runtime, operation_count, latest_start, write).await)
+            (lines, self.write_shard(routes, shard, operations, idempotency, true, deadline).await)
         });
         for (lines, outcome) in join_all(writes).await {
             match outcome {

@@ -86,6 +86,11 @@ impl Node {
         self.0.is_ready.load(Ordering::Relaxed)
     }
 
+    /// Returns the runtime that the node was started with.
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
     /// Returns the node's Raft groups, for diagnosis, once it has founded or joined its cluster.
     pub fn get_multiraft(&self) -> Option<MultiRaft> {
         self.0.member.get().map(|member| member.multiraft.clone())

@@ -41,13 +41,13 @@ impl Member {
         let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone()));
         let member = Arc::new(Self {
             coordinator: Coordinator::new(runtime.clone(), Arc::new(Peers(service.clone())), config.id),
+            admission: Admission::new(runtime.clone()),
             runtime,
             config,
             multiraft,
             catalog,
             service,
             metadata_route: GroupRoute::new(GroupId::METADATA.0),
-            admission: Admission::new(),
             initial_state: Arc::new(initial_state),
         });
         peers::register_services(&member);

@@ -15,6 +15,8 @@ pub enum Pool {
     Disk,
     /// Long computations that a request waits for.
     Compute,
+    /// Computations that only a bulk request waits for, at a low scheduling priority.
+    Bulk,
     /// Long computations that nothing urgent waits for, at a low scheduling priority.
     Background,
 }

@@ -82,7 +82,7 @@ async fn blocked_pool_does_not_delay_other_pools_or_timers() {
     let runtime = create_runtime();
     let (release, released) = std::sync::mpsc::channel();
     let blocked = runtime.run_blocking(Pool::Log, move || released.recv().unwrap());
-    for pool in [Pool::Disk, Pool::Compute, Pool::Background] {
+    for pool in [Pool::Disk, Pool::Compute, Pool::Bulk, Pool::Background] {
         assert_eq!(runtime.run_blocking(pool, move || pool).await, pool);
     }
     let deadline = runtime.now() + Duration::from_millis(5);

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use raftsearch_model::limits::{MAX_BODY_BYTES, MAX_BULK_LINES, MAX_RESPONSE_BYTES, check_limit};
 use raftsearch_model::{Error, ErrorCode, Operation, Result, json};
+use raftsearch_runtime::{Pool, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
@@ -29,32 +30,39 @@ const MAX_UNSENT_BYTES: usize = 4 * MAX_RESPONSE_BYTES;
 pub(crate) struct BodyPool {
     bytes: Arc<Semaphore>,
     unsent_bytes: Arc<Semaphore>,
-    threads: Arc<Semaphore>,
+    /// The free threads of [`Pool::Compute`] and of [`Pool::Bulk`].
+    threads: [Arc<Semaphore>; 2],
+    runtime: Runtime,
 }
 
 impl BodyPool {
-    pub fn new() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    pub fn new(runtime: Runtime) -> Self {
         // Half of the cores stay free for searches and single writes.
-        let threads = Semaphore::new(core_count.div_ceil(2));
+        let thread_count = runtime.tasks.get_parallelism().div_ceil(2);
         Self {
             bytes: Arc::new(Semaphore::new(MAX_RESERVED_BYTES)),
             unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
-            threads: Arc::new(threads),
+            threads: std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))),
+            runtime,
         }
     }
 
-    /// Runs `job`, whose cost is proportional to `byte_count`, on another thread unless it is short.
-    pub async fn run_job<T: Send + 'static>(&self, byte_count: usize, job: impl FnOnce() -> T + Send + 'static) -> T {
+    /// Runs `job`, whose cost is proportional to `byte_count`, on a thread of `pool` unless it is short.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        byte_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         if byte_count <= SMALL_BODY_BYTES {
             return job();
         }
-        let permit = self.threads.clone().acquire_owned().await;
-        let task = tokio::task::spawn_blocking(move || {
+        let permit = self.threads[usize::from(pool == Pool::Bulk)].clone().acquire_owned().await;
+        let job = move || {
             let _permit = permit;
             job()
-        });
-        task.await.expect("a parsing job neither panics nor is cancelled")
+        };
+        self.runtime.run_blocking(pool, job).await
     }
 
     /// Reserves the memory of the response to a read until it has been sent, or refuses the read.
@@ -108,7 +116,8 @@ impl RequestBody {
     /// Parses the body with `decode`, and frees its bytes.
     pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
         let bytes = std::mem::take(&mut self.bytes);
-        pool.run_job(bytes.len(), move || json::check_value_count(&bytes).and_then(|()| decode(&bytes))).await
+        pool.run_job(Pool::Compute, bytes.len(), move || json::check_value_count(&bytes).and_then(|()| decode(&bytes)))
+            .await
     }
 
     /// Parses the body of a bulk request, and frees its bytes.
@@ -116,7 +125,7 @@ impl RequestBody {
         let bytes = std::mem::take(&mut self.bytes);
         let cost = bytes.len() + memchr::memchr_iter(b'\n', &bytes).count().min(MAX_BULK_LINES) * BULK_LINE_BYTES;
         pool.reserve(&mut self.reservation, cost)?;
-        pool.run_job(cost, move || json::decode_bulk_request(&bytes)).await
+        pool.run_job(Pool::Bulk, cost, move || json::decode_bulk_request(&bytes)).await
     }
 
     async fn read(mut body: Body, pool: &BodyPool, client_timeout: Duration) -> Result<Self> {
@@ -161,11 +170,13 @@ fn describe_incomplete_body(length: usize, reason: impl std::fmt::Display) -> Er
 
 #[cfg(test)]
 mod tests {
+    use raftsearch_runtime::system::create_runtime;
+
     use super::*;
 
     #[tokio::test]
     async fn large_bodies_are_refused_while_the_pool_is_exhausted() {
-        let pool = BodyPool::new();
+        let pool = BodyPool::new(create_runtime());
         let read_body = |bytes: Bytes| RequestBody::read(bytes.into(), &pool, Duration::from_secs(60));
         let large_body = Bytes::from(vec![b' '; MAX_BODY_BYTES]);
         let mut bodies = Vec::new();
@@ -179,9 +190,9 @@ mod tests {
         assert!(read_body(large_body).await.is_ok());
     }
 
-    #[test]
-    fn reads_are_refused_while_too_many_responses_are_unsent() {
-        let pool = BodyPool::new();
+    #[tokio::test]
+    async fn reads_are_refused_while_too_many_responses_are_unsent() {
+        let pool = BodyPool::new(create_runtime());
         let reserve = |length| pool.reserve_response(vec![0; length]).ok();
         let unsent = reserve(MAX_UNSENT_BYTES).unwrap();
         assert!(reserve(SMALL_BODY_BYTES + 1).is_none() && reserve(SMALL_BODY_BYTES).is_some());

@@ -70,7 +70,8 @@ pub async fn serve<T>(
     recorder: MetricsRecorder,
     stop: impl Future<Output = T>,
 ) -> T {
-    let state = Arc::new(ServerState { config, node, recorder, bodies: BodyPool::new() });
+    let bodies = BodyPool::new(node.get_runtime().clone());
+    let state = Arc::new(ServerState { config, node, recorder, bodies });
     let server = Arc::new(HttpServer {
         router: create_router(state.clone()),
         connections: Semaphore::new(state.config.max_connections),

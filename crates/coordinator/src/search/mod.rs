@@ -99,7 +99,6 @@ impl Coordinator {
         request: &SearchRequest,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        self.bulk_pacer.searches.record_event(self.runtime.now());
         let vector = match &request.similar_to {
             Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
             None => request.vector.clone(),

@@ -16,7 +16,7 @@ impl Node {
     /// Commits one write.
     pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let _permit = member.admission.admit_request(collection, &operation.key.tenant, member.runtime.now())?;
+        let _permit = member.admission.admit_request(collection, &operation.key.tenant, deadline).await?;
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
             entry.routes.settings.check_operation(operation)?;
@@ -52,7 +52,7 @@ impl Node {
     /// Reads a document linearizably.
     pub async fn get_document(&self, collection: &str, key: DocumentKey, timeout: Duration) -> Result<Document> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = member.admission.admit_request(collection, &key.tenant, member.runtime.now())?;
+        let _permit = member.admission.admit_request(collection, &key.tenant, deadline).await?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
@@ -64,12 +64,14 @@ impl Node {
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let _permit = member.admission.admit_request(collection, &request.tenant, member.runtime.now())?;
+        let permit = member.admission.admit_request(collection, &request.tenant, deadline).await?;
         let request = &request;
         let search = |entry: Entry| async move {
             entry.routes.settings.check_search(request)?;
             member.coordinator.search(&entry.routes, request, deadline).await
         };
-        context.run_on_collection(collection, |_| false, search).await
+        let result = context.run_on_collection(collection, |_| false, search).await;
+        permit.finish_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
+        result
     }
 }

@@ -18,6 +18,7 @@ pub(super) struct SystemTasks {
     log_jobs: flume::Sender<Job>,
     disk_jobs: flume::Sender<Job>,
     compute_jobs: flume::Sender<Job>,
+    bulk_jobs: flume::Sender<Job>,
     background_jobs: flume::Sender<Job>,
 }
 
@@ -30,6 +31,7 @@ impl SystemTasks {
             log_jobs: start_pool("log", 1, || ()),
             disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
             compute_jobs: start_pool("compute", parallelism, || ()),
+            bulk_jobs: start_pool("bulk", parallelism, lower_thread_priority),
             background_jobs: start_pool("background", parallelism, lower_thread_priority),
         }
     }
@@ -81,6 +83,7 @@ impl Tasks for SystemTasks {
             Pool::Log => &self.log_jobs,
             Pool::Disk => &self.disk_jobs,
             Pool::Compute => &self.compute_jobs,
+            Pool::Bulk => &self.bulk_jobs,
             Pool::Background => &self.background_jobs,
         };
         assert!(jobs.send(job).is_ok(), "every thread of pool {pool:?} has panicked");

@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
 use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
+use raftsearch_runtime::Pool;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -187,7 +188,7 @@ pub(super) async fn write_bulk(
         let items = line_errors.into_iter().filter_map(|error| error.map(Err).or_else(|| outcomes.next()));
         json::encode_bulk_response(items.collect())
     };
-    Ok(JsonBody(state.bodies.run_job(byte_count, encode_response).await))
+    Ok(JsonBody(state.bodies.run_job(Pool::Bulk, byte_count, encode_response).await))
 }
 
 /// Returns the conflict if every line failed because the idempotency key was used with another body.

@@ -28,7 +28,7 @@ fn corrupt_bytes(generator: &mut Generator, bytes: &mut Vec<u8>) {
 impl FaultInjector<'_> {
     /// Delays the jobs of one pool: log appends, checkpoints and transfers, searches, or index builds.
     pub(super) async fn slow_disk(&self, member: &Member) {
-        let pools = [Pool::Log, Pool::Log, Pool::Disk, Pool::Compute, Pool::Background];
+        let pools = [Pool::Log, Pool::Log, Pool::Disk, Pool::Compute, Pool::Bulk, Pool::Background];
         let pool = choose(&mut self.cluster.get_generator(), &pools);
         let latency = choose(&mut self.cluster.get_generator(), &[0..=20, 20..=200, 500..=2000]);
         member.host.set_pool_latency(pool, convert_millis(latency));
@@ -37,7 +37,7 @@ impl FaultInjector<'_> {
     }
 
     pub(super) fn reset_pool_latencies(&self, member: &Member) {
-        for pool in [Pool::Log, Pool::Disk, Pool::Compute, Pool::Background] {
+        for pool in [Pool::Log, Pool::Disk, Pool::Compute, Pool::Bulk, Pool::Background] {
             member.host.set_pool_latency(pool, self.scenario.pool_latency.clone());
         }
     }

@@ -1,0 +1,173 @@
+//! Decides how much throttled work may run, from the latency of the searches that it competes with.
+
+use std::time::Duration;
+
+use raftsearch_runtime::Instant;
+
+/// A window of latency samples ends when it has this length and [`MIN_SAMPLE_COUNT`] samples.
+pub(super) const WINDOW: Duration = Duration::from_millis(50);
+const MIN_SAMPLE_COUNT: usize = 8;
+const MAX_SAMPLE_COUNT: usize = 4096;
+/// Without a complete window for this long, there are too few searches to protect and nothing is throttled.
+const IDLE_TIME: Duration = Duration::from_millis(500);
+/// The quantile that stands for a window's latency.
+const TAIL_QUANTILE: f64 = 0.95;
+/// A window is late if its latency exceeds the usual one times this factor, plus [`LATENCY_SLACK`].
+const LATENCY_FACTOR: f64 = 1.25;
+const LATENCY_SLACK: Duration = Duration::from_micros(500);
+/// The factors on the usual latency after a slower and after a faster window. It follows a low quantile of the windows,
+/// rises too slowly to learn much from an overload, and forgets that quickly.
+const USUAL_INCREASE_FACTOR: f64 = 1.01;
+const USUAL_DECREASE_FACTOR: f64 = 0.97;
+/// The usual latency is at most this multiple of the latest one, so it forgets a cold start at once.
+const MAX_USUAL_RATIO: f64 = 2.0;
+/// The factors on the concurrency after a late window, after another one, and after one before the first late one.
+const DECREASE_FACTOR: f64 = 0.7;
+const INCREASE_FACTOR: f64 = 1.05;
+const START_FACTOR: f64 = 1.5;
+/// Throttled work keeps at least this fraction of the concurrency of the protected searches.
+const MIN_SHARE: f64 = 0.125;
+const MIN_CONCURRENCY: f64 = 0.02;
+
+/// The mean weight of the throttled requests that may be in progress, which may be far below that of one request.
+pub(super) struct Budget {
+    concurrency: f64,
+    min_concurrency: f64,
+    /// Whether no window has been late since the throttled work began.
+    is_starting: bool,
+    /// The seconds that searches take at [`TAIL_QUANTILE`] while nothing is throttled.
+    usual_latency: Option<f64>,
+    window_start: Instant,
+    samples: Vec<Duration>,
+    /// Whether a request has waited for the budget in this window.
+    was_exhausted: bool,
+    /// When the searches count as idle, unless another window completes.
+    idle_at: Instant,
+}
+
+impl Budget {
+    pub fn new() -> Self {
+        Self {
+            concurrency: MIN_CONCURRENCY,
+            min_concurrency: MIN_CONCURRENCY,
+            is_starting: true,
+            usual_latency: None,
+            window_start: Instant::default(),
+            samples: Vec::new(),
+            was_exhausted: false,
+            idle_at: Instant::default(),
+        }
+    }
+
+    /// Returns `None` if there is no limit.
+    pub fn get_concurrency(&self, now: Instant) -> Option<f64> {
+        (now < self.idle_at).then_some(self.concurrency)
+    }
+
+    /// Forgets what earlier throttled work was allowed.
+    pub fn restart(&mut self) {
+        (self.concurrency, self.is_starting) = (self.min_concurrency, true);
+    }
+
+    pub fn record_exhaustion(&mut self) {
+        self.was_exhausted = true;
+    }
+
+    pub fn record_latency(&mut self, latency: Duration, now: Instant) {
+        if now - self.window_start > IDLE_TIME {
+            self.start_window(now);
+        }
+        if self.samples.len() < MAX_SAMPLE_COUNT {
+            self.samples.push(latency);
+        }
+        if now - self.window_start >= WINDOW && self.samples.len() >= MIN_SAMPLE_COUNT {
+            self.adapt_concurrency(now - self.window_start);
+            self.start_window(now);
+            self.idle_at = now + IDLE_TIME;
+        }
+    }
+
+    fn start_window(&mut self, now: Instant) {
+        (self.window_start, self.was_exhausted) = (now, false);
+        self.samples.clear();
+    }
+
+    fn adapt_concurrency(&mut self, window_length: Duration) {
+        let tail_index = (self.samples.len() as f64 * TAIL_QUANTILE) as usize;
+        let latency = self.samples.select_nth_unstable(tail_index).1.as_secs_f64().max(f64::EPSILON);
+        let usual_latency = self.usual_latency.get_or_insert(latency);
+        let is_late = latency > *usual_latency * LATENCY_FACTOR + LATENCY_SLACK.as_secs_f64();
+        // Searches that are late although the throttled work is at its minimum are late for another reason.
+        if !self.was_exhausted || (is_late && self.concurrency <= self.min_concurrency) {
+            let lowest = (*usual_latency * USUAL_DECREASE_FACTOR).min(latency * MAX_USUAL_RATIO);
+            *usual_latency = latency.clamp(lowest, *usual_latency * USUAL_INCREASE_FACTOR);
+        }
+        // Little's law, with the usual latency, so that a congestion does not raise the share of its cause.
+        let busy_seconds: f64 = self.samples.iter().map(|sample| sample.as_secs_f64().min(*usual_latency)).sum();
+        self.min_concurrency = (busy_seconds / window_length.as_secs_f64() * MIN_SHARE).max(MIN_CONCURRENCY);
+        if is_late {
+            self.concurrency *= DECREASE_FACTOR;
+            self.is_starting &= self.concurrency < self.min_concurrency;
+        } else if self.was_exhausted {
+            self.concurrency *= if self.is_starting { START_FACTOR } else { INCREASE_FACTOR };
+        }
+        self.concurrency = self.concurrency.max(self.min_concurrency);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A budget, and the time of its last sample.
+    struct Experiment(Budget, Instant);
+
+    impl Experiment {
+        /// Starts with searches that usually take 4 ms.
+        fn new() -> Self {
+            let mut experiment = Self(Budget::new(), Instant::default());
+            experiment.run_windows(10, false, |_| 4.0);
+            experiment
+        }
+
+        /// Records one search per millisecond, whose milliseconds follow from the concurrency. Returns the last one.
+        fn run_windows(&mut self, window_count: u128, is_exhausted: bool, get_latency: fn(f64) -> f64) -> f64 {
+            let Self(budget, now) = self;
+            for _ in 0..window_count * WINDOW.as_millis() {
+                *now += Duration::from_millis(1);
+                budget.was_exhausted |= is_exhausted;
+                budget.record_latency(Duration::from_secs_f64(get_latency(budget.concurrency) / 1000.0), *now);
+            }
+            budget.get_concurrency(*now).unwrap()
+        }
+    }
+
+    #[test]
+    fn concurrency_settles_where_searches_become_late() {
+        let concurrency = Experiment::new().run_windows(200, true, |concurrency| 4.0 + concurrency / 10.0);
+        assert!((10.0..16.0).contains(&concurrency), "{concurrency}");
+    }
+
+    #[test]
+    fn latency_with_another_cause_becomes_the_usual_one() {
+        let mut experiment = Experiment::new();
+        let starved_concurrency = experiment.run_windows(5, true, |_| 20.0);
+        assert!((0.4..1.0).contains(&starved_concurrency), "{starved_concurrency}");
+        assert!(experiment.run_windows(200, true, |_| 20.0) > 100.0);
+    }
+
+    #[test]
+    fn unused_budget_does_not_grow() {
+        assert!(Experiment::new().run_windows(100, false, |_| 4.0) < 1.0);
+    }
+
+    #[test]
+    fn rare_searches_set_no_limit() {
+        let Experiment(mut budget, mut now) = Experiment::new();
+        for _ in 0..100 {
+            now += Duration::from_millis(100);
+            budget.record_latency(Duration::from_secs(1), now);
+        }
+        assert_eq!(budget.get_concurrency(now), None);
+    }
+}

@@ -1,0 +1,158 @@
+//! Holds back bulk writes and flooding tenants while they slow down other searches.
+//!
+//! The signal is the latency of those searches, so it includes every cause: cores, peers, disks and waits for tokens.
+//! The measurements are in `journal/admission.md`.
+
+mod budget;
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftsearch_runtime::{Instant, Runtime};
+use tokio::sync::Notify;
+
+use self::budget::{Budget, WINDOW};
+
+/// The time for which an unused budget accumulates, which makes up for the resolution of timers.
+const MAX_CREDIT_TIME: Duration = Duration::from_millis(2);
+/// The longest pause that pays for earlier requests.
+const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
+/// Work that follows a pause of this length starts with the smallest budget again.
+const RESTART_TIME: Duration = Duration::from_secs(1);
+
+/// Delays requests so that the latency of the recorded searches stays near its usual value.
+pub struct Throttle {
+    runtime: Runtime,
+    state: Mutex<State>,
+    /// Orders the waiting requests. Only its holder waits for `completion` and for a timer.
+    queue: tokio::sync::Mutex<()>,
+    completion: Notify,
+}
+
+struct State {
+    budget: Budget,
+    /// The total weight of the requests in progress.
+    running_weight: usize,
+    /// The budget minus `running_weight`, summed over time, in seconds.
+    credit: f64,
+    updated_at: Instant,
+}
+
+/// A throttled request in progress, until this is dropped.
+pub struct Turn<'a> {
+    throttle: &'a Throttle,
+    weight: usize,
+}
+
+impl Throttle {
+    /// Creates a throttle that delays nothing until searches are recorded.
+    pub fn new(runtime: Runtime) -> Self {
+        let state = State { budget: Budget::new(), running_weight: 0, credit: 0.0, updated_at: Instant::default() };
+        Self { runtime, state: Mutex::new(state), queue: tokio::sync::Mutex::new(()), completion: Notify::new() }
+    }
+
+    /// Records a search that the throttle protects.
+    pub fn record_latency(&self, latency: Duration, now: Instant) {
+        self.state.lock().budget.record_latency(latency, now);
+    }
+
+    /// Waits behind earlier requests until the budget allows another one. Returns `None` at `deadline`.
+    /// `weight` is the request's cost, where a search has 1.
+    pub async fn wait_for_turn(&self, weight: usize, deadline: Instant) -> Option<Turn<'_>> {
+        let wait = async {
+            let _head = self.queue.lock().await;
+            loop {
+                let now = self.runtime.now();
+                let Err(delay) = self.state.lock().try_start_request(weight, now) else {
+                    return Turn { throttle: self, weight };
+                };
+                self.runtime.timeout_at(now + delay, self.completion.notified()).await.ok();
+            }
+        };
+        self.runtime.timeout_at(deadline, wait).await.ok()
+    }
+}
+
+impl State {
+    /// Brings `credit` up to `now`, and returns the budget's concurrency.
+    fn update_credit(&mut self, now: Instant) -> Option<f64> {
+        let elapsed = now - self.updated_at;
+        self.updated_at = self.updated_at.max(now);
+        if elapsed > RESTART_TIME && self.running_weight == 0 {
+            self.budget.restart();
+        }
+        let concurrency = self.budget.get_concurrency(now)?;
+        let credit = self.credit + (concurrency - self.running_weight as f64) * elapsed.as_secs_f64();
+        self.credit =
+            credit.clamp(-concurrency * MAX_DEBT_TIME.as_secs_f64(), concurrency * MAX_CREDIT_TIME.as_secs_f64());
+        Some(concurrency)
+    }
+
+    /// Counts a request as running, or returns how long it waits before it tries again, unless one completes sooner.
+    fn try_start_request(&mut self, weight: usize, now: Instant) -> Result<(), Duration> {
+        if let Some(concurrency) = self.update_credit(now) {
+            let spare_concurrency = concurrency - self.running_weight as f64;
+            if spare_concurrency <= 0.0 || self.credit < 0.0 {
+                self.budget.record_exhaustion();
+                let seconds = if spare_concurrency > 0.0 { -self.credit / spare_concurrency } else { f64::INFINITY };
+                return Err(Duration::from_secs_f64(seconds.clamp(1e-6, WINDOW.as_secs_f64() / 2.0)));
+            }
+        }
+        self.running_weight += weight;
+        Ok(())
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut state = self.throttle.state.lock();
+        state.update_credit(self.throttle.runtime.now());
+        state.running_weight -= self.weight;
+        drop(state);
+        self.throttle.completion.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join, join_all};
+    use raftsearch_simulation::Simulation;
+
+    use super::*;
+
+    const REQUEST_TIME: Duration = Duration::from_millis(10);
+
+    /// Returns how many of 100 requests get a turn in one second, beside `search_count` ever slower searches.
+    fn count_turns(search_count: u64) -> usize {
+        let simulation = Simulation::new(1);
+        let runtime = simulation.add_host("node").start();
+        let throttle = Throttle::new(runtime.clone());
+        let record_searches = async |count, latency| {
+            for _ in 0..count {
+                runtime.sleep(Duration::from_millis(1)).await;
+                throttle.record_latency(latency, runtime.now());
+            }
+        };
+        simulation.block_on(async {
+            record_searches(search_count, Duration::from_millis(1)).await;
+            let deadline = runtime.now() + Duration::from_secs(1);
+            let requests = (0..100).map(|_| async {
+                let turn = throttle.wait_for_turn(1, deadline).await;
+                runtime.sleep(REQUEST_TIME).await;
+                usize::from(turn.is_some())
+            });
+            join(join_all(requests), record_searches(search_count, Duration::from_millis(50))).await.0.iter().sum()
+        })
+    }
+
+    #[test]
+    fn nothing_waits_without_searches() {
+        assert_eq!(count_turns(0), 100);
+    }
+
+    #[test]
+    fn requests_get_a_small_share_beside_late_searches() {
+        let turn_count = count_turns(1000);
+        assert!((10..30).contains(&turn_count), "{turn_count}");
+    }
+}

@@ -1,0 +1,110 @@
+//! Admits, throttles or refuses the requests that a node coordinates. The measurements are in `journal/admission.md`.
+
+mod ledger;
+
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use raftsearch_coordinator::{Throttle, Turn};
+use raftsearch_model::{Error, ErrorCode, Result};
+use raftsearch_runtime::{Instant, Runtime};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::ledger::{Class, Ledger};
+
+const MAX_BULK_REQUESTS: usize = 64;
+
+pub(crate) struct Admission {
+    runtime: Runtime,
+    ledger: Mutex<Ledger>,
+    flood_throttle: Throttle,
+    bulk_permits: Semaphore,
+    request_refusals: Counter,
+    flood_refusals: Counter,
+    bulk_refusals: Counter,
+    throttled_requests: Counter,
+}
+
+/// A request in progress, until this is dropped.
+pub(crate) struct Permit<'a> {
+    admission: &'a Admission,
+    tenant_hash: u64,
+    class: Class,
+    /// When the request stopped waiting for admission.
+    start: Instant,
+    _turn: Option<Turn<'a>>,
+}
+
+impl Admission {
+    pub fn new(runtime: Runtime) -> Self {
+        Self {
+            ledger: Mutex::new(Ledger::new()),
+            flood_throttle: Throttle::new(runtime.clone()),
+            runtime,
+            bulk_permits: Semaphore::new(MAX_BULK_REQUESTS),
+            request_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "request"),
+            flood_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "flood"),
+            bulk_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "bulk"),
+            throttled_requests: counter!("raftsearch_admission_throttled_requests_total"),
+        }
+    }
+
+    /// Admits a search, a read or a single write. Only a flooding tenant's request waits, for a part of its time.
+    pub async fn admit_request(&self, collection: &str, tenant: &str, deadline: Instant) -> Result<Permit<'_>> {
+        let tenant_hash = xxh3_64_with_seed(tenant.as_bytes(), xxh3_64(collection.as_bytes()));
+        let start = self.runtime.now();
+        let class = self.ledger.lock().begin_request(tenant_hash, start);
+        let class = class.map_err(|class| self.refuse_request(class))?;
+        let mut permit = Permit { admission: self, tenant_hash, class, start, _turn: None };
+        if class == Class::Flood {
+            self.throttled_requests.increment(1);
+            let turn = Box::pin(self.flood_throttle.wait_for_turn(1, start + (deadline - start) * 3 / 4)).await;
+            permit._turn = Some(turn.ok_or_else(|| self.refuse_request(class))?);
+            permit.start = self.runtime.now();
+        }
+        Ok(permit)
+    }
+
+    /// Admits a request that reads or writes many documents, or refuses it at once.
+    pub fn admit_bulk_request(&self) -> Result<SemaphorePermit<'_>> {
+        self.bulk_permits.try_acquire().map_err(|_| {
+            self.bulk_refusals.increment(1);
+            Error::new(ErrorCode::Overloaded, format!("the node has {MAX_BULK_REQUESTS} bulk requests in progress"))
+        })
+    }
+
+    /// The messages have no counts, which would tell a tenant the load of the others.
+    fn refuse_request(&self, class: Class) -> Error {
+        let (refusals, message) = match class {
+            Class::Normal => (&self.request_refusals, "the node has too many requests in progress"),
+            Class::Flood => (&self.flood_refusals, "the node has too many requests of this tenant in progress"),
+        };
+        refusals.increment(1);
+        Error::new(ErrorCode::Overloaded, message)
+    }
+}
+
+impl Permit<'_> {
+    /// Ends a search, whose latency steers both throttles and whose refusal by a replica lowers the node's limit.
+    pub fn finish_search(self, error: Option<&Error>, bulk_throttle: &Throttle) {
+        let now = self.admission.runtime.now();
+        match error {
+            None => {
+                bulk_throttle.record_latency(now - self.start, now);
+                if self.class == Class::Normal {
+                    self.admission.flood_throttle.record_latency(now - self.start, now);
+                }
+            }
+            Some(error) if error.code == ErrorCode::Overloaded => {
+                self.admission.ledger.lock().record_replica_refusal(self.tenant_hash, now);
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        self.admission.ledger.lock().end_request(self.tenant_hash, self.class);
+    }
+}
