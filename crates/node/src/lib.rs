@@ -17,6 +17,7 @@ mod member;
 mod metadata_client;
 mod peers;
 mod recovery;
+mod revocation;
 mod service;
 
 use std::sync::Arc;

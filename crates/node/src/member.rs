@@ -11,6 +11,7 @@ use crate::NodeConfig;
 use crate::admission::Admission;
 use crate::catalog::Catalog;
 use crate::peers::{self, Peers};
+use crate::revocation::{self, KeyLease};
 use crate::service::Service;
 
 pub(crate) struct Member {
@@ -22,6 +23,7 @@ pub(crate) struct Member {
     pub coordinator: Coordinator,
     pub metadata_route: GroupRoute,
     pub admission: Admission,
+    pub key_lease: KeyLease,
     /// The metadata before its first entry, which stands in until the local replica has more.
     pub initial_state: Arc<ClusterState>,
 }
@@ -48,11 +50,13 @@ impl Member {
             catalog,
             service,
             metadata_route: GroupRoute::new(GroupId::METADATA.0),
+            key_lease: KeyLease::default(),
             initial_state: Arc::new(initial_state),
         });
         peers::register_services(&member);
         crate::recovery::register_service(&member);
         crate::health::register_service(&member);
+        revocation::register_service(&member);
         member
     }
 }

@@ -179,11 +179,12 @@ fn keys_work_on_every_node_until_they_expire_or_are_revoked() {
     let listing = cluster.send_as_admin(Method::GET, "/v1/keys", "").to_string();
     assert!(listing.contains("prometheus") && !listing.contains(secret), "{listing}");
     cluster.send_as_admin(Method::DELETE, &format!("/v1/keys/{}", key["id"].as_str().unwrap()), "");
-    for secret in [secret, &expiring_key] {
-        wait_for("the key to be refused", || {
-            (cluster.send(secret, Method::GET, "/metrics", "").status == 401).then_some(())
-        });
+    for _ in 0..3 {
+        cluster.send(secret, Method::GET, "/metrics", "").expect_error(401, "unauthenticated");
     }
+    wait_for("the key to expire", || {
+        (cluster.send(&expiring_key, Method::GET, "/metrics", "").status == 401).then_some(())
+    });
 
     let mut search_files = std::process::Command::new("grep");
     search_files

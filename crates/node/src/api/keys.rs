@@ -26,15 +26,19 @@ impl Node {
     }
 
     /// Returns the key `id` from the local metadata. Only an unknown id is checked against the metadata group, so that
-    /// a new key works at once on every node, and known keys work while that group has no majority.
+    /// a new key works at once on every node, and known keys work while that group has no majority. A
+    /// node that may have missed a revocation returns an error.
     pub async fn find_key(&self, id: &str) -> Result<Option<Arc<ApiKey>>> {
         let context = self.begin_request(Access::Read, LOOKUP_TIMEOUT).await?;
         let find_locally = || context.member.catalog.snapshot.load().state.api_keys.get(id).cloned();
-        // Until the node is ready, its metadata may still hold keys that were revoked while it was down.
-        if let Some(key) = find_locally().filter(|_| self.is_ready()) {
-            return Ok(Some(key));
+        // The lease is read first, so that the key comes from a catalog that is as new as the lease.
+        let has_lease = context.member.key_lease.is_valid(context.member.runtime.now());
+        match find_locally() {
+            Some(key) if has_lease => return Ok(Some(key)),
+            Some(_) if context.member.renew_key_lease().await => {}
+            Some(_) => return Err(context.create_metadata_error()),
+            None => context.sync_catalog().await?,
         }
-        context.sync_catalog().await?;
         Ok(find_locally())
     }
 
@@ -45,11 +49,12 @@ impl Node {
         Ok(context.member.catalog.get_state().api_keys.values().cloned().collect())
     }
 
-    /// Deletes the key `id`. Each other node refuses it once it has applied the change.
+    /// Deletes the key `id`. Returns once no node accepts it, which takes seconds if a node is unreachable.
     pub async fn revoke_key(&self, id: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
         context.member.catalog.get_state().check_key_exists(id)?;
-        context.member.propose_command(Command::RevokeKey(id.to_owned()), context.deadline).await.map(drop)
+        context.member.propose_command(Command::RevokeKey(id.to_owned()), context.deadline).await?;
+        context.member.wait_until_revocations_hold(context.deadline).await
     }
 }

@@ -30,6 +30,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             maintenance::report_configurations(member),
             maintenance::maintain_replicas(member),
             scrub::scrub_replicas(member),
+            crate::revocation::keep_key_lease(member),
             async {
                 wait_until_ready(member).await;
                 is_ready.store(true, Ordering::Relaxed);

@@ -2,6 +2,7 @@
 //!
 //! Besides its own assertions, each one ends with convergence, equal digests and a check of its whole history.
 
+mod access;
 mod durability;
 mod harness;
 mod membership;
