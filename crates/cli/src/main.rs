@@ -19,9 +19,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use raftsearch_runtime::system::{Allocator, create_executor};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// A sharded, replicated document store for hybrid keyword and vector search.
 #[derive(Parser)]
@@ -98,9 +99,8 @@ fn run_command() -> Result<()> {
 
 /// Runs `command` on the main thread, which may block, with a multi-threaded Tokio runtime for its tasks.
 fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("worker").enable_all().build();
     // The process exits right after the command. A shutdown would cancel tasks that other threads still wait for.
-    let runtime = std::mem::ManuallyDrop::new(runtime.context("cannot start the worker threads")?);
+    let runtime = std::mem::ManuallyDrop::new(create_executor().context("cannot start the worker threads")?);
     runtime.block_on(command)
 }
 

@@ -1,5 +1,6 @@
 //! The production implementation: the operating system's clocks, files, TCP sockets and threads.
 
+mod allocator;
 mod clock;
 mod disk;
 #[cfg(target_os = "linux")]
@@ -11,8 +12,10 @@ mod tls;
 
 use std::sync::Arc;
 
+pub use allocator::Allocator;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
+pub use tasks::create_executor;
 pub use tls::{TlsNetwork, create_crypto_provider};
 
 use crate::{Random, Runtime};

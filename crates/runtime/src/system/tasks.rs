@@ -1,16 +1,24 @@
 //! Tokio executors and thread pools.
 
 use std::num::NonZero;
-use std::thread;
+use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
 
+use super::allocator::{disable_thread_cache, enable_thread_cache};
 use crate::{BoxFuture, Pool, Tasks};
 
 /// Jobs of [`Pool::Disk`] mostly wait for `fdatasync`, so its size does not depend on the core count.
 const DISK_THREAD_COUNT: usize = 8;
 
 type Job = Box<dyn FnOnce() + Send>;
+
+/// Starts the shared worker threads of a process.
+pub fn create_executor() -> io::Result<tokio::runtime::Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.on_thread_start(enable_thread_cache).on_thread_stop(disable_thread_cache);
+    builder.thread_name("worker").enable_all().build()
+}
 
 pub(super) struct SystemTasks {
     workers: Handle,
@@ -73,8 +81,10 @@ impl Tasks for SystemTasks {
 
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
         start_thread(name, move || {
+            enable_thread_cache();
             let executor = Builder::new_current_thread().enable_all().build();
             executor.expect("cannot create the executor of a dedicated thread").block_on(task);
+            disable_thread_cache();
         });
     }
 
