@@ -1,4 +1,7 @@
 //! The JSON form of the response to a search.
+//!
+//! The structs define the schema and the decoder. The encoder appends constant keys and stored metadata as they are,
+//! where `serde` would scan the former and parse the latter for every hit.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -9,22 +12,23 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::document::ContentJson;
-use super::parse::{append, decode, format_tenant};
+use super::parse::{append, decode};
 use super::search_options::{FacetCountJson, FacetsJson, format_cursor, format_facets, parse_cursor, parse_facets};
-use super::text::{TextJson, TextSchema};
+use super::text::{TextJson, TextSchema, append_string, append_text};
 use super::vector::VectorJson;
-use crate::{Document, DocumentKey, Highlights, Hit, Result, SearchResponse};
+use crate::{Content, Document, DocumentKey, Highlights, Hit, Result, SearchResponse};
 
-/// The buffer space that is reserved for each hit of a response.
-const TYPICAL_HIT_BYTES: usize = 1024;
+/// The buffer space that is reserved for a hit's keys, id, scores and escapes, and for the fields after the hits.
+const HIT_OVERHEAD_BYTES: usize = 256;
+/// The buffer space that is reserved for each component of a vector.
+const COMPONENT_BYTES: usize = 12;
 
 /// A document that a search found.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Deserialize, ToSchema)]
 #[schema(as = Hit)]
 struct HitJson<'a> {
     id: Cow<'a, str>,
     /// Present exactly in a multi-tenant collection.
-    #[serde(skip_serializing_if = "Option::is_none")]
     tenant: Option<Cow<'a, str>>,
     /// The log index of the document's last write.
     version: u64,
@@ -37,47 +41,19 @@ struct HitJson<'a> {
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
     /// The embedding, if the search has `include_vector`.
-    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
     vector: Option<VectorJson<'a>>,
     #[serde(borrow)]
     #[schema(value_type = Object)]
     metadata: Option<&'a RawValue>,
     /// In a sorted search, the `search_after` of the hits that follow.
-    #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<String>,
     /// If the search has `highlight`: HTML fragments of each text field with a match.
-    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, Vec<String>>>)]
     highlights: Option<Cow<'a, Highlights>>,
 }
 
-impl<'a> HitJson<'a> {
-    fn new(hit: &'a Hit) -> Self {
-        let Hit {
-            document: Document { key, version, content },
-            score,
-            keyword_score,
-            vector_score,
-            cursor,
-            highlights,
-        } = hit;
-        let ContentJson { text, vector, metadata } = ContentJson::new(content);
-        Self {
-            id: key.id.as_str().into(),
-            tenant: format_tenant(&key.tenant),
-            version: *version,
-            score: *score,
-            keyword_score: *keyword_score,
-            vector_score: *vector_score,
-            text,
-            vector,
-            metadata,
-            cursor: cursor.as_ref().map(format_cursor),
-            highlights: highlights.as_ref().map(Cow::Borrowed),
-        }
-    }
-
+impl HitJson<'_> {
     fn into_hit(self) -> Result<Hit> {
         let Self {
             id,
@@ -100,7 +76,7 @@ impl<'a> HitJson<'a> {
 }
 
 /// The answer to a search.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Deserialize, ToSchema)]
 #[schema(as = SearchResponse)]
 pub struct SearchResponseJson<'a> {
     /// The hits, best first. Ties go to the smaller `id`.
@@ -111,34 +87,75 @@ pub struct SearchResponseJson<'a> {
     /// The shards that the search does not cover. It is empty unless the search has `allow_partial`.
     unreachable_shards: Vec<u32>,
     /// The time that the node spent on the search.
+    #[expect(dead_code, reason = "a `SearchResponse` has no duration")]
     took_ms: f64,
     /// If the search has `include_positions`: for each covered shard, the log index whose prefix the search saw.
-    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
     positions: Option<BTreeMap<u32, u64>>,
     /// If the search has `track_total_hits`: the number of matching documents.
-    #[serde(skip_serializing_if = "Option::is_none")]
     total_hits: Option<u64>,
     /// For each requested key, its most frequent values among the matching documents.
-    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, Vec<FacetCountJson>>>)]
     facets: Option<FacetsJson>,
 }
 
 /// Encodes the response to a search that took `elapsed`.
 pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
-    let json = SearchResponseJson {
-        hits: response.hits.iter().map(HitJson::new).collect(),
-        total_shards: response.total_shards,
-        unreachable_shards: response.unreachable_shards.clone(),
-        took_ms: elapsed.as_micros() as f64 / 1000.0,
-        total_hits: response.total_hits,
-        facets: (!response.facets.is_empty()).then(|| format_facets(&response.facets)),
-        positions: response.positions.as_ref().map(|positions| positions.iter().copied().collect()),
+    let SearchResponse { hits, total_shards, unreachable_shards, total_hits, facets, positions } = response;
+    let estimate_bytes = |content: &Content| {
+        HIT_OVERHEAD_BYTES + content.get_byte_count() + content.vector.as_ref().map_or(0, Vec::len) * COMPONENT_BYTES
     };
-    let mut body = Vec::with_capacity((response.hits.len() + 1) * TYPICAL_HIT_BYTES);
-    append(&json, &mut body);
+    let hit_bytes: usize = hits.iter().map(|hit| estimate_bytes(&hit.document.content)).sum();
+    let mut body = Vec::with_capacity(hit_bytes + HIT_OVERHEAD_BYTES);
+    let output = &mut body;
+    output.extend_from_slice(br#"{"hits":["#);
+    for (index, hit) in hits.iter().enumerate() {
+        if index > 0 {
+            output.push(b',');
+        }
+        append_hit(hit, output);
+    }
+    append_field(r#"],"total_shards":"#, Some(total_shards), output);
+    append_field(r#","unreachable_shards":"#, Some(unreachable_shards), output);
+    append_field(r#","took_ms":"#, Some(elapsed.as_micros() as f64 / 1000.0), output);
+    let positions = positions.as_ref().map(|positions| BTreeMap::from_iter(positions.iter().copied()));
+    append_field(r#","positions":"#, positions, output);
+    append_field(r#","total_hits":"#, *total_hits, output);
+    append_field(r#","facets":"#, (!facets.is_empty()).then(|| format_facets(facets)), output);
+    output.push(b'}');
     body
+}
+
+fn append_hit(hit: &Hit, output: &mut Vec<u8>) {
+    let Hit { document, score, keyword_score, vector_score, cursor, highlights } = hit;
+    let Document { key, version, content: Content { text, vector, metadata } } = document;
+    output.extend_from_slice(br#"{"id":"#);
+    append_string(&key.id, output);
+    if !key.tenant.is_empty() {
+        output.extend_from_slice(br#","tenant":"#);
+        append_string(&key.tenant, output);
+    }
+    append_field(r#","version":"#, Some(version), output);
+    append_field(r#","score":"#, Some(score), output);
+    append_field(r#","keyword_score":"#, Some(keyword_score), output);
+    append_field(r#","vector_score":"#, Some(vector_score), output);
+    output.extend_from_slice(br#","text":"#);
+    append_text(text.as_ref(), output);
+    append_field(r#","vector":"#, vector.as_ref(), output);
+    output.extend_from_slice(br#","metadata":"#);
+    output.extend_from_slice(metadata.as_json().as_bytes());
+    append_field(r#","cursor":"#, cursor.as_ref().map(format_cursor), output);
+    append_field(r#","highlights":"#, highlights.as_ref(), output);
+    output.push(b'}');
+}
+
+/// Appends `prefix`, which ends with a key and its colon, and `value`. Appends nothing if `value` is `None`.
+#[inline]
+fn append_field(prefix: &str, value: Option<impl Serialize>, output: &mut Vec<u8>) {
+    if let Some(value) = value {
+        output.extend_from_slice(prefix.as_bytes());
+        append(&value, output);
+    }
 }
 
 /// Decodes the response to a search.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::ser::Formatter;
 use utoipa::ToSchema;
 
+use super::parse::append;
 use crate::Text;
 
 const BLOCK_BYTES: usize = 32;
@@ -71,6 +72,14 @@ impl Serialize for LongString<'_> {
     }
 }
 
+pub(super) fn append_string(text: &str, output: &mut Vec<u8>) {
+    append(&LongString(text), output);
+}
+
+pub(super) fn append_text(text: Option<&Text>, output: &mut Vec<u8>) {
+    append(&text.map(|text| TextJson(Cow::Borrowed(text))), output);
+}
+
 /// Writes compact JSON, and the bytes of a [`LongString`] as a string.
 pub(super) struct TextFormatter;
 
@@ -99,5 +108,9 @@ fn find_escape(text: &[u8]) -> Option<usize> {
     // The fold has no early exit, so the compiler turns it into SIMD instructions.
     let is_plain = |block: &&[u8; BLOCK_BYTES]| !block.iter().fold(false, |found, byte| found | needs_escape(byte));
     let start = text.as_chunks().0.iter().take_while(is_plain).count() * BLOCK_BYTES;
+    // The last block overlaps the one before it, which saves scanning the remainder byte by byte.
+    if text.len() - start < BLOCK_BYTES && text.last_chunk().as_ref().is_some_and(is_plain) {
+        return None;
+    }
     text[start..].iter().position(needs_escape).map(|offset| start + offset)
 }
