@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -106,6 +106,11 @@ impl AsRef<[u8]> for ReservedResponse {
     }
 }
 
+/// A request body that is still arriving.
+pub(crate) trait RequestStream: HttpBody<Data = Bytes, Error: std::fmt::Display> + Unpin {}
+
+impl<B: HttpBody<Data = Bytes, Error: std::fmt::Display> + Unpin> RequestStream for B {}
+
 /// A complete request body. Its reservation also stands for what is parsed from it, so it lives until the response.
 pub(crate) struct RequestBody {
     bytes: Bytes,
@@ -128,7 +133,12 @@ impl RequestBody {
         pool.run_job(Pool::Bulk, cost, move || json::decode_bulk_request(&bytes)).await
     }
 
-    async fn read(mut body: Body, pool: &BodyPool, client_timeout: Duration) -> Result<Self> {
+    /// Reads `body` to its end.
+    pub async fn receive(body: impl RequestStream, state: &ServerState) -> Result<Self, ApiError> {
+        Self::read(body, &state.bodies, state.config.client_timeout).await.map_err(ApiError::with_unread_body)
+    }
+
+    async fn read(mut body: impl RequestStream, pool: &BodyPool, client_timeout: Duration) -> Result<Self> {
         let check_length = |length| check_limit("the byte length of the request body", length, MAX_BODY_BYTES);
         check_length(body.size_hint().lower() as usize)?;
         let start = Instant::now();
@@ -158,9 +168,7 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &Arc<ServerState>) -> Result<Self, ApiError> {
-        Self::read(request.into_body(), &state.bodies, state.config.client_timeout)
-            .await
-            .map_err(ApiError::with_unread_body)
+        Self::receive(request.into_body(), state).await
     }
 }
 
@@ -177,7 +185,8 @@ mod tests {
     #[tokio::test]
     async fn large_bodies_are_refused_while_the_pool_is_exhausted() {
         let pool = BodyPool::new(create_runtime());
-        let read_body = |bytes: Bytes| RequestBody::read(bytes.into(), &pool, Duration::from_secs(60));
+        let read_body =
+            |bytes: Bytes| RequestBody::read(http_body_util::Full::new(bytes), &pool, Duration::from_secs(60));
         let large_body = Bytes::from(vec![b' '; MAX_BODY_BYTES]);
         let mut bodies = Vec::new();
         for _ in 0..MAX_RESERVED_BYTES / MAX_BODY_BYTES {

@@ -15,6 +15,7 @@ use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
 use hyper::Request;
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
@@ -36,7 +37,7 @@ use crate::deadline::{ConnectionDeadline, ObservedStream};
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
 use crate::request_log::{REQUEST_ID, RequestLog};
 use crate::response::ApiError;
-use crate::routes::create_router;
+use crate::routes::{create_router, match_plain_search, serve_plain_search};
 use crate::state::ServerState;
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -203,12 +204,20 @@ impl HttpServer {
         let service = service_fn(|request| self.handle_request(request, &state));
         let mut connection =
             pin!(http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(stream, service));
+        // This polls its future only when that was woken, and not for each of the connection's own events.
+        let mut interruption = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                biased;
+                () = state.deadline.wait_until_expired() => Err(io::ErrorKind::TimedOut),
+                _ = stop.wait_for(|is_stopping| *is_stopping) => Ok(()),
+            }
+        }]);
         tokio::select! {
             biased;
             result = &mut connection => return result.map_err(io::Error::other),
-            () = state.deadline.wait_until_expired() => return Err(io::ErrorKind::TimedOut.into()),
-            _ = stop.wait_for(|is_stopping| *is_stopping) => connection.as_mut().graceful_shutdown(),
+            Some(result) = interruption.next() => result?,
         }
+        connection.as_mut().graceful_shutdown();
         connection.await.map_err(io::Error::other)
     }
 
@@ -228,6 +237,9 @@ impl HttpServer {
         let mut response = if connection.is_excess {
             let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
             ApiError::with_unread_body(Error::new(ErrorCode::Overloaded, message)).into_response()
+        } else if let Some(collection) = match_plain_search(&method, &uri) {
+            // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
+            Box::pin(serve_plain_search(&self.state, collection, request)).await.into_response()
         } else {
             self.router.clone().call(request).await?
         };

@@ -1,8 +1,10 @@
 //! The search route.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
 use raftsearch_model::{Action, Consistency, SearchRequest};
@@ -10,11 +12,11 @@ use serde::Deserialize;
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
-use crate::body::RequestBody;
+use crate::body::{RequestBody, RequestStream};
 use crate::extract::{PathParameters, QueryParameters};
 use crate::request_log::LogEntry;
 use crate::response::ApiError;
-use crate::state::SharedState;
+use crate::state::{ServerState, SharedState};
 
 /// Refuses every query parameter, so that an option that belongs in the body is not ignored.
 #[derive(Deserialize)]
@@ -30,13 +32,42 @@ pub(super) async fn search_documents(
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     _: QueryParameters<EmptyQuery>,
+    body: RequestBody,
+) -> Result<Response, ApiError> {
+    run_search(&state, caller, &collection, body).await
+}
+
+/// Returns the collection of a search whose URI needs no decoding. Such a request skips the router, which costs as much
+/// as parsing its JSON.
+pub(crate) fn match_plain_search<'a>(method: &Method, uri: &'a Uri) -> Option<&'a str> {
+    let collection = uri.path().strip_prefix("/v1/collections/")?.strip_suffix("/search")?;
+    let is_plain = !collection.is_empty() && !collection.contains(['/', '%']) && uri.query().is_none();
+    (is_plain && method == Method::POST).then_some(collection)
+}
+
+/// Answers a request that [`match_plain_search`] has accepted, exactly as [`search_documents`] would.
+pub(crate) async fn serve_plain_search(
+    state: &Arc<ServerState>,
+    collection: &str,
+    request: Request<impl RequestStream>,
+) -> Result<Response, ApiError> {
+    let (mut parts, body) = request.into_parts();
+    let caller = Caller::from_request_parts(&mut parts, state).await?;
+    drop(parts);
+    run_search(state, caller, collection, RequestBody::receive(body, state).await?).await
+}
+
+async fn run_search(
+    state: &ServerState,
+    caller: Caller,
+    collection: &str,
     mut body: RequestBody,
 ) -> Result<Response, ApiError> {
     let start = Instant::now();
-    caller.authorize_collection(&[Action::Search], &collection)?;
+    caller.authorize_collection(&[Action::Search], collection)?;
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
-    let result = state.node.search(&collection, request).await;
+    let result = state.node.search(collection, request).await;
     let elapsed = start.elapsed();
     let result = result.map(|response| json::encode_search_response(&response, elapsed)).map_err(ApiError::from);
     let mut response = result.and_then(|json| state.bodies.reserve_response(json)).into_response();
