@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use http_body_util::Full;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::http::uri::{Authority, Scheme};
 use hyper::{Method, StatusCode, Uri};
-use hyper_util::client::legacy::Client;
-use hyper_util::rt::TokioExecutor;
 use parking_lot::RwLock;
-use raftsearch_client::{Connector, create_connector};
+use raftsearch_client::create_connector;
 use raftsearch_model::json::{self, ErrorResponseJson};
 use raftsearch_model::{Error, ErrorCode};
 use tokio::sync::Semaphore;
+
+use crate::connections::ConnectionPool;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -85,8 +85,8 @@ impl Failure {
 /// One node's HTTP endpoint.
 pub(crate) struct Endpoint {
     pub authority: Authority,
-    scheme: Scheme,
-    client: Client<Connector, Full<Bytes>>,
+    host: HeaderValue,
+    pool: ConnectionPool,
     authorization: Option<HeaderValue>,
     /// The free connections of each [`Sender`].
     connections: [Semaphore; 3],
@@ -120,9 +120,7 @@ impl Endpoint {
     }
 
     async fn exchange(&self, request: &Request) -> Result<(StatusCode, Bytes)> {
-        let uri =
-            Uri::builder().scheme(self.scheme.clone()).authority(self.authority.clone()).path_and_query(&request.path);
-        let mut builder = hyper::Request::builder().method(&request.method).uri(uri.build()?);
+        let mut builder = hyper::Request::builder().method(&request.method).uri(&request.path).header(HOST, &self.host);
         builder = builder.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("idempotency-key", key);
@@ -130,8 +128,7 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
-        let response = self.client.request(builder.body(Full::new(request.body.clone()))?).await?;
-        Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+        self.pool.exchange(builder.body(Full::new(request.body.clone()))?).await
     }
 
     /// Keeps requests away from the node, or lets them return once it is ready.
@@ -177,12 +174,14 @@ impl Endpoints {
             Some(authority) => (Scheme::HTTPS, authority),
             None => (Scheme::HTTP, url.strip_prefix("http://").unwrap_or(url)),
         };
-        let authority = authority.trim_end_matches('/').parse();
+        let authority: Authority = (authority.trim_end_matches('/').parse())
+            .with_context(|| format!("--urls has \"{url}\", which is not http[s]://HOST:PORT"))?;
         let connector = create_connector(scheme == Scheme::HTTPS, self.ca_file.as_deref(), None)?;
+        let origin = Uri::builder().scheme(scheme).authority(authority.clone()).path_and_query("/").build()?;
         let endpoint = Arc::new(Endpoint {
-            authority: authority.with_context(|| format!("--urls has \"{url}\", which is not http[s]://HOST:PORT"))?,
-            scheme,
-            client: Client::builder(TokioExecutor::new()).build(connector),
+            host: authority.as_str().parse()?,
+            pool: ConnectionPool::new(connector, origin),
+            authority,
             authorization: self.authorization.clone(),
             connections: std::array::from_fn(|_| Semaphore::new(self.connection_limit)),
             is_healthy: AtomicBool::new(false),

@@ -10,6 +10,7 @@
 
 mod administration;
 mod arguments;
+mod connections;
 mod driver;
 mod event;
 mod export;

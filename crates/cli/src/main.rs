@@ -100,7 +100,7 @@ fn run_command() -> Result<()> {
 /// Runs `command` on the main thread, which may block, with a multi-threaded Tokio runtime for its tasks.
 fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
     // The process exits right after the command. A shutdown would cancel tasks that other threads still wait for.
-    let runtime = std::mem::ManuallyDrop::new(create_executor().context("cannot start the worker threads")?);
+    let runtime = std::mem::ManuallyDrop::new(create_executor(None).context("cannot start the worker threads")?);
     runtime.block_on(command)
 }
 

@@ -178,6 +178,9 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Mutex;
+    use std::sync::atomic::AtomicPtr;
+
     use rand::prelude::*;
 
     use super::*;
@@ -210,23 +213,35 @@ mod tests {
     }
 
     #[test]
-    fn random_operations_keep_blocks_aligned_and_disjoint() {
-        let mut random = StdRng::seed_from_u64(1);
-        let mut blocks: Vec<(*mut u8, Layout, u8)> = Vec::new();
-        enable_thread_cache();
+    fn blocks_that_move_between_threads_stay_aligned_and_disjoint() {
+        let blocks = Mutex::new(Vec::new());
+        std::thread::scope(|scope| {
+            for seed in 0..4 {
+                let blocks = &blocks;
+                scope.spawn(move || {
+                    if seed > 0 {
+                        enable_thread_cache();
+                    }
+                    run_random_operations(StdRng::seed_from_u64(seed), blocks);
+                    disable_thread_cache();
+                });
+            }
+        });
+    }
+
+    /// Allocates, reallocates and frees. Each of the shared `blocks` is filled with its byte.
+    fn run_random_operations(mut random: StdRng, blocks: &Mutex<Vec<(AtomicPtr<u8>, Layout, u8)>>) {
         for step in 0..20_000 {
+            let mut list = blocks.lock().unwrap();
+            let taken = (list.len() >= 50).then(|| list.swap_remove(random.random_range(0..50)));
+            drop(list);
             let max_size = 1 << random.random_range(0..18);
             let size = random.random_range(1..=max_size);
             // SAFETY: a block is accessed only within its current layout, and not after it is freed or reallocated.
             unsafe {
                 let is_filled = |block, size, value| std::slice::from_raw_parts(block, size) == vec![value; size];
-                let (block, alignment) = if blocks.len() < 50 {
-                    let layout = Layout::from_size_align(size, 1 << random.random_range(0..7)).unwrap();
-                    let block = if step % 2 == 0 { Allocator.alloc_zeroed(layout) } else { Allocator.alloc(layout) };
-                    assert!(step % 2 != 0 || is_filled(block, size, 0));
-                    (block, layout.align())
-                } else {
-                    let (block, layout, value) = blocks.swap_remove(random.random_range(0..blocks.len()));
+                let (block, alignment) = if let Some((block, layout, value)) = taken {
+                    let block = block.into_inner();
                     assert!(is_filled(block, layout.size(), value));
                     if random.random() {
                         Allocator.dealloc(block, layout);
@@ -235,10 +250,19 @@ mod tests {
                     let block = Allocator.realloc(block, layout, size);
                     assert!(is_filled(block, size.min(layout.size()), value));
                     (block, layout.align())
+                } else {
+                    let layout = Layout::from_size_align(size, 1 << random.random_range(0..7)).unwrap();
+                    let block = if step % 2 == 0 { Allocator.alloc_zeroed(layout) } else { Allocator.alloc(layout) };
+                    assert!(step % 2 != 0 || is_filled(block, size, 0));
+                    (block, layout.align())
                 };
                 assert_eq!(block.addr() % alignment, 0);
                 block.write_bytes(step as u8, size);
-                blocks.push((block, Layout::from_size_align(size, alignment).unwrap(), step as u8));
+                blocks.lock().unwrap().push((
+                    block.into(),
+                    Layout::from_size_align(size, alignment).unwrap(),
+                    step as u8,
+                ));
             }
         }
     }

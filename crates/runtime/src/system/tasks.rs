@@ -13,9 +13,12 @@ const DISK_THREAD_COUNT: usize = 8;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Starts the shared worker threads of a process.
-pub fn create_executor() -> io::Result<tokio::runtime::Runtime> {
+/// Starts the shared worker threads of a process, by default one per core.
+pub fn create_executor(thread_count: Option<usize>) -> io::Result<tokio::runtime::Runtime> {
     let mut builder = Builder::new_multi_thread();
+    if let Some(thread_count) = thread_count {
+        builder.worker_threads(thread_count);
+    }
     builder.on_thread_start(enable_thread_cache).on_thread_stop(disable_thread_cache);
     builder.thread_name("worker").enable_all().build()
 }
