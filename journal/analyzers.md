@@ -38,8 +38,13 @@ that it looks up by binary search is the obvious next step.
 **The Greek stemmer of `rust-stemmers` 1.2.0 panics** (a byte index past the end of the word). 20,000 words of random
 Greek letters did not show it. Concatenations of the suffixes in the stemmer's own tables did at once. 600,000 such
 words passed for each other language except Arabic, whose tables the script failed to extract; all 17 also passed
-5,000,000 random words each (`RAFTSEARCH_STEMMER_WORDS`). Release builds abort on a panic, so there is no `greek`
-analyzer; `standard` folds Greek case.
+5,000,000 random words each (`RAFTSEARCH_STEMMER_WORDS`). Release builds abort on a panic, so that library could not serve
+Greek. Its last release was in 2019.
+
+`frostem` replaced it. It is generated from Snowball 3.2.1 and has 36 languages instead of 17. None of its stemmers
+panicked on 2,000,000 concatenations each of its own affixes and letters, with overflow checks on. That test also showed
+that 15 of them can reduce a word to nothing (Greek 3% of those words, Nepali 27%), which would have made it
+unsearchable. Such a word is now its own term.
 
 ## Unspaced scripts
 

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use rust_stemmers::{Algorithm, Stemmer};
+use frostem::{Algorithm, Stemmer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folding::fold_accents;
@@ -17,39 +17,18 @@ thread_local! {
 
 #[derive(Clone, Default)]
 struct CachedTerm {
-    algorithm: Option<Algorithm>,
+    language: Option<Language>,
     word_length: usize,
     /// The word, followed by its term.
     text: String,
 }
 
-/// A language that has a Snowball stemmer.
-#[derive(Debug)]
-pub(crate) struct Language {
-    pub(crate) name: &'static str,
-    algorithm: Algorithm,
-}
+/// Historical variants of the stemmers for English and Dutch.
+const OMITTED_ALGORITHMS: [&str; 4] = ["dutch_porter", "earlymodernenglish", "lovins", "porter"];
 
-/// Greek is absent because its stemmer panics on some words (see `journal/analyzers.md`).
-pub(crate) const LANGUAGES: &[Language] = &[
-    Language { name: "arabic", algorithm: Algorithm::Arabic },
-    Language { name: "danish", algorithm: Algorithm::Danish },
-    Language { name: "dutch", algorithm: Algorithm::Dutch },
-    Language { name: "english", algorithm: Algorithm::English },
-    Language { name: "finnish", algorithm: Algorithm::Finnish },
-    Language { name: "french", algorithm: Algorithm::French },
-    Language { name: "german", algorithm: Algorithm::German },
-    Language { name: "hungarian", algorithm: Algorithm::Hungarian },
-    Language { name: "italian", algorithm: Algorithm::Italian },
-    Language { name: "norwegian", algorithm: Algorithm::Norwegian },
-    Language { name: "portuguese", algorithm: Algorithm::Portuguese },
-    Language { name: "romanian", algorithm: Algorithm::Romanian },
-    Language { name: "russian", algorithm: Algorithm::Russian },
-    Language { name: "spanish", algorithm: Algorithm::Spanish },
-    Language { name: "swedish", algorithm: Algorithm::Swedish },
-    Language { name: "tamil", algorithm: Algorithm::Tamil },
-    Language { name: "turkish", algorithm: Algorithm::Turkish },
-];
+/// A language that has a Snowball stemmer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Language(Algorithm);
 
 /// Sorted.
 const ENGLISH_STOP_WORDS: &[&str] = &[
@@ -58,16 +37,26 @@ const ENGLISH_STOP_WORDS: &[&str] = &[
 ];
 
 impl Language {
+    pub(crate) fn list_languages() -> impl Iterator<Item = Self> {
+        let languages = Algorithm::all().iter().copied().map(Self);
+        languages.filter(|language| !OMITTED_ALGORITHMS.contains(&language.get_name()))
+    }
+
+    pub(crate) fn get_name(self) -> &'static str {
+        self.0.name()
+    }
+
     /// Appends the term of the case-folded `word` to `output`. The term of a stop word is empty.
-    pub(crate) fn append_term(&self, word: &str, output: &mut String) {
+    pub(crate) fn append_term(self, word: &str, output: &mut String) {
         TERM_CACHE.with_borrow_mut(|cache| {
             let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
-            if slot.algorithm != Some(self.algorithm) || slot.text[..slot.word_length] != *word {
-                (slot.algorithm, slot.word_length) = (Some(self.algorithm), word.len());
+            if slot.language != Some(self) || slot.text[..slot.word_length] != *word {
+                (slot.language, slot.word_length) = (Some(self), word.len());
                 word.clone_into(&mut slot.text);
-                if !(self.algorithm == Algorithm::English && ENGLISH_STOP_WORDS.binary_search(&word).is_ok()) {
-                    // Stemmers need the accents, so they run first.
-                    fold_accents(&Stemmer::create(self.algorithm).stem(word), &mut slot.text);
+                if !(self.0 == Algorithm::English && ENGLISH_STOP_WORDS.binary_search(&word).is_ok()) {
+                    // Stemmers need the accents, so they run first. Some remove all of a word that looks like a suffix.
+                    let stem = Stemmer::new(self.0).stem(word);
+                    fold_accents(if stem.is_empty() { word } else { &stem }, &mut slot.text);
                 }
             }
             output.push_str(&slot.text[slot.word_length..]);

@@ -25,7 +25,7 @@ use std::ops::Range;
 use raftsearch_model::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use language::{LANGUAGES, Language};
+use language::Language;
 
 /// The longest term. A longer word is replaced by its start and a hash of all of it, so it still matches only itself.
 pub const MAX_TERM_BYTES: usize = 255;
@@ -43,7 +43,7 @@ pub struct Scratch {
 /// One version of one analyzer.
 #[derive(Clone, Copy, Debug)]
 pub struct Analyzer {
-    language: Option<&'static Language>,
+    language: Option<Language>,
 }
 
 impl Analyzer {
@@ -52,7 +52,7 @@ impl Analyzer {
 
     /// Returns the analyzer `name` at `version`, or an error that lists the supported ones.
     pub fn new(name: &str, version: u32) -> Result<Self> {
-        let language = LANGUAGES.iter().find(|language| language.name == name);
+        let language = Language::list_languages().find(|language| language.get_name() == name);
         if language.is_none() && name != STANDARD {
             let names = Self::list_names().collect::<Vec<_>>().join(", ");
             return Err(Error::invalid_request(format!("`analyzer` is \"{name:.64}\", but must be one of: {names}")));
@@ -68,7 +68,7 @@ impl Analyzer {
 
     /// Returns the names that [`Analyzer::new`] accepts.
     pub fn list_names() -> impl Iterator<Item = &'static str> {
-        std::iter::once(STANDARD).chain(LANGUAGES.iter().map(|language| language.name))
+        std::iter::once(STANDARD).chain(Language::list_languages().map(Language::get_name))
     }
 
     /// Returns this analyzer without stemming and stop words, which is `standard` at the same version.

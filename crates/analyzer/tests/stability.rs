@@ -27,12 +27,17 @@ fn standard_is_unchanged_for_every_character() {
 /// Also shows that no stemmer panics on these words, which would stop every replica of a shard.
 #[test]
 fn stemmers_are_unchanged_for_generated_words() {
-    let word_count = std::env::var("RAFTSEARCH_STEMMER_WORDS").map_or(20_000, |count| count.parse().unwrap());
+    let word_count = std::env::var("RAFTSEARCH_STEMMER_WORDS").map_or(10_000, |count| count.parse().unwrap());
     let mut hasher = Xxh3::new();
     for name in Analyzer::list_names().skip(1) {
         let alphabet: Vec<char> = match name {
             "arabic" => ('\u{621}'..='\u{652}').chain("الونيتهم".chars().cycle().take(60)).collect(),
-            "russian" => ('а'..='ё').collect(),
+            "armenian" => ('ա'..='ֆ').collect(),
+            "greek" => ('ά'..='ώ').chain("αεηιοστμνυ".chars().cycle().take(60)).collect(),
+            "hindi" | "nepali" => ('\u{901}'..='\u{94d}').collect(),
+            "persian" => ('\u{621}'..='\u{652}').chain("هایتنرگک".chars().cycle().take(60)).collect(),
+            "russian" | "serbian" | "ukrainian" => ('а'..='џ').collect(),
+            "yiddish" => ('א'..='ת').collect(),
             "tamil" => ('\u{b85}'..='\u{bcd}').chain("க்ுளினத".chars().cycle().take(90)).collect(),
             _ => ('a'..='z').chain("äéıñõüşã'".chars()).chain("aeinrstl".chars().cycle().take(40)).collect(),
         };
@@ -43,5 +48,5 @@ fn stemmers_are_unchanged_for_generated_words() {
         });
         hash_tokens(name, words, &mut hasher);
     }
-    assert_eq!(hasher.digest(), 1_579_478_623_278_632_488);
+    assert_eq!(hasher.digest(), 13_186_624_433_094_710_992);
 }

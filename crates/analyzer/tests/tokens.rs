@@ -57,6 +57,8 @@ fn language_analyzers_stem() {
     check_terms("english", "The customer's refunds are processing", "custom refund process");
     check_terms("german", "Häuser Haus", "haus haus");
     check_terms("french", "remboursées remboursé", "rembours rembours");
+    check_terms("greek", "ΠΕΛΆΤΗΣ πελάτες", "πελατ πελατ");
+    check_terms("polish", "faktura faktury", "faktur faktur");
     check_terms("russian", "Возвраты возврата", "возврат возврат");
 }
 
