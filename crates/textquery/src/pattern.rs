@@ -42,16 +42,20 @@ impl TermSignature {
         Self(set | Self::MAX_LENGTH.min(term.chars().count() as u32) << Self::SET_BITS)
     }
 
-    /// Returns false only if the two terms are more than `max_edits` apart. An edit changes the length by at most one,
-    /// and adds at most one character and removes at most one.
+    /// Returns false only if the two terms are more than `max_edits` apart. Each character that only one term has
+    /// needs an edit that removes it from that term, and so does each character by which the other term is longer.
     #[inline]
-    pub fn may_be_near(self, other: Self, max_edits: u8) -> bool {
-        // Clearing the lowest bit is cheaper than counting bits on a CPU that may lack an instruction for it.
-        let remove_edit = |set: u32, edit: u8| set & set.wrapping_sub(u32::from(edit <= max_edits));
-        let find_excess = |set: u32| remove_edit(remove_edit(set << (u32::BITS - Self::SET_BITS), 1), 2);
-        let length_difference = (self.0 >> Self::SET_BITS).abs_diff(other.0 >> Self::SET_BITS);
-        let has_no_excess = find_excess(self.0 & !other.0) | find_excess(other.0 & !self.0) == 0;
-        (length_difference <= max_edits.into()) & (has_no_excess | (max_edits > 2))
+    fn may_be_near(self, other: Self, max_edits: u8) -> bool {
+        // Clearing the lowest bit, unlike counting bits, has a vector instruction on every CPU.
+        let has_excess = |set: u32, allowed_count: i32| {
+            let remove_bit = |set: u32, count: i32| set & set.wrapping_sub(u32::from(count <= allowed_count));
+            (remove_bit(remove_bit(set << (u32::BITS - Self::SET_BITS), 1), 2) != 0) | (allowed_count < 0)
+        };
+        let difference = (other.0 >> Self::SET_BITS) as i32 - (self.0 >> Self::SET_BITS) as i32;
+        let limit = i32::from(max_edits);
+        let is_far = has_excess(self.0 & !other.0, limit - difference.max(0))
+            | has_excess(other.0 & !self.0, limit + difference.min(0));
+        !is_far | (max_edits > 2)
     }
 }
 
@@ -59,6 +63,7 @@ impl TermSignature {
 /// table that consecutive terms share.
 pub struct TermMatcher<'a> {
     pattern: &'a TermPattern,
+    signature: TermSignature,
     characters: Vec<char>,
     /// The start of the previous term, as far as the table was computed.
     previous: Vec<char>,
@@ -72,8 +77,34 @@ impl<'a> TermMatcher<'a> {
     /// Creates a matcher for `pattern`.
     pub fn new(pattern: &'a TermPattern) -> Self {
         let characters: Vec<char> = pattern.term.chars().collect();
+        let signature = TermSignature::new(&pattern.term);
         let table = (0..=characters.len()).map(|distance| distance as u16).collect();
-        Self { pattern, characters, previous: Vec::new(), table, is_dead_end: false }
+        Self { pattern, signature, characters, previous: Vec::new(), table, is_dead_end: false }
+    }
+
+    /// Returns false only if the term with `signature` is no near miss.
+    #[inline]
+    pub fn may_be_near(&self, signature: TermSignature) -> bool {
+        self.signature.may_be_near(signature, self.pattern.max_edits)
+    }
+
+    /// Calls `visit` with the index of each of `signatures` that [`TermMatcher::may_be_near`] accepts.
+    pub fn visit_candidates(&self, signatures: &[TermSignature], mut visit: impl FnMut(u32)) {
+        const BLOCK_LENGTH: usize = 64;
+        let (own_signature, max_edits) = (self.signature, self.pattern.max_edits);
+        for (block, first_index) in signatures.chunks(BLOCK_LENGTH).zip((0..).step_by(BLOCK_LENGTH)) {
+            let mut flags = [0u8; BLOCK_LENGTH];
+            for (flag, &signature) in flags.iter_mut().zip(block) {
+                *flag = own_signature.may_be_near(signature, max_edits).into();
+            }
+            for (bytes, offset) in flags.as_chunks().0.iter().zip((0..).step_by(8)) {
+                let mut word = u64::from_le_bytes(*bytes);
+                while word != 0 {
+                    visit(first_index + offset + word.trailing_zeros() / 8);
+                    word &= word - 1;
+                }
+            }
+        }
     }
 
     /// Returns whether `term` is in the pattern's set.
@@ -85,6 +116,9 @@ impl<'a> TermMatcher<'a> {
     }
 
     fn is_near(&mut self, term: &str) -> bool {
+        if !self.may_be_near(TermSignature::new(term)) {
+            return false;
+        }
         let shared_count = term.chars().zip(&self.previous).take_while(|(left, right)| left == *right).count();
         if self.is_dead_end && shared_count == self.previous.len() {
             return false;
@@ -143,8 +177,11 @@ mod tests {
                 let expected = candidate.chars().next() == pattern.term.chars().next()
                     && strsim::osa_distance(candidate, &pattern.term) <= max_edits.into();
                 prop_assert_eq!(matcher.matches(candidate), expected, "{}", candidate);
-                prop_assert!(TermSignature::new(candidate).may_be_near(TermSignature::new(&pattern.term), max_edits) || !expected);
             }
+            let signatures: Vec<_> = candidates.iter().map(|candidate| TermSignature::new(candidate)).collect();
+            let mut visited = Vec::new();
+            matcher.visit_candidates(&signatures, |index| visited.push(index as usize));
+            prop_assert!((0..signatures.len()).filter(|&index| matcher.may_be_near(signatures[index])).eq(visited));
         }
     }
 }

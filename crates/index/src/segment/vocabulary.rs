@@ -11,6 +11,7 @@ use raftsearch_textquery::TermSignature;
 use super::format::section;
 
 const TERMS_PER_OFFSET: usize = 16;
+const TERMS_PER_CHUNK: u32 = 1024;
 
 /// Writes the sorted `(term, hash)` pairs. A term has at most 255 bytes.
 pub(crate) fn write_vocabulary(writer: &mut BlockFileWriter, terms: &[(&[u8], u64)]) -> io::Result<()> {
@@ -37,7 +38,22 @@ pub(crate) struct Vocabulary {
     hashes: Section,
     offsets: Section,
     terms: Section,
-    signatures: OnceLock<Result<Box<[TermSignature]>, Corruption>>,
+    expansion_index: OnceLock<Result<Box<ExpansionIndex>, Corruption>>,
+}
+
+/// What only prefix and fuzzy searches need. It is computed at the segment's first such search.
+struct ExpansionIndex {
+    /// The [`compute_head`] of the first term of each block.
+    block_heads: Box<[u64]>,
+    /// The signatures of each [`TERMS_PER_CHUNK`] terms, computed at the chunk's first fuzzy search.
+    signature_chunks: Box<[SignatureChunk]>,
+}
+
+type SignatureChunk = OnceLock<Result<Box<[TermSignature]>, Corruption>>;
+
+/// Returns the first 8 bytes of `term`, filled up with `padding`, as a number that keeps the order of terms.
+fn compute_head(term: &[u8], padding: u8) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| term.get(index).copied().unwrap_or(padding)))
 }
 
 impl Vocabulary {
@@ -46,7 +62,7 @@ impl Vocabulary {
             hashes: file.get_section(section::TERM_HASHES)?,
             offsets: file.get_section(section::TERM_OFFSETS)?,
             terms: file.get_section(section::TERMS)?,
-            signatures: OnceLock::new(),
+            expansion_index: OnceLock::new(),
         })
     }
 
@@ -71,10 +87,17 @@ impl Vocabulary {
 
     /// Returns the ordinals of the terms that start with `prefix`.
     pub fn find_prefix(&self, prefix: &str) -> Result<Range<u32>, Corruption> {
-        let find_first = |is_before: &dyn Fn(&str) -> bool| {
-            find_partition_point(0..self.get_term_count() as u32, |ordinal| self.read_term(ordinal).map(is_before))
+        let heads = &self.load_expansion_index()?.block_heads;
+        let find_first = |padding: u8, is_before: &dyn Fn(&str) -> bool| {
+            let head = compute_head(prefix.as_bytes(), padding);
+            let first_block = heads.partition_point(|&other| other < head);
+            let end_block = first_block + heads[first_block..].iter().take_while(|&&other| other == head).count();
+            let [start, end] = [first_block.saturating_sub(1), end_block]
+                .map(|block| self.get_term_count().min(block * TERMS_PER_OFFSET) as u32);
+            find_partition_point(start..end, |ordinal| self.read_term(ordinal).map(is_before))
         };
-        Ok(find_first(&|term| term < prefix)?..find_first(&|term| term < prefix || term.starts_with(prefix))?)
+        let start = find_first(0, &|term| term < prefix)?;
+        Ok(start..start.max(find_first(u8::MAX, &|term| term < prefix || term.starts_with(prefix))?))
     }
 
     pub fn read_term(&self, ordinal: u32) -> Result<&str, Corruption> {
@@ -84,12 +107,45 @@ impl Vocabulary {
         term.ok_or_else(|| self.terms.create_error(format_args!("term {ordinal} is malformed")))
     }
 
-    /// Returns the signature of each term. They are computed at the segment's first fuzzy search.
-    pub fn load_signatures(&self) -> Result<&[TermSignature], Corruption> {
+    /// Returns the signature of a term of the vocabulary.
+    pub fn read_signature(&self, ordinal: u32) -> Result<TermSignature, Corruption> {
+        Ok(self.load_signatures(ordinal / TERMS_PER_CHUNK)?[(ordinal % TERMS_PER_CHUNK) as usize])
+    }
+
+    /// Calls `visit(first ordinal, signatures)` for consecutive parts of `ordinals`, which are terms of the vocabulary.
+    pub fn visit_signatures(
+        &self,
+        mut ordinals: Range<u32>,
+        mut visit: impl FnMut(u32, &[TermSignature]),
+    ) -> Result<(), Corruption> {
+        while !ordinals.is_empty() {
+            let chunk = self.load_signatures(ordinals.start / TERMS_PER_CHUNK)?;
+            let signatures = &chunk[(ordinals.start % TERMS_PER_CHUNK) as usize..];
+            visit(ordinals.start, &signatures[..signatures.len().min(ordinals.len())]);
+            ordinals.start += signatures.len() as u32;
+        }
+        Ok(())
+    }
+
+    fn load_signatures(&self, chunk: u32) -> Result<&[TermSignature], Corruption> {
         let compute_signature = |term: &[u8]| TermSignature::new(&String::from_utf8_lossy(term));
-        let signatures =
-            self.signatures.get_or_init(|| self.iterate_terms(0).map(|term| term.map(compute_signature)).collect());
+        let signatures = self.load_expansion_index()?.signature_chunks[chunk as usize].get_or_init(|| {
+            let terms = self.iterate_terms(chunk * TERMS_PER_CHUNK).take(TERMS_PER_CHUNK as usize);
+            terms.map(|term| term.map(compute_signature)).collect()
+        });
         signatures.as_deref().map_err(Clone::clone)
+    }
+
+    fn load_expansion_index(&self) -> Result<&ExpansionIndex, Corruption> {
+        let index = self.expansion_index.get_or_init(|| {
+            let ordinals = 0..self.get_term_count() as u32;
+            let read_head = |ordinal| self.read_term(ordinal).map(|term| compute_head(term.as_bytes(), 0));
+            Ok(Box::new(ExpansionIndex {
+                block_heads: ordinals.clone().step_by(TERMS_PER_OFFSET).map(read_head).collect::<Result<_, _>>()?,
+                signature_chunks: ordinals.step_by(TERMS_PER_CHUNK as usize).map(|_| OnceLock::new()).collect(),
+            }))
+        });
+        index.as_deref().map_err(Clone::clone)
     }
 
     #[inline]

@@ -1,11 +1,11 @@
 //! Decides which rows of one source satisfy a text query. Bit `i` of each mask is row `i` of the scope.
 
-use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::PLAIN_TEXT_FIELD;
 use raftsearch_textquery::{Clause, Role, TextQuery};
 
-use super::occurrences::{Expansions, Frequencies, unpack_position};
+use super::expansion::Expander;
+use super::occurrences::{Frequencies, Occurrences, unpack_position};
 use crate::bitmap::iterate_bits;
 use crate::search::scope::{Scope, Scopes};
 use crate::text::TextLayout;
@@ -40,12 +40,12 @@ impl ScopeMatches {
         scopes: &Scopes<'_>,
         scope: &Scope<'_>,
         text: &TextQuery,
-        analyzer: Analyzer,
+        expander: &mut Expander<'_>,
     ) -> Result<(), Corruption> {
-        let expansions = Expansions::find(scopes, scope, &text.patterns, analyzer)?;
-        let frequencies = (0..text.patterns.len()).map(|pattern| expansions.read_frequencies(pattern));
+        let occurrences = Occurrences::find(scopes, scope, expander)?;
+        let frequencies = (0..text.patterns.len()).map(|pattern| occurrences.read_frequencies(pattern));
         self.frequencies = frequencies.collect::<Result<_, _>>()?;
-        let positions = self.resolve_positions(&expansions, scope, text)?;
+        let positions = self.resolve_positions(&occurrences, scope, text)?;
 
         let mut optional_mask = vec![0; self.mask.len()];
         for clause in &text.clauses {
@@ -70,7 +70,7 @@ impl ScopeMatches {
     /// Returns the positions that phrases need, and weights the frequencies of the patterns that restrict fields.
     fn resolve_positions(
         &mut self,
-        expansions: &Expansions<'_>,
+        occurrences: &Occurrences<'_>,
         scope: &Scope<'_>,
         text: &TextQuery,
     ) -> Result<Vec<Vec<u64>>, Corruption> {
@@ -86,7 +86,7 @@ impl ScopeMatches {
             phrase.words.iter().for_each(|&(pattern, _)| is_needed[pattern] = true);
             combine_masks(&mut needed_rows, &self.find_phrase_candidates(phrase), |any, rows| any | rows);
         }
-        let mut positions = expansions.read_positions(&is_needed, &needed_rows)?;
+        let mut positions = occurrences.read_positions(&is_needed, &needed_rows)?;
         if !field_patterns.is_empty() {
             self.weigh_frequencies(scope, text, &field_patterns, &needed_rows, &mut positions)?;
         }

@@ -3,6 +3,7 @@
 //! They are evaluated exhaustively, one source at a time, as bit masks over the tenant's rows. Totals and facets need
 //! every match anyway, and the pruning of plain searches stays free of these cases.
 
+mod expansion;
 mod matching;
 mod metadata;
 mod occurrences;
@@ -21,6 +22,7 @@ use crate::bitmap::{count_bits, get_bit};
 use crate::hashing::HashedKey;
 use crate::source::Lookup;
 use crate::{IndexError, Result, View};
+use expansion::Expander;
 use matching::ScopeMatches;
 use metadata::MetadataReader;
 
@@ -37,6 +39,7 @@ pub(super) fn execute_query(
         return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
     }
     check_text(query, extension)?;
+    let mut expander = Expander::new(extension.text.as_ref().map_or(&[], |text| &text.patterns), analyzer, &scopes);
     let mut all_matches = Vec::with_capacity(scopes.scopes.len());
     for index in 0..scopes.scopes.len() {
         let scope = &scopes.scopes[index];
@@ -47,7 +50,7 @@ pub(super) fn execute_query(
             matches.exclude_row(row.wrapping_sub(scope.rows.start));
         }
         if let Some(text) = &extension.text {
-            matches.apply_text(&scopes, scope, text, analyzer)?;
+            matches.apply_text(&scopes, scope, text, &mut expander)?;
         }
         if !selects_rows(query, extension.text.as_ref()) {
             matches.mask.fill(0);
@@ -63,7 +66,7 @@ pub(super) fn execute_query(
         candidates.statistics = ranking::compute_statistics(&scopes, &all_matches, text);
         let statistics = keyword.statistics.as_ref().unwrap_or(&candidates.statistics);
         candidates.keyword =
-            ranking::rank_documents(&scopes, &mut all_matches, text, analyzer, statistics, keyword.limit)?;
+            ranking::rank_documents(&scopes, &mut all_matches, text, &mut expander, statistics, keyword.limit)?;
     }
     if let Some(vector_query) = &query.vector {
         candidates.vector = nearest::rank_documents(&scopes, space, vector_query)?;

@@ -2,15 +2,15 @@
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_blockfile::Corruption;
-use raftsearch_textquery::{TermMatcher, TermPattern, TermSignature};
 
+use super::expansion::{Expander, Expansion};
 use crate::bitmap::{get_bit, iterate_bits};
 use crate::hashing::hash_term;
 use crate::memtable::get_posting_key;
 use crate::search::scope::{Scope, Scopes, TenantRows};
-use crate::segment::Segment;
-use crate::segment::format::Partition;
-use crate::segment::list::PostingList;
+
+/// Summing frequencies in an array of all rows is faster than sorting once this share of the rows has a posting.
+const DENSE_SUM_DIVISOR: usize = 16;
 
 /// `(row, frequency)` pairs in ascending order of row.
 pub(super) type Frequencies = Vec<(u32, u32)>;
@@ -25,41 +25,38 @@ pub(super) fn unpack_position(packed: u64) -> (u32, u32) {
     ((packed >> 32) as u32, packed as u32)
 }
 
-/// The terms of one source that each pattern stands for.
-pub(super) struct Expansions<'a> {
+/// Reads the postings of each pattern in one source.
+pub(super) struct Occurrences<'a> {
     scopes: &'a Scopes<'a>,
     scope: &'a Scope<'a>,
     analyzer: Analyzer,
-    /// For each pattern, distinct term hashes.
-    term_hashes: Vec<Vec<u64>>,
+    expansions: Vec<Expansion<'a>>,
 }
 
-impl<'a> Expansions<'a> {
-    pub fn find(
-        scopes: &'a Scopes<'a>,
-        scope: &'a Scope<'a>,
-        patterns: &[TermPattern],
-        analyzer: Analyzer,
-    ) -> Result<Self, Corruption> {
-        let term_hashes = patterns.iter().map(|pattern| expand_pattern(scope, pattern, analyzer));
-        Ok(Self { scopes, scope, analyzer, term_hashes: term_hashes.collect::<Result<_, _>>()? })
+impl<'a> Occurrences<'a> {
+    pub fn find(scopes: &'a Scopes<'a>, scope: &'a Scope<'a>, expander: &mut Expander<'_>) -> Result<Self, Corruption> {
+        Ok(Self { scopes, scope, analyzer: expander.analyzer, expansions: expander.expand_patterns(scope)? })
     }
 
     /// Returns the occurrences of `pattern` in each live row, over all fields.
     pub fn read_frequencies(&self, pattern: usize) -> Result<Frequencies, Corruption> {
         let live_mask = self.scopes.get_mask(self.scope, self.scope.live_mask);
-        let is_live = |row: u32| live_mask.map_or((row as usize) < self.scope.rows.len(), |mask| get_bit(mask, row));
+        let row_count = self.scope.rows.len();
+        let is_live = |row: u32| (row as usize) < row_count && live_mask.is_none_or(|mask| get_bit(mask, row));
         let mut frequencies = Frequencies::new();
-        match self.scope.tenant_rows {
-            TenantRows::Segment(segment, first) => self.visit_lists(segment, first, pattern, |first_row, list| {
-                frequencies.reserve(list.get_postings().len());
-                for posting in list.get_postings().iter().filter(|posting| is_live(first_row + posting.get_row())) {
-                    frequencies.push((first_row + posting.get_row(), list.read_frequency(posting)?));
+        match &self.expansions[pattern] {
+            Expansion::Segment(segment, entries) => {
+                for &(partition, entry) in entries {
+                    let (list, first_row) =
+                        (segment.read_list(partition, entry)?, partition.first_row - self.scope.rows.start);
+                    frequencies.reserve(list.get_postings().len());
+                    for posting in list.get_postings().iter().filter(|posting| is_live(first_row + posting.get_row())) {
+                        frequencies.push((first_row + posting.get_row(), list.read_frequency(posting)?));
+                    }
                 }
-                Ok(())
-            })?,
-            TenantRows::Memtable(memtable, _) => {
-                for &hash in &self.term_hashes[pattern] {
+            }
+            Expansion::Memtable(memtable, hashes) => {
+                for &hash in hashes {
                     let postings = memtable.postings.iterate_chain(get_posting_key(self.scopes.tenant, hash));
                     frequencies.extend(
                         postings.map(|posting| (posting.row, posting.frequency)).filter(|&(row, _)| is_live(row)),
@@ -67,6 +64,58 @@ impl<'a> Expansions<'a> {
                 }
             }
         }
+        if !frequencies.is_sorted_by(|earlier, later| earlier.0 < later.0) {
+            sum_by_row(&mut frequencies, row_count);
+        }
+        Ok(frequencies)
+    }
+
+    /// Returns the ascending packed positions of each pattern that `is_needed`, in the rows of `mask`.
+    pub fn read_positions(&self, is_needed: &[bool], mask: &[u64]) -> Result<Vec<Vec<u64>>, Corruption> {
+        let mut positions = vec![Vec::new(); is_needed.len()];
+        if mask.iter().all(|&word| word == 0) {
+            return Ok(positions);
+        }
+        let mut memtable_hashes = Vec::new();
+        for (pattern, expansion) in self.expansions.iter().enumerate().filter(|&(pattern, _)| is_needed[pattern]) {
+            match expansion {
+                Expansion::Segment(segment, entries) => {
+                    for &(partition, entry) in entries {
+                        segment.read_list(partition, entry)?.visit_positions(|posting, _, encoded| {
+                            let row = partition.first_row - self.scope.rows.start + posting.get_row();
+                            if get_bit(mask, row) {
+                                positions[pattern]
+                                    .extend(encoded.decode().map(|position| pack_position(row, position)));
+                            }
+                        })?;
+                    }
+                    positions[pattern].sort_unstable();
+                }
+                Expansion::Memtable(_, hashes) => memtable_hashes.extend(hashes.iter().map(|&hash| (hash, pattern))),
+            }
+        }
+        // A memtable stores no positions, so the few rows in question are analyzed again.
+        if let TenantRows::Memtable(memtable, _) = self.scope.tenant_rows {
+            memtable_hashes.sort_unstable();
+            let mut scratch = Scratch::default();
+            for row in iterate_bits(mask) {
+                let stored = memtable.get_row(row);
+                stored.layout.clone().analyze(self.analyzer, &stored.text, &mut scratch, |term, position| {
+                    let hash = hash_term(term);
+                    let later = &memtable_hashes[memtable_hashes.partition_point(|&(other, _)| other < hash)..];
+                    for &(_, pattern) in later.iter().take_while(|&&(other, _)| other == hash) {
+                        positions[pattern].push(pack_position(row, position));
+                    }
+                });
+            }
+        }
+        Ok(positions)
+    }
+}
+
+/// Sorts `frequencies`, whose rows are below `row_count`, and sums those of equal rows.
+fn sum_by_row(frequencies: &mut Frequencies, row_count: usize) {
+    if frequencies.len() * DENSE_SUM_DIVISOR < row_count {
         frequencies.sort_unstable_by_key(|&(row, _)| row);
         frequencies.dedup_by(|later, earlier| {
             if later.0 == earlier.0 {
@@ -74,132 +123,12 @@ impl<'a> Expansions<'a> {
             }
             later.0 == earlier.0
         });
-        Ok(frequencies)
+        return;
     }
-
-    /// Returns the ascending packed positions of each pattern that `is_needed`, in the rows of `mask`.
-    pub fn read_positions(&self, is_needed: &[bool], mask: &[u64]) -> Result<Vec<Vec<u64>>, Corruption> {
-        let mut positions = vec![Vec::new(); is_needed.len()];
-        let patterns = (0..is_needed.len()).filter(|&pattern| is_needed[pattern]);
-        match self.scope.tenant_rows {
-            _ if mask.iter().all(|&word| word == 0) => {}
-            TenantRows::Segment(segment, first) => {
-                for pattern in patterns {
-                    self.visit_lists(segment, first, pattern, |first_row, list| {
-                        list.visit_positions(|posting, _, encoded| {
-                            let row = first_row + posting.get_row();
-                            if get_bit(mask, row) {
-                                positions[pattern]
-                                    .extend(encoded.decode().map(|position| pack_position(row, position)));
-                            }
-                        })
-                    })?;
-                    positions[pattern].sort_unstable();
-                }
-            }
-            // A memtable stores no positions, so the few rows in question are analyzed again.
-            TenantRows::Memtable(memtable, _) => {
-                let hashes =
-                    patterns.flat_map(|pattern| self.term_hashes[pattern].iter().map(move |&hash| (hash, pattern)));
-                let mut hashes: Vec<_> = hashes.collect();
-                hashes.sort_unstable();
-                let mut scratch = Scratch::default();
-                for row in iterate_bits(mask) {
-                    let stored = memtable.get_row(row);
-                    stored.layout.clone().analyze(self.analyzer, &stored.text, &mut scratch, |term, position| {
-                        let hash = hash_term(term);
-                        let later = &hashes[hashes.partition_point(|&(other, _)| other < hash)..];
-                        for &(_, pattern) in later.iter().take_while(|&&(other, _)| other == hash) {
-                            positions[pattern].push(pack_position(row, position));
-                        }
-                    });
-                }
-            }
-        }
-        Ok(positions)
+    let (mut sums, mut mask) = (vec![0u32; row_count], vec![0u64; row_count.div_ceil(64)]);
+    for (row, frequency) in frequencies.drain(..) {
+        sums[row as usize] = sums[row as usize].saturating_add(frequency);
+        mask[row as usize / 64] |= 1 << (row % 64);
     }
-
-    /// Calls `visit(row of the partition, list)` for each of the pattern's terms in each of the tenant's partitions.
-    fn visit_lists(
-        &self,
-        segment: &Segment,
-        first: &Partition,
-        pattern: usize,
-        mut visit: impl FnMut(u32, PostingList<'_>) -> Result<(), Corruption>,
-    ) -> Result<(), Corruption> {
-        for partition in segment.iterate_partitions(first) {
-            let partition = partition?;
-            for &hash in &self.term_hashes[pattern] {
-                if let Some(entry) = segment.find_term(partition, hash)? {
-                    visit(partition.first_row - self.scope.rows.start, segment.read_list(partition, entry)?)?;
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn expand_pattern(scope: &Scope<'_>, pattern: &TermPattern, analyzer: Analyzer) -> Result<Vec<u64>, Corruption> {
-    let mut hashes = vec![hash_term(&pattern.term)];
-    if !pattern.is_expanded() {
-        return Ok(hashes);
-    }
-    let mut matcher = TermMatcher::new(pattern);
-    match scope.tenant_rows {
-        TenantRows::Segment(segment, first) => {
-            let vocabulary = &segment.vocabulary;
-            if let Some(prefix) = &pattern.prefix {
-                for ordinal in list_ordinals(segment, first, prefix)? {
-                    hashes.push(vocabulary.read_hash(ordinal)?);
-                }
-            }
-            if let Some(prefix) = pattern.get_fuzzy_prefix() {
-                let (signatures, signature) = (vocabulary.load_signatures()?, TermSignature::new(&pattern.term));
-                let mut ordinals = list_ordinals(segment, first, prefix)?;
-                retain_without_branches(&mut ordinals, |ordinal| {
-                    signatures[ordinal as usize].may_be_near(signature, pattern.max_edits)
-                });
-                for ordinal in ordinals {
-                    let term = vocabulary.read_term(ordinal)?;
-                    hashes.extend(matcher.matches(term).then(|| hash_term(term)));
-                }
-            }
-        }
-        TenantRows::Memtable(memtable, tenant) => {
-            for prefix in pattern.prefix.as_deref().into_iter().chain(pattern.get_fuzzy_prefix()) {
-                let visit_term = |term: &str| hashes.extend(matcher.matches(term).then(|| hash_term(term)));
-                memtable.vocabulary.visit_prefix(memtable, tenant, scope.rows.end, analyzer, prefix, visit_term);
-            }
-        }
-    }
-    hashes.sort_unstable();
-    hashes.dedup();
-    Ok(hashes)
-}
-
-/// Returns the ordinals of the tenant's terms that start with `prefix`, and possibly of those of other tenants.
-fn list_ordinals(segment: &Segment, first: &Partition, prefix: &str) -> Result<Vec<u32>, Corruption> {
-    let range = segment.vocabulary.find_prefix(prefix)?;
-    // The vocabulary has the terms of all tenants. Scanning a bucket of the tenant's own dictionary costs about as much
-    // as examining one of them.
-    if first.row_count < first.remaining_row_count || first.bucket_count as usize >= range.len() {
-        return Ok(range.collect());
-    }
-    let mut entries = Vec::new();
-    segment.get_dictionary(first).read_entries(&mut entries)?;
-    let mut ordinals = entries.iter().map(|entry| entry.ordinal).collect();
-    retain_without_branches(&mut ordinals, |ordinal| ordinal.wrapping_sub(range.start) < range.len() as u32);
-    Ok(ordinals)
-}
-
-/// Like `Vec::retain`, for a condition that a branch predictor cannot learn.
-#[inline]
-fn retain_without_branches(ordinals: &mut Vec<u32>, is_kept: impl Fn(u32) -> bool) {
-    let mut length = 0;
-    for index in 0..ordinals.len() {
-        let ordinal = ordinals[index];
-        ordinals[length] = ordinal;
-        length += usize::from(is_kept(ordinal));
-    }
-    ordinals.truncate(length);
+    frequencies.extend(iterate_bits(&mask).map(|row| (row, sums[row as usize])));
 }

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
-use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_textquery::TextQuery;
 
+use super::expansion::Expander;
 use super::matching::ScopeMatches;
-use super::occurrences::Expansions;
+use super::occurrences::Occurrences;
 use super::selection::Selection;
 use crate::bitmap::{get_bit, iterate_bits};
 use crate::search::scope::{Scope, Scopes};
@@ -34,7 +34,7 @@ pub(super) fn rank_documents(
     scopes: &Scopes<'_>,
     all_matches: &mut [ScopeMatches],
     text: &TextQuery,
-    analyzer: Analyzer,
+    expander: &mut Expander<'_>,
     statistics: &Statistics,
     limit: usize,
 ) -> Result<Vec<KeywordCandidate>, Corruption> {
@@ -64,8 +64,7 @@ pub(super) fn rank_documents(
                     mask[row as usize / 64] ^= u64::from(is_out) << (row % 64);
                 }
             }
-            let mut positions =
-                Expansions::find(scopes, scope, &text.patterns, analyzer)?.read_positions(&is_pending, &mask)?;
+            let mut positions = Occurrences::find(scopes, scope, expander)?.read_positions(&is_pending, &mask)?;
             matches.weigh_frequencies(scope, text, &pending_patterns, &mask, &mut positions)?;
         }
         scores.compute_scores(matches, &mask, |_| 1);

@@ -1,0 +1,204 @@
+//! Finds the terms of a source that each pattern stands for.
+
+use std::ops::Range;
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_blockfile::Corruption;
+use raftsearch_runtime::HashMap;
+use raftsearch_textquery::{TermMatcher, TermPattern};
+
+use crate::hashing::hash_term;
+use crate::memtable::Memtable;
+use crate::search::scope::{Scope, Scopes, TenantRows};
+use crate::segment::Segment;
+use crate::segment::dictionary::TermEntry;
+use crate::segment::format::Partition;
+use crate::segment::vocabulary::Vocabulary;
+
+/// The costs of scanning a dictionary bucket and of probing for a term, in tests of one signature.
+const BUCKET_SCAN_COST: usize = 12;
+const PROBE_COST: usize = 40;
+
+/// The distinct terms of one pattern in one source.
+pub(super) enum Expansion<'a> {
+    /// The entries in the tenant's dictionaries, in ascending order of partition.
+    Segment(&'a Segment, Vec<(&'a Partition, TermEntry)>),
+    /// The term hashes.
+    Memtable(&'a Memtable, Vec<u64>),
+}
+
+/// Expands the patterns of one search in one source after another.
+pub(super) struct Expander<'q> {
+    pub analyzer: Analyzer,
+    patterns: Vec<PatternExpander<'q>>,
+}
+
+impl<'q> Expander<'q> {
+    /// Also starts loading the dictionary buckets of the exact terms.
+    pub fn new(patterns: &'q [TermPattern], analyzer: Analyzer, scopes: &Scopes<'_>) -> Self {
+        let patterns: Vec<_> = patterns.iter().map(PatternExpander::new).collect();
+        for scope in &scopes.scopes {
+            if let TenantRows::Segment(segment, first) = scope.tenant_rows {
+                patterns.iter().for_each(|pattern| segment.get_dictionary(first).prefetch(pattern.exact_hash));
+            }
+        }
+        Self { analyzer, patterns }
+    }
+
+    /// Returns the expansion of each pattern.
+    pub fn expand_patterns<'a>(&mut self, scope: &Scope<'a>) -> Result<Vec<Expansion<'a>>, Corruption> {
+        let expand_pattern = |pattern: &mut PatternExpander<'_>| match scope.tenant_rows {
+            TenantRows::Segment(segment, first) => {
+                Ok(Expansion::Segment(segment, pattern.find_entries(segment, first)?))
+            }
+            TenantRows::Memtable(memtable, tenant) => {
+                Ok(Expansion::Memtable(memtable, pattern.list_hashes(memtable, tenant, scope.rows.end, self.analyzer)))
+            }
+        };
+        self.patterns.iter_mut().map(expand_pattern).collect()
+    }
+}
+
+struct PatternExpander<'q> {
+    pattern: &'q TermPattern,
+    exact_hash: u64,
+    matcher: TermMatcher<'q>,
+    /// Whether the term with each hash matches. Segments have nearly the same vocabulary, so most terms recur.
+    verdicts: HashMap<u64, bool>,
+}
+
+/// The ordinals of a segment's vocabulary that may match a pattern.
+struct OrdinalRanges {
+    /// The terms with the pattern's prefix, which all match.
+    prefix: Range<u32>,
+    /// The terms with the first character of a fuzzy pattern.
+    fuzzy: Range<u32>,
+}
+
+impl<'q> PatternExpander<'q> {
+    fn new(pattern: &'q TermPattern) -> Self {
+        let (exact_hash, matcher) = (hash_term(&pattern.term), TermMatcher::new(pattern));
+        Self { pattern, exact_hash, matcher, verdicts: HashMap::default() }
+    }
+
+    fn list_hashes(&mut self, memtable: &Memtable, tenant: u32, row_count: u32, analyzer: Analyzer) -> Vec<u64> {
+        let mut hashes = vec![self.exact_hash];
+        for prefix in self.pattern.prefix.as_deref().into_iter().chain(self.pattern.get_fuzzy_prefix()) {
+            let visit_term = |term: &str| hashes.extend(self.matcher.matches(term).then(|| hash_term(term)));
+            memtable.vocabulary.visit_prefix(memtable, tenant, row_count, analyzer, prefix, visit_term);
+        }
+        hashes.sort_unstable();
+        hashes.dedup();
+        hashes
+    }
+
+    /// The vocabulary has the terms of all tenants. A partition with a small dictionary is scanned, and a large one is
+    /// probed for each matching term of the vocabulary.
+    fn find_entries<'a>(
+        &mut self,
+        segment: &'a Segment,
+        first: &'a Partition,
+    ) -> Result<Vec<(&'a Partition, TermEntry)>, Corruption> {
+        let vocabulary = &segment.vocabulary;
+        let find_range = |prefix: Option<&str>| prefix.map_or(Ok(0..0), |prefix| vocabulary.find_prefix(prefix));
+        let ranges = OrdinalRanges {
+            prefix: find_range(self.pattern.prefix.as_deref())?,
+            fuzzy: find_range(self.pattern.get_fuzzy_prefix())?,
+        };
+        let (mut entries, mut terms) = (Vec::new(), None);
+        for partition in segment.iterate_partitions(first) {
+            let (partition, start) = (partition?, entries.len());
+            let dictionary = segment.get_dictionary(partition);
+            if partition.bucket_count as usize * BUCKET_SCAN_COST
+                < ranges.prefix.len() * PROBE_COST + ranges.fuzzy.len()
+            {
+                let scanned = self.scan_dictionary(segment, partition, &ranges)?;
+                entries.extend(scanned.into_iter().map(|entry| (partition, entry)));
+            } else if self.pattern.is_expanded() {
+                if terms.is_none() {
+                    terms = Some(self.list_terms(vocabulary, &ranges)?);
+                }
+                terms.iter().flatten().for_each(|&(_, hash)| dictionary.prefetch(hash));
+                for &(ordinal, hash) in terms.iter().flatten() {
+                    let entry = dictionary.find_entry(hash, |other| Ok(other == ordinal))?;
+                    entries.extend(entry.map(|entry| (partition, entry)));
+                }
+            }
+            // A stem need not start with the prefix that was typed.
+            if let Some(exact) = segment.find_term(partition, self.exact_hash)?
+                && entries[start..].iter().all(|(_, entry)| entry.ordinal != exact.ordinal)
+            {
+                entries.push((partition, exact));
+            }
+        }
+        entries.iter().for_each(|&(partition, entry)| segment.prefetch_entry(partition, entry));
+        Ok(entries)
+    }
+
+    /// Returns the matching entries of a partition.
+    fn scan_dictionary(
+        &mut self,
+        segment: &Segment,
+        partition: &Partition,
+        ranges: &OrdinalRanges,
+    ) -> Result<Vec<TermEntry>, Corruption> {
+        let mut entries = Vec::with_capacity(partition.bucket_count as usize * 8);
+        segment.get_dictionary(partition).read_entries(&mut entries)?;
+        let contains = |range: &Range<u32>, ordinal: u32| ordinal.wrapping_sub(range.start) < range.end - range.start;
+        retain_without_branches(&mut entries, |entry| {
+            contains(&ranges.prefix, entry.ordinal) | contains(&ranges.fuzzy, entry.ordinal)
+        });
+        let vocabulary = &segment.vocabulary;
+        let mut matches = Vec::new();
+        for entry in entries {
+            if ranges.prefix.contains(&entry.ordinal)
+                || (self.matcher.may_be_near(vocabulary.read_signature(entry.ordinal)?)
+                    && self.matches_term(vocabulary, entry.ordinal, vocabulary.read_hash(entry.ordinal)?)?)
+            {
+                matches.push(entry);
+            }
+        }
+        Ok(matches)
+    }
+
+    /// Returns the ordinal and the hash of each matching term of the vocabulary.
+    fn list_terms(&mut self, vocabulary: &Vocabulary, ranges: &OrdinalRanges) -> Result<Vec<(u32, u64)>, Corruption> {
+        let mut candidates = Vec::new();
+        vocabulary.visit_signatures(ranges.fuzzy.clone(), |first_ordinal, signatures| {
+            self.matcher.visit_candidates(signatures, |index| {
+                candidates.push(first_ordinal + index);
+                vocabulary.prefetch_hash(first_ordinal + index);
+            });
+        })?;
+        let mut terms = Vec::new();
+        for ordinal in ranges.prefix.clone() {
+            terms.push((ordinal, vocabulary.read_hash(ordinal)?));
+        }
+        for ordinal in candidates.into_iter().filter(|ordinal| !ranges.prefix.contains(ordinal)) {
+            let hash = vocabulary.read_hash(ordinal)?;
+            terms.extend(self.matches_term(vocabulary, ordinal, hash)?.then_some((ordinal, hash)));
+        }
+        Ok(terms)
+    }
+
+    fn matches_term(&mut self, vocabulary: &Vocabulary, ordinal: u32, hash: u64) -> Result<bool, Corruption> {
+        if let Some(&is_match) = self.verdicts.get(&hash) {
+            return Ok(is_match);
+        }
+        let is_match = self.matcher.matches(vocabulary.read_term(ordinal)?);
+        self.verdicts.insert(hash, is_match);
+        Ok(is_match)
+    }
+}
+
+/// Like `Vec::retain`, for a condition that a branch predictor cannot learn.
+#[inline]
+fn retain_without_branches(entries: &mut Vec<TermEntry>, is_kept: impl Fn(TermEntry) -> bool) {
+    let mut length = 0;
+    for index in 0..entries.len() {
+        let entry = entries[index];
+        entries[length] = entry;
+        length += usize::from(is_kept(entry));
+    }
+    entries.truncate(length);
+}
