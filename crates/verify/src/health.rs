@@ -113,9 +113,9 @@ impl Cluster {
         Ok(self.http.call::<CollectionJson>(url, &request).await?.settings)
     }
 
-    /// Returns the names of the checked collection and of the filler collection.
-    pub fn list_main_collections(&self) -> [String; 2] {
-        ["checked", "filler"].map(|suffix| format!("{}-{suffix}", self.name_prefix))
+    /// Returns the names of the checked collection, the filler collection and the collection of the data clients.
+    pub fn list_main_collections(&self) -> [String; 3] {
+        ["checked", "filler", "data"].map(|suffix| format!("{}-{suffix}", self.name_prefix))
     }
 
     /// Returns the name of every collection whose creation was attempted.

@@ -14,9 +14,12 @@
 
 mod arguments;
 mod background;
+mod data_checks;
+mod data_client;
 mod findings;
 mod generator;
 mod health;
+mod history_file;
 mod http;
 mod nemesis;
 mod recorder;

@@ -1,12 +1,9 @@
 //! Sends the requests of the checked collection, and records each attempt.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Context;
 use hyper::Method;
 use parking_lot::Mutex;
 use raftsearch_model::{
@@ -14,36 +11,29 @@ use raftsearch_model::{
     WriteResult, json,
 };
 use raftsearch_oracle::{Call, Event, History, check_history};
-use serde_json::json;
 
 use crate::health::Cluster;
-use crate::http::{Reply, Request};
+use crate::history_file::{Attempt, HistoryFile};
+use crate::http::Request;
 
 /// How long after a request's own timeout the client closes the connection.
-const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
+pub const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
 
 /// The results of a write's operations.
 pub type WriteResults = Result<Vec<Result<WriteResult>>>;
-
-/// The history, and its file, in which line `i` is event `i`.
-struct Record {
-    history: History,
-    file: BufWriter<File>,
-    write_result: std::io::Result<()>,
-}
 
 pub struct Recorder {
     pub cluster: Arc<Cluster>,
     /// The collection's URL path.
     pub path: String,
-    record: Mutex<Record>,
+    history: Mutex<History>,
+    /// Line `i` is event `i`.
+    file: HistoryFile,
 }
 
 impl Recorder {
     pub fn new(cluster: Arc<Cluster>, path: String, settings: CollectionSettings, file: &Path) -> anyhow::Result<Self> {
-        let file = BufWriter::new(File::create(file).with_context(|| format!("cannot create {}", file.display()))?);
-        let record = Mutex::new(Record { history: History::new(settings), file, write_result: Ok(()) });
-        Ok(Self { cluster, path, record })
+        Ok(Self { cluster, path, history: Mutex::new(History::new(settings)), file: HistoryFile::create(file)? })
     }
 
     /// Writes `operations`, of which there is one unless `is_bulk`. With `cancel_after`, the client disconnects early.
@@ -87,14 +77,14 @@ impl Recorder {
 
     /// Checks the record, and adds the verdict to the cluster's findings.
     pub fn check_record(&self) -> anyhow::Result<()> {
-        let Record { history, file, write_result } = &mut *self.record.lock();
-        let verdict = check_history(history);
+        let history = self.history.lock();
+        let verdict = check_history(&history);
         verdict.violations.iter().for_each(|violation| self.cluster.report_violation(violation));
         let mut findings = self.cluster.findings.lock();
         findings.add_count("checks", "events", history.events.len() as u64);
         findings.add_count("checks", "searches equal to the oracle", verdict.ranked_search_count as u64);
         findings.add_count("checks", "undecided events", verdict.undecided_events.len() as u64);
-        std::mem::replace(write_result, Ok(())).and_then(|()| file.flush()).context("cannot write the history")
+        self.file.flush_lines()
     }
 
     fn format_document_target(&self, key: &DocumentKey, timeout: Duration) -> String {
@@ -125,36 +115,12 @@ impl Recorder {
         decode_body: fn(&[u8]) -> Result<T>,
         create_call: impl FnOnce(Option<Result<T>>) -> Call,
     ) -> Option<Result<T>> {
-        let start = Instant::now();
-        let reply = self.cluster.http.send(url, request).await;
-        let (start, end) = (start - self.cluster.start, self.cluster.start.elapsed());
-        let result = reply.decode(decode_body).unwrap_or_else(|error| {
-            self.cluster.report_violation(format!("{url}{} returned a malformed response: {error}", request.target));
-            None
-        });
-        let (outcome, response) = match (&reply, &result) {
-            (Reply::NotSent, _) => return None,
-            (Reply::Received { body, .. }, Some(Ok(_))) => ("ok".to_owned(), &body[..]),
-            (Reply::Received { body, .. }, Some(Err(error))) => (error.code.to_string(), &body[..]),
-            _ => ("no response".to_owned(), &[][..]),
-        };
-        self.cluster.findings.lock().add_count("requests", format!("{name}: {outcome}"), 1);
-        let line = json!({
-            "start": start.as_secs_f64(),
-            "end": end.as_secs_f64(),
-            "method": request.method.as_str(),
-            "url": format!("{url}{}", request.target),
-            "idempotency_key": request.idempotency_key,
-            "request": String::from_utf8_lossy(&request.body),
-            "outcome": outcome,
-            "response": String::from_utf8_lossy(response),
-        });
-        let (line, event) = (line.to_string(), Event { start, end, call: create_call(result.clone()) });
-        let record = &mut *self.record.lock();
-        record.history.push(event);
-        if record.write_result.is_ok() {
-            record.write_result = writeln!(record.file, "{line}");
-        }
+        let Attempt { start, end, result, line } =
+            Attempt::send(&self.cluster, url, name, request, decode_body).await?;
+        let event = Event { start, end, call: create_call(result.clone()) };
+        let mut history = self.history.lock();
+        history.push(event);
+        self.file.append_line(&line);
         result
     }
 }

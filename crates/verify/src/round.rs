@@ -15,15 +15,20 @@ use tokio::runtime::Runtime;
 
 use crate::Arguments;
 use crate::background::{churn_collections, purge_periodically, write_filler};
+use crate::data_checks::run_data_client;
+use crate::data_client::DataClient;
 use crate::findings::Findings;
 use crate::generator::{DIMENSIONS, Generator};
 use crate::health::{Cluster, format_collection_path};
+use crate::history_file::HistoryFile;
 use crate::http::Request;
 use crate::nemesis::{Nemesis, remove_subdirectories};
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
 const WORKER_COUNT: usize = 3;
+const DATA_CLIENT_COUNT: u64 = 3;
+const HISTORY_FILES: [&str; 2] = ["history.jsonl", "data-history.jsonl"];
 
 /// Runs the round of `seed` in the new `directory`. A local round without violations leaves only its logs and its verdict there.
 pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<Findings> {
@@ -37,14 +42,16 @@ pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<F
         nemesis = Some(Nemesis::start(arguments, seed, directory, &runtime, &cluster)?);
     }
     let round = Round { arguments, seed, runtime: &runtime, cluster: &cluster };
-    let history_path = directory.join("history.jsonl");
-    let workload = round.run(nemesis.as_mut(), &history_path)?;
+    let history_paths = HISTORY_FILES.map(|name| directory.join(name));
+    let data_history = HistoryFile::create(&history_paths[1])?;
+    let workload = round.run(nemesis.as_mut(), &history_paths[0], &data_history)?;
+    data_history.flush_lines()?;
     drop(nemesis);
     workload.recorder.check_record()?;
 
     let findings = std::mem::take(&mut *cluster.findings.lock());
     if findings.violations.is_empty() && urls.is_empty() {
-        fs::remove_file(history_path)?;
+        history_paths.iter().try_for_each(fs::remove_file)?;
         remove_subdirectories(directory, "")?;
     } else if findings.violations.is_empty() {
         runtime.block_on(round.drop_collections(&urls[0]));
@@ -62,7 +69,12 @@ struct Round<'a> {
 
 impl Round<'_> {
     /// Fails only if the round cannot begin. Later failures are violations.
-    fn run(&self, mut nemesis: Option<&mut Nemesis>, history_path: &Path) -> Result<Workload> {
+    fn run(
+        &self,
+        mut nemesis: Option<&mut Nemesis>,
+        history_path: &Path,
+        data_history: &HistoryFile,
+    ) -> Result<Workload> {
         let (cluster, mut generator) = (self.cluster, Generator::new(self.seed, 0));
         let has_five_replicas = cluster.list_urls().len() >= 5 && generator.0.random_bool(0.3);
         let request = CollectionRequest {
@@ -73,10 +85,12 @@ impl Round<'_> {
             ..CollectionRequest::new(DIMENSIONS)
         };
         let filler_request = CollectionRequest { shards: Some(3), ..CollectionRequest::new(1) };
-        let [name, filler_name] = self.cluster.list_main_collections();
+        let data_request = CollectionRequest { shards: Some(5), multi_tenant: true, ..CollectionRequest::new(1) };
+        let [name, filler_name, data_name] = self.cluster.list_main_collections();
         let create = async || {
             let url = generator.choose(&cluster.list_urls());
             cluster.create_collection(&url, &filler_name, &filler_request).await?;
+            cluster.create_collection(&url, &data_name, &data_request).await?;
             cluster.create_collection(&url, &name, &request).await
         };
         let settings = self.runtime.block_on(cluster.wait_until(create)).context("cannot create the collections")?;
@@ -88,6 +102,11 @@ impl Round<'_> {
         let has_purges = generator.0.random();
         let result = thread::scope(|scope| {
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
+            let run_client = |number| {
+                let generator = Generator::new(self.seed, 10 + number);
+                run_data_client(DataClient::new(cluster, data_history, generator), number)
+            };
+            scope.spawn(move || self.runtime.block_on(join_all((0..DATA_CLIENT_COUNT).map(run_client))));
             for first in 0..WORKER_COUNT {
                 let (workload, seed) = (&workload, self.seed);
                 let run_client = move |number| workload.run_client(number, Generator::new(seed, 100 + number as u64));
@@ -114,7 +133,7 @@ impl Round<'_> {
     }
 
     async fn run_background_clients(&self, has_purges: bool) {
-        let [path, filler_path] = self.cluster.list_main_collections().map(|name| format_collection_path(&name));
+        let [path, filler_path, _] = self.cluster.list_main_collections().map(|name| format_collection_path(&name));
         let purge = async {
             if has_purges {
                 purge_periodically(self.cluster, &path, Generator::new(self.seed, 2)).await;

@@ -14,7 +14,7 @@ fn run_verify(arguments: &str) -> Value {
     let verdict: Value = serde_json::from_slice(&std::fs::read(directory.join("verdict.json")).unwrap()).unwrap();
     std::fs::remove_dir_all(directory).unwrap();
     assert_eq!(verdict["violations"], Value::Array(Vec::new()));
-    for name in ["keys read back", "searches equal to the oracle", "equal digests"] {
+    for name in ["keys read back", "searches equal to the oracle", "equal digests", "data reads equal to the model"] {
         assert!(verdict["counts"]["checks"][name].as_u64().unwrap() > 0, "{name} in {verdict}");
     }
     verdict["counts"].clone()

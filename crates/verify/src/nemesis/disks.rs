@@ -111,7 +111,7 @@ impl Nemesis<'_> {
 
     /// Purges the checked collection, which writes its memtables to segments and checkpoints every group.
     fn write_segments(&mut self, node: NodeId) -> Result<()> {
-        let [name, _] = self.cluster.list_main_collections();
+        let [name, ..] = self.cluster.list_main_collections();
         let request = Request::new(Method::POST, format!("{}/purge", format_collection_path(&name)), "");
         let url = self.nodes.get_url(node);
         self.wait_until(async |nemesis| nemesis.cluster.http.call::<SuccessJson>(&url, &request).await.map(drop))
