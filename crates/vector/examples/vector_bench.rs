@@ -136,8 +136,7 @@ impl Node {
         file.begin_section("vectors")?;
         let (start_time, mut start) = (Instant::now(), 0);
         for tenant_rows in rows.chunk_by(|left, right| left.0 == right.0) {
-            writer.start_tenant();
-            tenant_rows.iter().try_for_each(|(_, vector)| writer.push_row(Some(vector), &mut file))?;
+            writer.push_tenant(&tenant_rows.iter().map(|row| Some(row.1)).collect::<Vec<_>>(), &mut file)?;
             let end = start + tenant_rows.len() as u32;
             self.segment_rows[tenant_rows[0].0].push((self.segments.len() as u32, start..end));
             start = end;
@@ -229,16 +228,20 @@ fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<d
     ))
 }
 
+/// Prints the recall of a search for `limit` hits and of its best 10, and that of a search for 10 hits.
 fn print_recall(node: &Node, queries: &[Query], limit: usize) {
-    // Recall at `limit`, and recall@10 of a search whose limit is 10.
-    for limit in [limit, 10] {
-        let (mut found_count, mut expected_count) = (0, 0);
-        for query in queries {
-            let (actual, expected) = (node.run_search(query, limit, false).0, node.run_search(query, limit, true).0);
-            found_count += expected.iter().filter(|hit| actual.contains(hit)).count();
-            expected_count += expected.len();
+    let cases = [(limit, limit), (limit, limit.min(10)), (10, 10)];
+    let mut counts = [(0, 0); 3];
+    for query in queries {
+        let exact_hits = node.run_search(query, limit.max(10), true).0;
+        for (&(limit, rank_count), (found_count, expected_count)) in cases.iter().zip(&mut counts) {
+            let (actual, expected) = (node.run_search(query, limit, false).0, exact_hits.iter().take(rank_count));
+            *expected_count += expected.len();
+            *found_count += expected.filter(|hit| actual.contains(hit)).count();
         }
-        print!("recall@{limit} {:.4}  ", found_count as f64 / expected_count as f64);
+    }
+    for ((limit, rank_count), (found_count, expected_count)) in cases.into_iter().zip(counts) {
+        print!("recall@{rank_count} of {limit} hits {:.4}  ", found_count as f64 / expected_count as f64);
     }
     println!();
 }
@@ -256,10 +259,10 @@ fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
             let (_, counters) = node.run_search(query, arguments.limit, false);
             let time = start_time.elapsed().as_secs_f64() * 1e6;
             (total_time, *fastest_time) = (total_time + time, fastest_time.min(time));
-            let SearchCounters { code_count, one_bit_code_count, plane_row_count, byte_row_count, vector_count } =
+            let SearchCounters { code_count, one_bit_code_count, list_row_count, byte_row_count, vector_count } =
                 counters;
             for (total, count) in
-                totals.iter_mut().zip([code_count, one_bit_code_count, plane_row_count, byte_row_count, vector_count])
+                totals.iter_mut().zip([code_count, one_bit_code_count, list_row_count, byte_row_count, vector_count])
             {
                 *total += count;
             }
@@ -269,10 +272,10 @@ fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
     fastest_times.sort_by(f64::total_cmp);
     let mean = fastest_times.iter().sum::<f64>() / queries.len() as f64;
     let [median, p99] = [50, 99].map(|percent| fastest_times[queries.len() * percent / 100]);
-    let [codes, one_bit_codes, plane_rows, byte_rows, vectors] =
+    let [codes, one_bit_codes, list_rows, byte_rows, vectors] =
         totals.map(|total| total / (queries.len() * arguments.repeats.max(1)));
     println!(
-        "\nfastest µs: mean {mean:.1}, p50 {median:.1}, p99 {p99:.1}; {codes} codes ({one_bit_codes} of 1 bit), {plane_rows} rows of planes, {byte_rows} byte rows, {vectors} vectors"
+        "\nfastest µs: mean {mean:.1}, p50 {median:.1}, p99 {p99:.1}; {codes} codes ({one_bit_codes} of 1 bit), {list_rows} rows of lists, {byte_rows} byte rows, {vectors} vectors"
     );
 }
 

@@ -9,12 +9,12 @@
 //! | byte row | 8 bits per dimension | the rotated residual | a few times k rows, and every scattered row |
 //! | vector | 32 bits per dimension | the vector as written | about k rows |
 //!
-//! A tenant with thousands of unit vectors in a segment has bit planes instead of codes. A search reads only the planes
-//! of the query's largest components.
+//! A tenant with thousands of vectors in a segment has inverted lists instead of codes: its rows are clustered, and
+//! each is stored as the signs of its offset from its centroid. A search scans only the most promising lists.
 //!
 //! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
 //! pseudo-random orthogonal transform, so the quantization error has a known standard deviation for any data.
-//! Difficult data therefore costs time instead of recall, and nothing is trained or tuned.
+//! Difficult data therefore costs time instead of recall.
 //!
 //! Invariants:
 //! - Stored bytes, scores and search results are identical on every CPU.
@@ -27,8 +27,8 @@
 mod append_buffer;
 mod encoding;
 mod kernels;
+mod lists;
 mod memtable;
-mod planes;
 mod rotation;
 mod search;
 mod segment;

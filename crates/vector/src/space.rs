@@ -99,6 +99,11 @@ pub(crate) fn compute_squared_norm(vector: &[f32]) -> f64 {
     compute_dot_product(vector, vector)
 }
 
+#[inline(always)]
+pub(crate) fn sum_magnitudes(vector: &[f32]) -> f64 {
+    sum_terms(vector, vector, |component, _| component.abs())
+}
+
 /// Sums `compute_term` over pairs of components, in an order that is fixed and that every SIMD width can follow.
 #[inline(always)]
 fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f64, f64) -> f64) -> f64 {

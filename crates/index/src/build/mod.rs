@@ -75,10 +75,9 @@ impl Builder {
         writer.begin_section(section::VECTORS)?;
         let mut vectors = SegmentVectorsWriter::new(self.space);
         for tenant in &order.tenants {
-            vectors.start_tenant();
-            for (snapshot, row) in tenant.rows.clone().map(|row| order.get_origin(row)) {
-                vectors.push_row(snapshot.read_vector(row)?, &mut writer)?;
-            }
+            let origins = tenant.rows.clone().map(|row| order.get_origin(row));
+            let rows: Vec<_> = origins.map(|(snapshot, row)| snapshot.read_vector(row)).collect::<Result<_, _>>()?;
+            vectors.push_tenant(&rows, &mut writer)?;
         }
         vectors.finish(&mut writer)?;
 

@@ -5,8 +5,11 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::candidates::Appender;
+use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
-use super::{Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
+use super::{
+    Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignScan, SignTables, get_query_word,
+};
 
 const LANES: usize = 8;
 
@@ -50,6 +53,13 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Avx2>(input, minimum, limit, output) }
+}
+
+#[inline]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::scan_signs::<Avx2>(scan, |signs, tables| sum_entries(signs, tables), candidates) }
 }
 
 struct Avx2;
@@ -139,4 +149,51 @@ fn multiply_block<const BITS: usize>(codes: &[Line], query: &[QuerySlice]) -> Pr
         }
     }
     cast(products)
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn sum_entries(signs: &[SignSlice], tables: &[SignTables]) -> Products {
+    let mut totals = _mm256_setzero_si256();
+    for (&columns, &tables) in signs.iter().zip(tables) {
+        let (tables, mut sums): ([[__m256i; 4]; 2], _) = (cast(tables), _mm256_setzero_si256());
+        for (index, bytes) in cast::<_, [__m256i; 4]>(columns).into_iter().enumerate() {
+            let low = _mm256_shuffle_epi8(tables[0][index], _mm256_and_si256(bytes, _mm256_set1_epi8(15)));
+            let high_signs = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), _mm256_set1_epi8(15));
+            sums = _mm256_add_epi8(sums, _mm256_add_epi8(low, _mm256_shuffle_epi8(tables[1][index], high_signs)));
+        }
+        let sums = _mm_add_epi8(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+        totals = _mm256_add_epi16(totals, _mm256_cvtepu8_epi16(sums));
+    }
+    let [low, high]: [__m128i; 2] = cast(totals);
+    cast([_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high)])
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn multiply_centroids<const COUNT: usize>(
+    block: &[[Line; 8]],
+    queries: [&[QuerySlice]; COUNT],
+) -> [Products; COUNT] {
+    let mut products = [[_mm256_setzero_si256(); 2]; COUNT];
+    for (slice, lines) in block.iter().enumerate() {
+        let mut sums = [[_mm256_setzero_si256(); 2]; COUNT];
+        for (line_index, &line) in lines.iter().enumerate() {
+            let [first, second]: [__m256i; 2] = cast(line);
+            let fields = [[first, second], [_mm256_srli_epi16::<4>(first), _mm256_srli_epi16::<4>(second)]];
+            for (field, halves) in fields.into_iter().enumerate() {
+                for (sums, query) in sums.iter_mut().zip(queries) {
+                    let components = _mm256_set1_epi32(get_query_word::<4>(&query[slice], field, line_index));
+                    for (sum, bytes) in sums.iter_mut().zip(halves) {
+                        let codes = _mm256_and_si256(bytes, _mm256_set1_epi8(15));
+                        *sum = _mm256_add_epi16(*sum, _mm256_maddubs_epi16(codes, components));
+                    }
+                }
+            }
+        }
+        for (product, &sum) in products.as_flattened_mut().iter_mut().zip(sums.as_flattened()) {
+            *product = _mm256_add_epi32(*product, _mm256_madd_epi16(sum, _mm256_set1_epi16(1)));
+        }
+    }
+    products.map(cast)
 }

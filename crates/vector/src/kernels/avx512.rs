@@ -6,8 +6,11 @@ use bytemuck::cast;
 use smallvec::SmallVec;
 
 use super::candidates::Appender;
+use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
-use super::{Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
+use super::{
+    Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignScan, SignTables, get_query_word,
+};
 
 pub(super) fn is_supported() -> bool {
     super::avx2::is_supported()
@@ -49,6 +52,13 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Avx512>(input, minimum, limit, output) }
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
+pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::scan_signs::<Avx512>(scan, |signs, tables| sum_entries(signs, tables), candidates) }
 }
 
 struct Avx512;
@@ -147,4 +157,44 @@ fn multiply_one_bit(codes: &[Line], tables: &[SliceTables]) -> Products {
         products = _mm512_dpbusd_epi32(products, _mm512_set1_epi8(1), sums);
     }
     cast(products)
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn sum_entries(signs: &[SignSlice], tables: &[SignTables]) -> Products {
+    let mut totals = _mm512_setzero_si512();
+    for (&columns, &tables) in signs.iter().zip(tables) {
+        let (tables, mut sums): ([[__m512i; 2]; 2], _) = (cast(tables), _mm512_setzero_si512());
+        for (index, bytes) in cast::<_, [__m512i; 2]>(columns).into_iter().enumerate() {
+            let low = _mm512_shuffle_epi8(tables[0][index], _mm512_and_si512(bytes, _mm512_set1_epi8(15)));
+            let high_signs = _mm512_and_si512(_mm512_srli_epi16::<4>(bytes), _mm512_set1_epi8(15));
+            sums = _mm512_add_epi8(sums, _mm512_add_epi8(low, _mm512_shuffle_epi8(tables[1][index], high_signs)));
+        }
+        let sums = _mm256_add_epi8(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
+        let sums = _mm_add_epi8(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+        totals = _mm512_add_epi32(totals, _mm512_cvtepu8_epi32(sums));
+    }
+    cast(totals)
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vnni")]
+pub(super) fn multiply_centroids<const COUNT: usize>(
+    block: &[[Line; 8]],
+    queries: [&[QuerySlice]; COUNT],
+) -> [Products; COUNT] {
+    // The high field is masked but not shifted down, so its sum is 16 times too large.
+    let mut sums = [[_mm512_setzero_si512(); 2]; COUNT];
+    for (slice, lines) in block.iter().enumerate() {
+        for (line_index, &line) in lines.iter().enumerate() {
+            for (sums, query) in sums.iter_mut().zip(queries) {
+                for (field, sum) in sums.iter_mut().enumerate() {
+                    let codes = _mm512_and_si512(cast(line), _mm512_set1_epi8(15 << (4 * field)));
+                    let components = _mm512_set1_epi32(get_query_word::<4>(&query[slice], field, line_index));
+                    *sum = _mm512_dpbusd_epi32(*sum, codes, components);
+                }
+            }
+        }
+    }
+    std::array::from_fn(|index| cast(_mm512_add_epi32(sums[index][0], _mm512_srai_epi32::<4>(sums[index][1]))))
 }

@@ -38,6 +38,29 @@ impl Candidates {
         self.positions.push(position);
     }
 
+    /// Appends `scores`, each at the position that is its index.
+    #[inline(always)]
+    pub fn push_block(&mut self, scores: [f32; BLOCK_ROWS]) {
+        let start = self.len() as u32;
+        self.positions.extend_from_slice(&std::array::from_fn::<_, BLOCK_ROWS, _>(|lane| start + lane as u32));
+        self.scores.extend_from_slice(&scores);
+    }
+
+    pub fn truncate(&mut self, length: usize) {
+        self.scores.truncate(length);
+        self.positions.truncate(length);
+    }
+
+    /// Appends the candidates of `input` whose index passes `is_selected`, without a branch.
+    #[inline(always)]
+    pub fn extend_where(&mut self, input: &Self, is_selected: impl Fn(usize) -> bool) {
+        let mut appender = self.create_appender(input.len());
+        for (index, (&score, &position)) in input.scores.iter().zip(&input.positions).enumerate() {
+            // SAFETY: the appender has room for all of `input`.
+            unsafe { appender.append_lanes([score], [position], usize::from(is_selected(index))) };
+        }
+    }
+
     /// Returns an appender for up to `count` more candidates.
     #[inline(always)]
     pub(super) fn create_appender(&mut self, count: usize) -> Appender<'_> {

@@ -3,7 +3,7 @@
 //! Codes of `w` bits per dimension are stored in blocks of [`BLOCK_ROWS`] rows. A block has `2w` lines for each slice
 //! of [`SLICE_DIMENSIONS`] dimensions, and a line has 4 bytes for each row. Bit field `f` of byte `b` of a row in line
 //! `l` holds dimension `8wf + 4l + b` of the slice. One mask and one 4-byte dot product instruction thus process
-//! 4 dimensions of 16 rows.
+//! 4 dimensions of 16 rows. Centroids have this layout with `w` = 4.
 
 #![allow(unsafe_code)]
 
@@ -15,6 +15,7 @@ mod candidates;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod scalar;
+mod signs;
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 mod simd;
 #[cfg(test)]
@@ -24,6 +25,9 @@ use std::fmt;
 
 pub(crate) use candidates::Candidates;
 use raftsearch_blockfile::prefetch;
+pub(crate) use signs::{
+    LIST_PREFETCH_BYTES, LaneBytes, SignScan, SignTables, count_sign_block_columns, truncate_float,
+};
 
 pub(crate) const BLOCK_ROWS: usize = 16;
 pub(crate) const LINE_BYTES: usize = 64;
@@ -37,6 +41,9 @@ pub(crate) const BYTE_BIAS: u8 = 128;
 
 /// How far ahead of a scan its codes are prefetched.
 pub(crate) const PREFETCH_LINES: usize = 96;
+
+/// The largest magnitude of a query component that multiplies centroids. 32 products must add up within 16 bits.
+pub(crate) const MAX_CENTROID_QUERY_MAGNITUDE: i8 = 63;
 
 pub(crate) type Line = [u8; LINE_BYTES];
 pub(crate) type QuerySlice = [i8; SLICE_DIMENSIONS];
@@ -59,6 +66,12 @@ impl CodeWidth {
     pub fn get_block_lines(self, padded_dimensions: usize) -> usize {
         padded_dimensions / SLICE_DIMENSIONS * 2 * self as usize
     }
+}
+
+/// Returns the number of lines of one block of centroids.
+#[inline(always)]
+pub(crate) fn count_centroid_lines(padded_dimensions: usize) -> usize {
+    padded_dimensions / SLICE_DIMENSIONS * 8
 }
 
 /// Maps the integer dot product of a row and the query, and the row's norm, to a score.
@@ -208,6 +221,22 @@ impl InstructionSet {
             CodeWidth::OneBit => dispatch!(self, scan_codes::<1>(scan, candidates)),
             CodeWidth::TwoBits => dispatch!(self, scan_codes::<2>(scan, candidates)),
         }
+    }
+
+    /// Appends the rows of `scan` whose score reaches its threshold to `candidates`.
+    #[inline(always)]
+    pub(crate) fn scan_signs(self, scan: &SignScan<'_>, candidates: &mut Candidates) {
+        dispatch!(self, scan_signs(scan, candidates))
+    }
+
+    /// Returns the dot products of each of `queries` with the codes of one `block` of centroids.
+    #[inline(always)]
+    pub(crate) fn multiply_centroids<const COUNT: usize>(
+        self,
+        block: &[Line],
+        queries: [&[QuerySlice]; COUNT],
+    ) -> [[i32; BLOCK_ROWS]; COUNT] {
+        dispatch!(self, multiply_centroids(block.as_chunks().0, queries))
     }
 
     /// Returns the dot product of `byte_row` and `query`, which have equal lengths.

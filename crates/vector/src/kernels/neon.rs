@@ -5,8 +5,11 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 use super::candidates::Appender;
+use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
-use super::{Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, get_query_word};
+use super::{
+    Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignScan, SignTables, get_query_word,
+};
 
 const LANES: usize = 4;
 
@@ -47,6 +50,13 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Neon>(input, minimum, limit, output) }
+}
+
+#[inline]
+#[target_feature(enable = "neon")]
+pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::scan_signs::<Neon>(scan, |signs, tables| sum_entries(signs, tables), candidates) }
 }
 
 struct Neon;
@@ -131,4 +141,28 @@ fn multiply_block<const BITS: usize>(codes: &[Line], query: &[QuerySlice]) -> Pr
         }
     }
     cast(products)
+}
+
+#[inline]
+#[target_feature(enable = "neon")]
+fn sum_entries(signs: &[SignSlice], tables: &[SignTables]) -> Products {
+    let (mut low_totals, mut high_totals) = (vdupq_n_u16(0), vdupq_n_u16(0));
+    for (columns, [low_tables, high_tables]) in signs.iter().zip(tables) {
+        let mut sums = vdupq_n_u8(0);
+        for ((&column, &low_table), &high_table) in columns.iter().zip(low_tables).zip(high_tables) {
+            let low = vqtbl1q_u8(cast(low_table), vandq_u8(cast(column), vdupq_n_u8(15)));
+            sums = vaddq_u8(sums, vaddq_u8(low, vqtbl1q_u8(cast(high_table), vshrq_n_u8::<4>(cast(column)))));
+        }
+        (low_totals, high_totals) = (vaddw_u8(low_totals, vget_low_u8(sums)), vaddw_high_u8(high_totals, sums));
+    }
+    cast::<_, [u16; 16]>([low_totals, high_totals]).map(i32::from)
+}
+
+#[inline]
+#[target_feature(enable = "neon")]
+pub(super) fn multiply_centroids<const COUNT: usize>(
+    block: &[[Line; 8]],
+    queries: [&[QuerySlice]; COUNT],
+) -> [Products; COUNT] {
+    queries.map(|query| multiply_block::<4>(block.as_flattened(), query))
 }

@@ -1,6 +1,9 @@
 //! The reference kernels, in portable code.
 
-use super::{BLOCK_ROWS, Candidates, CodeScan, QuerySlice, SLICE_DIMENSIONS};
+use std::array;
+
+use super::signs::SignSlice;
+use super::{BLOCK_ROWS, Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, SignScan, SignTables};
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
@@ -9,20 +12,54 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mut Candidates) {
     scan.visit_blocks::<BITS, _>(scan.query, |query, block| {
         for lane in (0..BLOCK_ROWS).filter(|lane| block.mask >> lane & 1 == 1) {
-            let mut product = 0;
-            for (lines, query) in block.codes.chunks_exact(2 * BITS).zip(query) {
-                for (dimension, &component) in query.iter().enumerate() {
-                    let (field, line, byte) = (dimension / (8 * BITS), dimension / 4 % (2 * BITS), dimension % 4);
-                    product += i32::from(lines[line][lane * 4 + byte] >> (BITS * field) & ((1 << BITS) - 1))
-                        * i32::from(component);
-                }
-            }
+            let slices = block.codes.chunks_exact(2 * BITS).zip(query);
+            let product = slices.map(|(lines, query)| multiply_lane::<BITS>(lines, lane, query)).sum();
             let score = scan.formula.evaluate(product, block.norms[lane]);
             if score >= scan.threshold {
                 candidates.push(score, scan.first_position + (block.index * BLOCK_ROWS + lane) as u32);
             }
         }
     });
+}
+
+pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+    let sum_entries = |signs: &[SignSlice], tables: &[SignTables]| {
+        let mut sums = [0; BLOCK_ROWS];
+        for (columns, [low_tables, high_tables]) in signs.iter().zip(tables) {
+            for ((column, low_table), high_table) in columns.iter().zip(low_tables).zip(high_tables) {
+                for (sum, &byte) in sums.iter_mut().zip(column) {
+                    *sum +=
+                        i32::from(low_table[usize::from(byte & 15)]) + i32::from(high_table[usize::from(byte >> 4)]);
+                }
+            }
+        }
+        sums
+    };
+    scan.visit_scores(sum_entries, |first_position, scores| {
+        for (position, score) in (first_position..).zip(scores).filter(|&(_, score)| score >= scan.threshold) {
+            candidates.push(score, position);
+        }
+    });
+}
+
+pub(super) fn multiply_centroids<const COUNT: usize>(
+    block: &[[Line; 8]],
+    queries: [&[QuerySlice]; COUNT],
+) -> [[i32; BLOCK_ROWS]; COUNT] {
+    queries.map(|query| {
+        array::from_fn(|lane| {
+            block.iter().zip(query).map(|(lines, query)| multiply_lane::<4>(lines, lane, query)).sum()
+        })
+    })
+}
+
+/// Returns the dot product of `query` with the code of row `lane` in the `lines` of one slice.
+fn multiply_lane<const BITS: usize>(lines: &[Line], lane: usize, query: &QuerySlice) -> i32 {
+    let multiply_component = |(dimension, &component): (usize, &i8)| {
+        let (field, line, byte) = (dimension / (8 * BITS), dimension / 4 % (2 * BITS), dimension % 4);
+        i32::from(lines[line][lane * 4 + byte] >> (BITS * field) & ((1 << BITS) - 1)) * i32::from(component)
+    };
+    query.iter().enumerate().map(multiply_component).sum()
 }
 
 pub(super) fn multiply_bytes(byte_row: &[[u8; SLICE_DIMENSIONS]], query: &[QuerySlice]) -> i32 {

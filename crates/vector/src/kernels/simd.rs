@@ -7,7 +7,8 @@ use std::array;
 use std::mem::MaybeUninit;
 
 use super::candidates::Appender;
-use super::{BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, scalar};
+use super::signs::SignSlice;
+use super::{BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, SignScan, SignTables, scalar};
 
 pub(super) type Products = [i32; BLOCK_ROWS];
 pub(super) type Scores = [f32; BLOCK_ROWS];
@@ -68,6 +69,30 @@ pub(super) unsafe fn scan_codes<T: BlockOperations, const BITS: usize, Q: Copy>(
         // SAFETY: the scores of a selected block are initialized, and the appender has room for every row.
         unsafe { T::append_masked(&mut appender, masks[index], block_scores.0[index].assume_init_ref(), &positions) };
     }
+}
+
+/// `sum_entries` returns the sum of the table entries of each row of a block. Many blocks have a candidate, so this
+/// loop appends at once.
+///
+/// # Safety
+/// The CPU supports the instruction set of `T`.
+#[inline(always)]
+pub(super) unsafe fn scan_signs<T: BlockOperations>(
+    scan: &SignScan<'_>,
+    sum_entries: impl Fn(&[SignSlice], &[SignTables]) -> Products,
+    candidates: &mut Candidates,
+) {
+    // Every block has at least 2 columns.
+    let (mut appender, threshold) = (candidates.create_appender(scan.blocks.len() / 2 * BLOCK_ROWS), scan.threshold);
+    scan.visit_scores(
+        sum_entries,
+        #[inline(always)]
+        |first_position, scores| {
+            let positions = array::from_fn(|lane| first_position.wrapping_add(LANE_INDEXES[lane]));
+            // SAFETY: guaranteed by the caller, and the appender has room for every row.
+            unsafe { T::append_masked(&mut appender, T::compare_scores(&scores, threshold), &scores, &positions) };
+        },
+    );
 }
 
 /// # Safety

@@ -90,3 +90,48 @@ fn select_candidates_equals_the_reference() {
         input.push(random.random_range(0..10) as f32, position);
     }
 }
+
+#[test]
+fn scan_signs_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(4);
+    for (slice_count, has_biases) in SLICE_COUNTS.into_iter().flat_map(|count| [(count, false), (count, true)]) {
+        let mut tables: Vec<SignTables> = (0..slice_count).map(|_| random.random()).collect();
+        bytemuck::cast_slice_mut::<_, u8>(&mut tables).iter_mut().for_each(|entry| *entry %= 16);
+        let column_count = 40 * count_sign_block_columns(slice_count * SLICE_DIMENSIONS, has_biases);
+        let blocks: &Vec<LaneBytes> = &(0..column_count).map(|_| random.random()).collect();
+        let scan = SignScan {
+            tables: &tables,
+            blocks,
+            has_biases,
+            sum_weight: 0.01,
+            scale_weight: -0.7,
+            constant: 0.1,
+            threshold: 0.2,
+            first_position: 48,
+        };
+        let mut expected = Candidates::default();
+        SCALAR.scan_signs(&scan, &mut expected);
+        assert!((100..600).contains(&expected.len()), "{} candidates", expected.len());
+        for instruction_set in InstructionSet::iterate_supported() {
+            let mut actual = Candidates::default();
+            instruction_set.scan_signs(&scan, &mut actual);
+            assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices");
+        }
+    }
+}
+
+#[test]
+fn multiply_centroids_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(5);
+    for slice_count in SLICE_COUNTS {
+        let line_count = count_centroid_lines(slice_count * SLICE_DIMENSIONS);
+        for block in [random.random_iter().take(line_count).collect(), vec![[u8::MAX; LINE_BYTES]; line_count]] {
+            let queries = generate_queries(random, slice_count, MAX_CENTROID_QUERY_MAGNITUDE);
+            let queries = queries.each_ref().map(Vec::as_slice);
+            for instruction_set in InstructionSet::iterate_supported() {
+                let actual = instruction_set.multiply_centroids(&block, queries);
+                assert_eq!(actual, SCALAR.multiply_centroids(&block, queries), "{instruction_set}");
+            }
+        }
+    }
+}

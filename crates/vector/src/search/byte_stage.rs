@@ -23,6 +23,8 @@ pub(super) struct RowReference {
     pub source: u32,
     pub source_index: u32,
     pub row: u32,
+    /// The depth of the row's list, or NaN.
+    depth: f32,
 }
 
 /// A row that awaits its bounds.
@@ -82,6 +84,15 @@ impl<'a> ByteStage<'a> {
         self.find_lower_bound(self.limit.div_ceil(2))
     }
 
+    /// Replaces `depths` with those of the best `limit` rows that came from lists. Returns false instead if there are
+    /// fewer rows. Call it directly after [`Self::raise_threshold`].
+    pub fn list_best_depths(&self, depths: &mut Vec<f32>) -> bool {
+        depths.clear();
+        let best = self.survivors.iter().zip(&self.lower_bounds).filter(|&(_, &bound)| bound >= self.threshold);
+        depths.extend(best.map(|((_, reference), _)| reference.depth).filter(|depth| !depth.is_nan()));
+        self.threshold > f32::NEG_INFINITY
+    }
+
     fn find_lower_bound(&self, count: usize) -> f32 {
         self.instruction_set.vectorize(
             #[inline(always)]
@@ -97,10 +108,23 @@ impl<'a> ByteStage<'a> {
         norm: &'a f32,
         form_index: u32,
     ) -> Result<(), SourceCorruption> {
+        self.push_listed_row(source, row, norm, form_index, f32::NAN)
+    }
+
+    /// Like [`Self::push_row`], for a row of a list at `depth`.
+    #[inline(always)]
+    pub fn push_listed_row(
+        &mut self,
+        source: &Source<'a>,
+        row: u32,
+        norm: &'a f32,
+        form_index: u32,
+        depth: f32,
+    ) -> Result<(), SourceCorruption> {
         let byte_row = source.read_byte_row(row)?;
         prefetch_slice(byte_row);
         prefetch(norm);
-        let reference = RowReference { source: source.tag, source_index: source.index, row };
+        let reference = RowReference { source: source.tag, source_index: source.index, row, depth };
         self.batch.push(PendingRow { reference, byte_row, norm, form_index });
         if self.batch.len() == self.batch_length {
             self.bound_batch();

@@ -4,9 +4,10 @@ mod block_run;
 mod byte_stage;
 mod code_stage;
 mod exact_stage;
-mod plane_adder;
-mod plane_query;
-mod plane_stage;
+mod list_query;
+mod list_stage;
+mod margins;
+mod probe_depth;
 mod query;
 mod row_mask;
 mod selection;
@@ -18,7 +19,7 @@ use block_run::BlockRun;
 use byte_stage::{ByteStage, RowReference};
 use code_stage::CodeStage;
 use exact_stage::ExactStage;
-use plane_stage::PlaneStage;
+use list_stage::{ListStage, ListedRange};
 use query::QueryForms;
 use raftsearch_blockfile::prefetch;
 use raftsearch_model::Metric;
@@ -36,6 +37,9 @@ const BATCH_BYTES: usize = 16 << 10;
 
 /// Starting the scan of a run costs as much as reading this many byte rows.
 const RUN_COST_IN_ROWS: usize = 3;
+
+/// If fewer than one in this many rows of a tenant match, their byte rows cost less than its lists.
+const MAX_LISTED_ROWS_PER_MATCH: usize = 24;
 
 /// A memtable is scanned by codes if its mask has more words than this, with this many matching rows in each.
 const MIN_SCANNED_MEMTABLE_WORDS: usize = 4;
@@ -62,12 +66,21 @@ pub struct SearchCounters {
     pub code_count: usize,
     /// Those of them that were scanned by their 1-bit instead of their 2-bit codes.
     pub one_bit_code_count: usize,
-    /// Matching rows that were scanned by planes instead of codes.
-    pub plane_row_count: usize,
+    /// The rows of the scanned lists, matching or not, and their padding.
+    pub list_row_count: usize,
     /// Rows whose byte row was read.
     pub byte_row_count: usize,
     /// Rows whose vector was read.
     pub vector_count: usize,
+}
+
+/// How the rows of one partition are scanned.
+#[derive(Clone, Copy)]
+struct PartitionScan {
+    kind: PartitionKind,
+    /// The form of the query for the partition's center.
+    form_index: u32,
+    has_codes: bool,
 }
 
 /// Finds the best rows of any number of sources under one threshold. All sources belong to the search's space.
@@ -75,7 +88,7 @@ pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
     sources: Vec<Source<'a>>,
-    plane_stage: PlaneStage<'a>,
+    list_stage: ListStage<'a>,
     code_stage: CodeStage<'a>,
     /// `None` if every row is scored exactly.
     byte_stage: Option<ByteStage<'a>>,
@@ -84,7 +97,7 @@ pub struct VectorSearch<'a> {
 
 impl<'a> VectorSearch<'a> {
     /// Starts a search for the `limit` rows that are most similar to `query`, whose components must be finite. Unless
-    /// `exact` is set, 1–2% of them are missed in favor of the next best.
+    /// `exact` is set, 1–4% of them are missed in favor of the next best.
     ///
     /// # Panics
     /// If the length of `query` differs from the space's dimensions.
@@ -99,7 +112,7 @@ impl<'a> VectorSearch<'a> {
                     space,
                     limit,
                     sources: Vec::with_capacity(64),
-                    plane_stage: PlaneStage::new(space.instruction_set, limit),
+                    list_stage: ListStage::new(&space, limit),
                     code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
                     exact_stage: ExactStage::new(space, query, limit),
@@ -129,16 +142,33 @@ impl<'a> VectorSearch<'a> {
         source: u32,
         segment: &'a SegmentVectors,
         rows: Range<u32>,
-        mask: Option<&[u64]>,
+        mask: Option<&'a [u64]>,
     ) -> Result<(), SourceCorruption> {
         if rows.is_empty() || self.limit == 0 {
             return Ok(());
         }
         let source = self.push_source(source, Storage::Segment(segment));
         source.tag_error(segment.check_rows(&rows))?;
-        self.add_range(source, rows.clone(), RowMask { first_row: rows.start, words: mask }, |row| {
-            segment.find_partition(row)
-        })
+        let mask = RowMask { first_row: rows.start, words: mask };
+        self.space.instruction_set.vectorize(
+            #[inline(always)]
+            || {
+                let mut start = rows.start;
+                while start < rows.end {
+                    let (kind, partition_end) = segment.find_partition(start);
+                    let range = start..rows.end.min(partition_end);
+                    start = range.end;
+                    if kind == PartitionKind::Lists {
+                        self.add_listed_range(source, segment, range, partition_end, mask)?;
+                    } else {
+                        let form_index = self.add_form(source, segment, kind)?;
+                        let partition = PartitionScan { kind, form_index, has_codes: kind.has_scannable_codes() };
+                        self.add_range(source, range, partition, mask)?;
+                    }
+                }
+                Ok(())
+            },
+        )
     }
 
     /// Adds each row of `memtable` whose bit is set in `mask`. Its hits get the tag `source`.
@@ -164,9 +194,11 @@ impl<'a> VectorSearch<'a> {
                 first_word = mask.iter().rposition(|&word| word != 0).unwrap_or(0);
                 let kind =
                     if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
-                self.add_range(source, 0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) }, |_| {
-                    (kind, u32::MAX)
-                })?;
+                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) });
+                self.space.instruction_set.vectorize(
+                    #[inline(always)]
+                    || self.add_range(source, rows, PartitionScan { kind, form_index: 0, has_codes: true }, mask),
+                )?;
             }
         }
         for (word_index, &word) in mask.iter().enumerate().skip(first_word).filter(|&(_, &word)| word != 0) {
@@ -195,7 +227,7 @@ impl<'a> VectorSearch<'a> {
         }
         let mut one_bit_code_count = 0;
         if let Some(byte_stage) = &mut self.byte_stage {
-            self.plane_stage.scan_tiles(&self.sources, byte_stage)?;
+            self.list_stage.scan_lists(byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
             for RowReference { source_index, row, .. } in byte_stage.finish() {
                 self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
@@ -205,7 +237,7 @@ impl<'a> VectorSearch<'a> {
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,
-            plane_row_count: self.plane_stage.row_count,
+            list_row_count: self.list_stage.row_count,
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };
@@ -219,41 +251,66 @@ impl<'a> VectorSearch<'a> {
         source
     }
 
-    /// Splits `rows` into runs. `find_partition` returns the kind and the end of a row's partition.
+    /// Returns the form of the query for a partition of `kind`.
+    #[inline(always)]
+    fn add_form(
+        &mut self,
+        source: Source<'a>,
+        segment: &SegmentVectors,
+        kind: PartitionKind,
+    ) -> Result<u32, SourceCorruption> {
+        Ok(match (kind, &mut self.byte_stage) {
+            (PartitionKind::Centered(index), Some(byte_stage)) => {
+                byte_stage.forms.add_center(source.tag_error(segment.read_center(index))?)
+            }
+            _ => 0,
+        })
+    }
+
+    /// Adds `rows` of a partition that has lists and ends at `partition_end`.
+    #[inline(always)]
+    fn add_listed_range(
+        &mut self,
+        source: Source<'a>,
+        segment: &'a SegmentVectors,
+        rows: Range<u32>,
+        partition_end: u32,
+        mask: RowMask<'a>,
+    ) -> Result<(), SourceCorruption> {
+        let (first_row, kind, lists) = source.tag_error(segment.read_lists(rows.start))?;
+        let form_index = self.add_form(source, segment, kind)?;
+        let is_dense =
+            mask.estimate_match_count(&rows) * MAX_LISTED_ROWS_PER_MATCH >= (partition_end - first_row) as usize;
+        let Some(byte_stage) = self.byte_stage.as_ref().filter(|_| is_dense) else {
+            return self.add_range(source, rows, PartitionScan { kind, form_index, has_codes: false }, mask);
+        };
+        let mut norms: &[f32] = &[];
+        if kind.has_norms() {
+            let blocks = first_row as usize / BLOCK_ROWS..(partition_end as usize).div_ceil(BLOCK_ROWS);
+            norms = &source.read_norms(&blocks)?.as_flattened()[first_row as usize % BLOCK_ROWS..];
+        }
+        let is_filtered = mask.words.is_some() || rows != (first_row..partition_end);
+        let range = ListedRange { source, lists, first_row, rows, mask, is_filtered, norms, form_index };
+        self.list_stage.push_range(range, byte_stage);
+        Ok(())
+    }
+
+    /// Splits `rows`, which lie in one partition, into runs.
     #[inline(always)]
     fn add_range(
         &mut self,
         source: Source<'a>,
         rows: Range<u32>,
+        partition: PartitionScan,
         mask: RowMask<'_>,
-        find_partition: impl Fn(u32) -> (PartitionKind, u32),
     ) -> Result<(), SourceCorruption> {
-        self.space.instruction_set.vectorize(
-            #[inline(always)]
-            || {
-                let (mut start, mut sparse_end) = (rows.start, rows.start);
-                while start < rows.end {
-                    let (kind, partition_end) = find_partition(start);
-                    if let (PartitionKind::Planes, Storage::Segment(segment)) = (kind, source.storage)
-                        && self.byte_stage.is_some()
-                        && start >= sparse_end
-                    {
-                        let (plane_rows, planes) = source.tag_error(segment.read_planes(start))?;
-                        let end = rows.end.min(partition_end);
-                        if self.plane_stage.push_range(source.index, start..end, mask, plane_rows, planes) {
-                            start = end;
-                            continue;
-                        }
-                        sparse_end = end;
-                    }
-                    let group_end = (start | (GROUP_ROWS as u32 - 1)).saturating_add(1);
-                    let end = rows.end.min(partition_end).min(group_end);
-                    self.add_run(source, start..end, kind, mask)?;
-                    start = end;
-                }
-                Ok(())
-            },
-        )
+        let mut start = rows.start;
+        while start < rows.end {
+            let end = rows.end.min((start | (GROUP_ROWS as u32 - 1)).saturating_add(1));
+            self.add_run(source, start..end, partition, mask)?;
+            start = end;
+        }
+        Ok(())
     }
 
     /// Passes `rows`, which lie in one partition and group, to the cheapest stage that suits them.
@@ -262,7 +319,7 @@ impl<'a> VectorSearch<'a> {
         &mut self,
         source: Source<'a>,
         rows: Range<u32>,
-        kind: PartitionKind,
+        PartitionScan { kind, form_index, has_codes }: PartitionScan,
         mask: RowMask<'_>,
     ) -> Result<(), SourceCorruption> {
         let blocks = rows.start as usize / BLOCK_ROWS..(rows.end as usize).div_ceil(BLOCK_ROWS);
@@ -272,16 +329,10 @@ impl<'a> VectorSearch<'a> {
         match &mut self.byte_stage {
             _ if match_count == 0 => {}
             Some(byte_stage) if kind != PartitionKind::Exact => {
-                let form_index = match (kind, source.storage) {
-                    (PartitionKind::Centered(index), Storage::Segment(segment)) => {
-                        byte_stage.forms.add_center(source.tag_error(segment.read_center(index))?)
-                    }
-                    _ => 0,
-                };
                 let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
                 let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
                 // Reading one byte row costs about as much as scanning one block.
-                if kind.has_scannable_codes() && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
+                if has_codes && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
                     self.code_stage.push_run(run);
                     return Ok(());
                 }

@@ -8,6 +8,7 @@
 
 use raftsearch_model::Metric;
 
+use super::list_query::ListQuery;
 use crate::encoding::{BYTE_DEVIATION, get_code_model, prepare_vector, round_to_byte};
 use crate::kernels::{BYTE_BIAS, CodeWidth, QuerySlice, SLICE_DIMENSIONS, ScoreFormula};
 use crate::rotation::rotate_vector;
@@ -15,10 +16,10 @@ use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 
 /// The margin of a code's estimate, in standard deviations. A row whose score equals the final threshold is missed
 /// with a probability of 2.3%, and a better row much less often.
-pub(super) const CODE_MARGIN: f32 = 2.0;
+const CODE_MARGIN: f32 = 2.0;
 
 /// The margin that the worse half of the best rows keeps: each is missed with a probability of at most 8%.
-pub(super) const MIN_CODE_MARGIN: f32 = 1.4;
+const MIN_CODE_MARGIN: f32 = 1.4;
 
 /// The margin of a byte row's estimate, in standard deviations.
 const BYTE_MARGIN: f32 = 3.5;
@@ -27,7 +28,7 @@ const BYTE_MARGIN: f32 = 3.5;
 const ROUNDING_ERROR: f32 = 2e-6;
 
 /// Bounds the absolute error from `f32` underflow. Queries with only smaller components are quantized to zero.
-const UNDERFLOW_ERROR: f32 = 1e-30;
+pub(super) const UNDERFLOW_ERROR: f32 = 1e-30;
 
 /// The formulas for the rows of one center.
 pub(super) struct Bounds {
@@ -92,8 +93,16 @@ impl QueryForms {
         Some(forms)
     }
 
-    pub fn get_rotated(&self) -> &[f32] {
-        &self.rotated
+    /// Returns the query for lists whose form has `index`, which is 0 or the last.
+    #[inline(always)]
+    pub fn create_list_query(&self, index: u32) -> ListQuery {
+        let constant = self.bounds[index as usize].byte_upper.constant;
+        match (index, self.metric) {
+            // These lists have no biases, because every norm is 1.
+            (0, Metric::Cosine) => ListQuery::new(&self.rotated, constant - 0.5),
+            (0, _) => ListQuery::new(&self.rotated, constant),
+            _ => ListQuery::new(&self.difference, constant),
+        }
     }
 
     /// Adds the form for the rotated `center` and returns its index.
@@ -120,29 +129,14 @@ impl QueryForms {
         )
     }
 
-    /// Appends the slices of `difference` for `width`. Returns their step and the sum of their components.
-    #[inline(always)]
-    fn push_slices(&mut self, width: CodeWidth, max_magnitude: f32) -> (f32, i32) {
-        let step = max_magnitude / f32::from(width.get_max_query_magnitude());
-        let scale = if max_magnitude > UNDERFLOW_ERROR { 1.0 / step } else { 0.0 };
-        let mut component_sum = 0;
-        for values in self.difference.as_chunks::<SLICE_DIMENSIONS>().0 {
-            let mut slice = [0; SLICE_DIMENSIONS];
-            for (byte, value) in slice.iter_mut().zip(values) {
-                *byte = round_to_byte(value * scale);
-                component_sum += i32::from(*byte);
-            }
-            self.slices.push(slice);
-        }
-        (step, component_sum)
-    }
-
     /// Quantizes `difference`, which is s, and derives the bounds.
     #[inline(always)]
     fn push_form(&mut self, center_norm: f32, center_product: f32) {
-        let max_magnitude = f32::from_bits(self.difference.iter().fold(0, |max, value| max.max(value.abs().to_bits())));
-        let coarse = self.push_slices(CodeWidth::OneBit, max_magnitude);
-        let (step, component_sum) = self.push_slices(CodeWidth::TwoBits, max_magnitude);
+        let (values, max_magnitude) = (&self.difference, get_max_magnitude(&self.difference));
+        let coarse =
+            quantize_slices(values, max_magnitude, CodeWidth::OneBit.get_max_query_magnitude(), &mut self.slices);
+        let (step, component_sum) =
+            quantize_slices(values, max_magnitude, CodeWidth::TwoBits.get_max_query_magnitude(), &mut self.slices);
         let root_length = (self.difference.len() as f32).sqrt();
         let norm = compute_squared_norm(&self.difference).sqrt() as f32;
         let (constant, squared_norm_weight, constant_error, norm_error) = if self.metric == Metric::Dot {
@@ -177,4 +171,32 @@ impl QueryForms {
             byte_bias: component_sum * i32::from(BYTE_BIAS),
         });
     }
+}
+
+#[inline(always)]
+pub(super) fn get_max_magnitude(values: &[f32]) -> f32 {
+    f32::from_bits(values.iter().fold(0, |max, value| max.max(value.abs().to_bits())))
+}
+
+/// Appends `values` to `slices`, scaled so that `max_magnitude` becomes `max_component`. Returns the step and the sum of
+/// the components.
+#[inline(always)]
+pub(super) fn quantize_slices(
+    values: &[f32],
+    max_magnitude: f32,
+    max_component: i8,
+    slices: &mut Vec<QuerySlice>,
+) -> (f32, i32) {
+    let step = max_magnitude / f32::from(max_component);
+    let scale = if max_magnitude > UNDERFLOW_ERROR { 1.0 / step } else { 0.0 };
+    let mut component_sum = 0;
+    for values in values.as_chunks::<SLICE_DIMENSIONS>().0 {
+        let mut slice = [0; SLICE_DIMENSIONS];
+        for (byte, value) in slice.iter_mut().zip(values) {
+            *byte = round_to_byte(value * scale);
+            component_sum += i32::from(*byte);
+        }
+        slices.push(slice);
+    }
+    (step, component_sum)
 }

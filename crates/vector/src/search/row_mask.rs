@@ -33,9 +33,28 @@ impl RowMask<'_> {
         match_count
     }
 
+    /// Returns whether `row` matches and is among `rows`, which start at or after `first_row`.
+    #[inline(always)]
+    pub fn contains_row(&self, row: u32, rows: &Range<u32>) -> bool {
+        let bit = row.wrapping_sub(self.first_row) as usize;
+        rows.contains(&row) && self.words.is_none_or(|words| words[bit / 64] >> (bit % 64) & 1 == 1)
+    }
+
+    /// Returns about how many of `rows` match, judged by a sample. `rows` start at or after `first_row`.
+    #[inline(always)]
+    pub fn estimate_match_count(&self, rows: &Range<u32>) -> usize {
+        const SAMPLE_WORDS: usize = 32;
+        if self.words.is_none() {
+            return rows.len();
+        }
+        let stride = rows.len().div_ceil(SAMPLE_WORDS).max(64);
+        let starts = (rows.start as usize..rows.end as usize).step_by(stride);
+        starts.map(|start| self.read_clipped_word(start, rows).count_ones() as usize).sum::<usize>() * stride / 64
+    }
+
     /// Returns the bits of the 64 rows from `word_start`, which are clear outside `rows`.
     #[inline(always)]
-    pub fn read_clipped_word(&self, word_start: usize, rows: &Range<u32>) -> u64 {
+    fn read_clipped_word(&self, word_start: usize, rows: &Range<u32>) -> u64 {
         let (first_row, end) = (word_start.max(rows.start as usize), rows.end as usize);
         if first_row >= end.min(word_start + 64) {
             return 0;

@@ -68,7 +68,7 @@ impl<'a> Source<'a> {
         })
     }
 
-    /// `blocks` lie in one group.
+    /// In a memtable, `blocks` lie in one group.
     #[inline(always)]
     pub fn read_norms(&self, blocks: &Range<usize>) -> Result<&'a [[f32; BLOCK_ROWS]], SourceCorruption> {
         self.tag_error(match self.storage {

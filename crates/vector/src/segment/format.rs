@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use raftsearch_model::Metric;
 
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::planes::{Tile, get_plane_stride};
+use crate::lists::ListCounts;
 use crate::space::VectorSpace;
 
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -19,8 +19,8 @@ pub(crate) const GROUP_ROWS: usize = 1024;
 pub(crate) enum PartitionKind {
     /// By codes, with no center. Every row has a vector and norm 1, so the scan skips the norms.
     Unit,
-    /// By planes, which replace the codes. The rows are like those of `Unit`, and are all rows of one tenant.
-    Planes,
+    /// By lists, which replace the codes. These are all rows of one tenant, and a [`ListRecord`] has their kind.
+    Lists,
     /// By codes, with no center.
     Uncentered,
     /// By codes, relative to the center with this index.
@@ -39,7 +39,12 @@ impl PartitionKind {
     }
 
     pub fn has_norms(self) -> bool {
-        !matches!(self, Self::Unit | Self::Planes | Self::Exact)
+        !matches!(self, Self::Unit | Self::Lists | Self::Exact)
+    }
+
+    /// Returns whether the norm of a row of this kind is part of its score, and differs between rows.
+    pub fn has_biases(self, metric: Metric) -> bool {
+        metric == Metric::L2 || metric == Metric::Cosine && matches!(self, Self::Centered(_))
     }
 
     pub(super) fn encode(self) -> u32 {
@@ -48,7 +53,7 @@ impl PartitionKind {
             Self::Uncentered => 1,
             Self::BytesOnly => 2,
             Self::Exact => 3,
-            Self::Planes => u32::MAX,
+            Self::Lists => u32::MAX,
             Self::Centered(index) => Self::FIRST_CENTER_TAG + index,
         }
     }
@@ -59,7 +64,7 @@ impl PartitionKind {
             1 => Self::Uncentered,
             2 => Self::BytesOnly,
             3 => Self::Exact,
-            u32::MAX => Self::Planes,
+            u32::MAX => Self::Lists,
             _ => Self::Centered(tag - Self::FIRST_CENTER_TAG),
         }
     }
@@ -72,6 +77,15 @@ pub(super) struct Partition {
     pub end_row: u32,
     /// An encoded [`PartitionKind`].
     pub kind_tag: u32,
+}
+
+/// Describes a [`PartitionKind::Lists`] partition.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct ListRecord {
+    /// The encoded [`PartitionKind`] of the byte rows.
+    pub kind_tag: u32,
+    pub counts: ListCounts,
 }
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -101,15 +115,16 @@ pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
     space.padded_dimensions + space.dimensions * size_of::<f32>()
 }
 
-/// Returns the blocks that lie completely within `rows`. If `rows` have planes, these blocks have no codes.
+/// Returns the blocks that lie completely within `rows`. If `rows` have lists, these blocks have no codes.
 pub(super) fn get_inner_blocks(rows: &Range<usize>) -> Range<usize> {
     rows.start.div_ceil(BLOCK_ROWS)..rows.end / BLOCK_ROWS
 }
 
-/// Where the planes of a [`PartitionKind::Planes`] partition are.
-pub(super) struct PlaneLocation {
+/// Where the lists of a [`PartitionKind::Lists`] partition are.
+pub(super) struct ListLocation {
     pub rows: Range<u32>,
-    pub bytes: Range<usize>,
+    pub offset: usize,
+    pub record: ListRecord,
     /// The number of blocks without codes in this and all earlier partitions.
     pub omitted_block_count: usize,
 }
@@ -120,32 +135,27 @@ pub(super) struct PlaneLocation {
 pub(super) struct Layout {
     pub two_bit_codes: usize,
     /// In row order.
-    pub plane_locations: Box<[PlaneLocation]>,
+    pub list_locations: Box<[ListLocation]>,
     pub one_bit_codes: usize,
     pub norms: usize,
     pub centers: usize,
-    pub planes: usize,
     pub footer: usize,
 }
 
 impl Layout {
-    /// The `end_row` of `partitions` increases strictly, up to the footer's `row_count`. Cannot overflow, because the
-    /// counts have 32 bits and each element is smaller than 2^24 bytes.
-    pub fn new(space: &VectorSpace, footer: &Footer, partitions: &[Partition]) -> Self {
+    /// The `end_row` of `partitions` increases strictly, up to the footer's `row_count`. The offsets saturate.
+    pub fn new(space: &VectorSpace, footer: &Footer, partitions: &[Partition], records: &[ListRecord]) -> Self {
         let row_count = footer.row_count as usize;
-        let planes = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
-        let (mut plane_locations, mut start_row, mut offset, mut omitted_block_count) = (Vec::new(), 0, planes, 0);
+        let mut offset = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
+        let (mut list_locations, mut start_row, mut omitted_block_count) = (Vec::new(), 0, 0);
         for &Partition { end_row, kind_tag } in partitions {
-            if PartitionKind::decode(kind_tag) == PartitionKind::Planes {
-                let rows = start_row as usize..end_row as usize;
-                let end = offset + 2 * space.padded_dimensions * get_plane_stride(rows.len()) * size_of::<Tile>();
-                omitted_block_count += get_inner_blocks(&rows).len();
-                plane_locations.push(PlaneLocation {
-                    rows: start_row..end_row,
-                    bytes: offset..end,
-                    omitted_block_count,
-                });
-                offset = end;
+            if PartitionKind::decode(kind_tag) == PartitionKind::Lists {
+                let record = records[list_locations.len()];
+                omitted_block_count += get_inner_blocks(&(start_row as usize..end_row as usize)).len();
+                list_locations.push(ListLocation { rows: start_row..end_row, offset, record, omitted_block_count });
+                let has_biases = PartitionKind::decode(record.kind_tag).has_biases(space.metric);
+                let [.., length] = record.counts.compute_offsets(space.padded_dimensions, has_biases);
+                offset = (offset + length).min(usize::MAX / 2);
             }
             start_row = end_row;
         }
@@ -157,7 +167,7 @@ impl Layout {
         let norms = one_bit_codes + get_code_bytes(CodeWidth::OneBit);
         let centers = norms + footer.norm_block_count as usize * BLOCK_ROWS * size_of::<f32>();
         let centers_end = centers + footer.center_count as usize * space.padded_dimensions * size_of::<f32>();
-        let (footer, plane_locations) = (centers_end + size_of_val(partitions), plane_locations.into());
-        Self { two_bit_codes, plane_locations, one_bit_codes, norms, centers, planes, footer }
+        let footer = centers_end + size_of_val(records) + size_of_val(partitions);
+        Self { two_bit_codes, list_locations: list_locations.into(), one_bit_codes, norms, centers, footer }
     }
 }

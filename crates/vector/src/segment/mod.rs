@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! groups      for each GROUP_ROWS rows: their byte rows, their vectors, padding to a cache line
-//! planes      the planes of each partition that has them
+//! lists       the lists of each partition that has them
 //! codes       one block of 2-bit codes for each BLOCK_ROWS rows, then the same for 1-bit codes;
-//!             blocks within a partition that has planes are omitted
+//!             blocks within a partition that has lists are omitted
 //! norms       one f32 for each row, padded to whole blocks; NaN if the row has no vector;
 //!             empty if no partition needs norms
 //! centers     one rotated center for each centered partition
+//! records     one ListRecord for each partition that has lists
 //! partitions  one Partition for each run of rows that are scanned in the same way
 //! footer
 //! ```

@@ -5,10 +5,10 @@ use std::ops::Range;
 use raftsearch_blockfile::{Corruption, Section, prefetch, prefetch_lines};
 
 use super::format::{
-    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, Partition, PartitionKind, encode_metric, get_row_bytes,
+    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes,
 };
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
-use crate::planes::Tile;
+use crate::lists::Lists;
 use crate::space::{VectorSpace, filter_present};
 
 /// The vectors of a segment, read from its section on demand.
@@ -42,9 +42,21 @@ impl SegmentVectors {
         let partitions_offset = footer_offset.saturating_sub(partition_count * size_of::<Partition>());
         let partitions: Box<[Partition]> = section.read_slice(partitions_offset, partition_count)?.into();
         let block_count = (footer.row_count as usize).div_ceil(BLOCK_ROWS);
-        let mut start_row = 0;
+        let is_listed = |partition: &&Partition| PartitionKind::decode(partition.kind_tag) == PartitionKind::Lists;
+        let record_count = partitions.iter().filter(is_listed).count();
+        let records_offset = partitions_offset.saturating_sub(record_count * size_of::<ListRecord>());
+        let records: &[ListRecord] = section.read_slice(records_offset, record_count)?;
+        let (mut start_row, mut remaining_records) = (0, records.iter());
         for partition in &partitions {
-            let is_kind_valid = match PartitionKind::decode(partition.kind_tag) {
+            let record = if is_listed(&partition) { remaining_records.next() } else { None };
+            let row_count = partition.end_row.saturating_sub(start_row);
+            let is_kind_valid = match PartitionKind::decode(record.map_or(partition.kind_tag, |record| record.kind_tag))
+            {
+                kind if record
+                    .is_some_and(|record| !kind.has_scannable_codes() || record.counts.list_count > row_count) =>
+                {
+                    false
+                }
                 PartitionKind::Exact => true,
                 PartitionKind::Centered(index) if index >= footer.center_count => false,
                 kind if kind.has_norms() && (footer.norm_block_count as usize) < block_count => false,
@@ -56,7 +68,7 @@ impl SegmentVectors {
             start_row = partition.end_row;
         }
         check_field("partition row count", start_row as usize, footer.row_count as usize)?;
-        let layout = Layout::new(&space, &footer, &partitions);
+        let layout = Layout::new(&space, &footer, &partitions, records);
         check_field("footer offset", footer_offset, layout.footer)?;
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
         Ok(Self { section, space, layout, row_count: footer.row_count, only_kind, partitions })
@@ -73,7 +85,7 @@ impl SegmentVectors {
     pub fn prefetch_rows(&self, rows: &Range<u32>) {
         if self.only_kind.is_none() {
             prefetch(self.partitions.as_ptr());
-            prefetch(self.layout.plane_locations.as_ptr());
+            prefetch(self.layout.list_locations.as_ptr());
         }
         self.section.prefetch_verification(self.get_byte_row_offset(rows.start));
         self.section.prefetch_verification(self.layout.two_bit_codes);
@@ -141,8 +153,8 @@ impl SegmentVectors {
     pub(crate) fn read_codes(&self, width: CodeWidth, blocks: &Range<usize>) -> Result<&[Line], Corruption> {
         let start = if width == CodeWidth::OneBit { self.layout.one_bit_codes } else { self.layout.two_bit_codes };
         let block_lines = width.get_block_lines(self.space.padded_dimensions);
-        let locations = &self.layout.plane_locations;
-        let earlier_count = locations.partition_point(|planes| planes.rows.end as usize / BLOCK_ROWS <= blocks.start);
+        let locations = &self.layout.list_locations;
+        let earlier_count = locations.partition_point(|lists| lists.rows.end as usize / BLOCK_ROWS <= blocks.start);
         let first_block = blocks.start - locations[..earlier_count].last().map_or(0, |last| last.omitted_block_count);
         self.section.read_slice(start + first_block * block_lines * LINE_BYTES, blocks.len() * block_lines)
     }
@@ -152,12 +164,14 @@ impl SegmentVectors {
         self.section.read_slice(self.layout.norms + blocks.start * size_of::<[f32; BLOCK_ROWS]>(), blocks.len())
     }
 
-    /// Returns the rows and the planes of the partition of `row`, which has planes.
-    pub(crate) fn read_planes(&self, row: u32) -> Result<(Range<u32>, &[Tile]), Corruption> {
-        let locations = &self.layout.plane_locations;
+    /// Returns the first row, the kind of the byte rows and the lists of the partition of `row`, which has lists.
+    pub(crate) fn read_lists(&self, row: u32) -> Result<(u32, PartitionKind, Lists<'_>), Corruption> {
+        let locations = &self.layout.list_locations;
         let location = &locations[locations.partition_point(|location| location.rows.end <= row)];
-        let tiles = self.section.read_slice(location.bytes.start, location.bytes.len() / size_of::<Tile>())?;
-        Ok((location.rows.clone(), tiles))
+        let kind = PartitionKind::decode(location.record.kind_tag);
+        let (length, has_biases) = (self.space.padded_dimensions, kind.has_biases(self.space.metric));
+        let lists = Lists::read(&self.section, location.offset, location.record.counts, length, has_biases)?;
+        Ok((location.rows.start, kind, lists))
     }
 
     /// Returns the rotated center with `index`.

@@ -5,7 +5,8 @@ use std::ops::Range;
 use raftsearch_blockfile::Section;
 use raftsearch_model::Metric;
 use raftsearch_vector::{
-    MemtableVectors, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch, VectorSpace,
+    MemtableVectors, RowFilter, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch,
+    VectorSpace,
 };
 
 pub const ALL_METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::L2];
@@ -18,8 +19,7 @@ pub type Row = Option<Vec<f32>>;
 pub fn write_section(space: VectorSpace, rows: &[Row], tenant_size: usize) -> Vec<u8> {
     let (mut writer, mut bytes) = (SegmentVectorsWriter::new(space), Vec::new());
     for tenant_rows in rows.chunks(tenant_size) {
-        writer.start_tenant();
-        tenant_rows.iter().for_each(|row| writer.push_row(row.as_deref(), &mut bytes).unwrap());
+        writer.push_tenant(&tenant_rows.iter().map(Option::as_deref).collect::<Vec<_>>(), &mut bytes).unwrap();
     }
     writer.finish(&mut bytes).unwrap();
     bytes
@@ -58,12 +58,15 @@ impl Fixture {
     }
 
     pub fn run_search(&self, request: &Request, exact: bool) -> (Vec<VectorHit>, SearchCounters) {
-        let mut search = VectorSearch::new(self.space, request.query, request.limit, exact);
-        self.add_sources(&mut search, request);
-        search.finish_with_counters().unwrap()
+        self.run_filtered_search(request, exact, None)
     }
 
-    pub fn add_sources<'a>(&'a self, search: &mut VectorSearch<'a>, request: &Request) {
+    pub fn run_filtered_search(
+        &self,
+        request: &Request,
+        exact: bool,
+        filter: Option<RowFilter>,
+    ) -> (Vec<VectorHit>, SearchCounters) {
         let boundary = self.segment.get_row_count();
         let segment_rows = request.rows.start.min(boundary)..request.rows.end.min(boundary);
         // The bits beyond the rows stay set, because the search must ignore them.
@@ -72,12 +75,15 @@ impl Fixture {
             mask[bit / 64] ^= u64::from(!request.is_matching[row as usize]) << (bit % 64);
         }
         let mask = request.is_matching.contains(&false).then_some(&mask[..]);
+        let mut search = VectorSearch::new(self.space, request.query, request.limit, exact);
+        filter.inspect(|&filter| search.set_row_filter(filter));
         search.add_segment(SEGMENT, &self.segment, segment_rows, mask).unwrap();
         let mut mask = vec![0; (self.rows.len() - boundary as usize).div_ceil(64)];
         for row in request.rows.clone().filter(|&row| row >= boundary && request.is_matching[row as usize]) {
             mask[(row - boundary) as usize / 64] |= 1 << ((row - boundary) % 64);
         }
         search.add_memtable(MEMTABLE, &self.memtable, &mask).unwrap();
+        search.finish_with_counters().unwrap()
     }
 
     /// Returns the best hits and their ties by brute force.

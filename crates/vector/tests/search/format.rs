@@ -1,5 +1,6 @@
 //! The stored bytes: equal on every CPU, and safe to read when damaged.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use proptest::prelude::*;
@@ -11,8 +12,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::fixture::{ALL_METRICS, Row, write_section};
 
-/// Returns a section with every kind of partition. Its input depends on no random number or math library.
-fn write_sample_section(space: VectorSpace) -> Vec<u8> {
+/// Returns rows that depend on no random number or math library.
+fn generate_sample_rows(space: VectorSpace, rows: Range<usize>) -> Vec<Row> {
     let generate_row = |row: usize| -> Row {
         let (offset, scale) = match row {
             200..400 | 1200.. => (5.0, 1.0),
@@ -25,7 +26,12 @@ fn write_sample_section(space: VectorSpace) -> Vec<u8> {
         };
         (row % 500 != 150).then(|| (0..space.get_dimensions()).map(generate_component).collect())
     };
-    write_section(space, &(0..1210).map(generate_row).collect::<Vec<_>>(), 100)
+    rows.map(generate_row).collect()
+}
+
+/// Returns a section with every kind of partition that has no lists.
+fn write_sample_section(space: VectorSpace) -> Vec<u8> {
+    write_section(space, &generate_sample_rows(space, 0..1210), 100)
 }
 
 #[test]
@@ -40,7 +46,7 @@ fn stored_bytes_are_the_same_on_every_cpu() {
         }
         assert_eq!(
             hasher.digest(),
-            5388480136447356747,
+            14657620406139695269,
             "{instruction_set}: a change of these bytes needs a new format version"
         );
     }
@@ -74,11 +80,17 @@ fn read_section(space: VectorSpace, bytes: &[u8]) -> Result<(), Corruption> {
     Ok(())
 }
 
-static SAMPLE_SECTIONS: LazyLock<[(VectorSpace, Vec<u8>); 4]> = LazyLock::new(|| {
-    [(3, Metric::L2), (20, Metric::Cosine), (20, Metric::Dot), (70, Metric::L2)].map(|(dimensions, metric)| {
-        let space = VectorSpace::new(dimensions, metric);
-        (space, write_sample_section(space))
-    })
+static SAMPLE_SECTIONS: LazyLock<Vec<(VectorSpace, Vec<u8>)>> = LazyLock::new(|| {
+    let small =
+        [(3, Metric::L2), (20, Metric::Cosine), (20, Metric::Dot), (70, Metric::L2)].map(|(dimensions, metric)| {
+            let space = VectorSpace::new(dimensions, metric);
+            (space, write_sample_section(space))
+        });
+    let listed = [Metric::Cosine, Metric::L2].map(|metric| {
+        let space = VectorSpace::new(17, metric);
+        (space, write_section(space, &generate_sample_rows(space, 500..4700), 4150))
+    });
+    small.into_iter().chain(listed).collect()
 });
 
 proptest! {
@@ -103,7 +115,7 @@ proptest! {
         ),
         removed_length in prop_oneof![9 => Just(0), 1 => 0usize..20_000],
     ) {
-        let (space, original) = sample.get(&*SAMPLE_SECTIONS);
+        let (space, original) = sample.get(&SAMPLE_SECTIONS);
         let mut bytes = original[..original.len().saturating_sub(removed_length)].to_vec();
         for (words_from_end, word_count, value) in overwrites {
             let words = bytes.as_chunks_mut::<4>().0.iter_mut().rev().skip(words_from_end).take(word_count);

@@ -3,6 +3,6 @@
 mod distributions;
 mod fixture;
 mod format;
-mod planes;
+mod lists;
 mod recall;
 mod results;

@@ -41,7 +41,7 @@ fn check_recall(dimensions: usize, row_count: usize, tenant_size: usize, selecti
 
 #[test]
 fn recall_holds_at_every_selectivity() {
-    check_recall(64, 6000, 6000, &[1.0, 0.5, 0.1, 0.02, 0.001, 0.0]);
+    check_recall(64, 6000, 4000, &[1.0, 0.5, 0.1, 0.02, 0.001, 0.0]);
 }
 
 #[test]
@@ -68,11 +68,11 @@ fn most_rows_are_rejected_by_their_codes() {
     let cases = [(Uniform, Metric::Cosine), (Clustered, Metric::Dot), (Offset, Metric::Cosine), (Offset, Metric::L2)];
     for (distribution, metric) in cases {
         let mut generator = Generator::new(distribution, 64, 2);
-        let fixture = Fixture::new(VectorSpace::new(64, metric), generator.generate_rows(20_000), 20_000);
+        let fixture = Fixture::new(VectorSpace::new(64, metric), generator.generate_rows(20_000), 3000);
         let query = &generator.generate_vector();
         let request = Request { query, limit: 10, rows: 0..15_000, is_matching: &[true; 20_000] };
         let (_, counters) = fixture.run_search(&request, false);
-        assert_eq!(counters.code_count + counters.plane_row_count, 15_000);
+        assert_eq!(counters.code_count, 15_000);
         assert!(
             counters.byte_row_count < 800 && counters.vector_count < 30,
             "{distribution:?} {metric:?} {counters:?}"
@@ -89,7 +89,7 @@ fn recall_holds_with_one_bit_codes() {
         let rows = generator.generate_rows(row_count);
         let is_matching = &vec![true; row_count];
         for metric in ALL_METRICS {
-            // Larger tenants would get planes under cosine.
+            // Larger tenants would get lists.
             let fixture = Fixture::new(VectorSpace::new(dimensions, metric), rows.clone(), 3072);
             let (mut recall_sum, mut one_bit_code_count) = (0.0, 0);
             for _ in 0..QUERY_COUNT {

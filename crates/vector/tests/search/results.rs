@@ -120,10 +120,8 @@ proptest! {
         let row_filter = |source, row| is_matching[fixture.get_row_index(source, row)];
         let all_rows = vec![true; is_matching.len()];
         for exact in [false, true] {
-            let mut search = VectorSearch::new(fixture.space, &query, limit, exact);
-            search.set_row_filter(&row_filter);
-            fixture.add_sources(&mut search, &Request { is_matching: &all_rows, rows: request.rows.clone(), ..request });
-            let hits = search.finish().unwrap();
+            let unmasked = Request { is_matching: &all_rows, rows: request.rows.clone(), ..request };
+            let (hits, _) = fixture.run_filtered_search(&unmasked, exact, Some(&row_filter));
             fixture.check_hits(&request, &hits);
             prop_assert!(!exact || hits == expected);
         }

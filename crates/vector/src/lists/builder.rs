@@ -1,0 +1,125 @@
+//! Encodes the lists of one tenant.
+
+use bytemuck::{Zeroable, cast_slice};
+
+use super::centroids::CentroidCodes;
+use super::clustering::{Assignment, ByteRows, MAX_CLUSTER_COUNT, cluster_rows};
+use super::{ListCounts, ListHeaders, MAX_LIST_BLOCKS};
+use crate::kernels::{BLOCK_ROWS, InstructionSet, LINE_BYTES, LaneBytes, count_sign_block_columns, truncate_float};
+use crate::space::{compute_squared_norm, sum_magnitudes};
+
+/// Shorter lists let a search scan fewer rows, but it scores every centroid, and each list ends in a partial block.
+const MIN_MEAN_LIST_ROWS: usize = 112;
+const MAX_MEAN_LIST_ROWS: usize = MAX_LIST_BLOCKS * BLOCK_ROWS / 2;
+
+/// Clusters `rows` and appends their lists to `output`, whose length is a multiple of the cache line size.
+pub(crate) fn build_lists(
+    instruction_set: InstructionSet,
+    rows: &ByteRows,
+    has_biases: bool,
+    output: &mut Vec<u8>,
+) -> ListCounts {
+    let row_count = rows.rows.len();
+    let mean_rows = (row_count.isqrt() / 4).clamp(MIN_MEAN_LIST_ROWS, MAX_MEAN_LIST_ROWS);
+    let mut assignments = instruction_set.vectorize(
+        #[inline(always)]
+        || cluster_rows(instruction_set, rows, row_count.div_ceil(mean_rows).min(MAX_CLUSTER_COUNT)),
+    );
+    assignments.sort_by_key(|assignment| assignment.cluster);
+    let mut lists: Vec<&[Assignment]> = Vec::new();
+    for members in assignments.chunk_by_mut(|left, right| left.cluster == right.cluster) {
+        let mut list_rows = members.len();
+        if list_rows > 2 * mean_rows {
+            // The inner rows of a large cluster get lists with a small radius, which few searches scan.
+            members.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+            list_rows = list_rows.div_ceil(list_rows / mean_rows).next_multiple_of(BLOCK_ROWS);
+        }
+        lists.extend(members.chunks(list_rows));
+    }
+
+    let mut encoder = ListEncoder {
+        source: rows,
+        has_biases,
+        centroids: CentroidCodes::new(rows.length, lists.len()),
+        headers: vec![ListHeaders::zeroed(); lists.len().div_ceil(BLOCK_ROWS)],
+        rows: Vec::new(),
+        blocks: Vec::new(),
+        centroid: vec![0.0; rows.length],
+        offset: vec![0.0; rows.length],
+    };
+    for (list, members) in lists.iter().enumerate() {
+        instruction_set.vectorize(
+            #[inline(always)]
+            || encoder.encode_list(list, members),
+        );
+    }
+    output.extend_from_slice(encoder.centroids.lines.as_flattened());
+    output.extend_from_slice(cast_slice(&encoder.headers));
+    output.extend_from_slice(cast_slice(&encoder.rows));
+    output.extend_from_slice(encoder.blocks.as_flattened());
+    output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
+    ListCounts { list_count: lists.len() as u32, block_count: encoder.rows.len() as u32 }
+}
+
+struct ListEncoder<'a> {
+    source: &'a ByteRows,
+    has_biases: bool,
+    centroids: CentroidCodes,
+    headers: Vec<ListHeaders>,
+    rows: Vec<[u32; BLOCK_ROWS]>,
+    blocks: Vec<LaneBytes>,
+    /// Scratch space.
+    centroid: Vec<f32>,
+    offset: Vec<f32>,
+}
+
+impl ListEncoder<'_> {
+    #[inline(always)]
+    fn encode_list(&mut self, list: usize, members: &[Assignment]) {
+        let Self { source, centroid, offset, .. } = self;
+        members.iter().for_each(|member| source.prefetch_row(member.index as usize));
+        centroid.fill(0.0);
+        for member in members {
+            source.add_residual(member.index as usize, centroid);
+        }
+        centroid.iter_mut().for_each(|sum| *sum /= members.len() as f32);
+        let step = self.centroids.quantize_centroid(list, centroid);
+        let (mut eighth_power_sum, mut bias_sum) = (0.0, 0.0);
+        for members in members.chunks(BLOCK_ROWS) {
+            let (mut rows, mut scales) = ([0; BLOCK_ROWS], [truncate_float(f32::NAN); BLOCK_ROWS]);
+            let (mut biases, start) = ([0; BLOCK_ROWS], self.blocks.len());
+            self.blocks.resize(start + count_sign_block_columns(source.length, self.has_biases), [0; BLOCK_ROWS]);
+            let (sign_columns, float_columns) = self.blocks[start..].split_at_mut(source.length / 8);
+            for (lane, index) in members.iter().map(|member| member.index as usize).enumerate() {
+                offset.iter_mut().zip(&*centroid).for_each(|(offset, centroid)| *offset = -centroid);
+                source.add_residual(index, offset);
+                for (column, components) in sign_columns.iter_mut().zip(offset.as_chunks::<8>().0) {
+                    column[lane] = pack_signs(components);
+                }
+                // With this scale, the estimated product of an offset with itself is exact.
+                let (squared_norm, magnitude_sum) = (compute_squared_norm(offset), sum_magnitudes(offset));
+                let scale = if magnitude_sum > 0.0 { (squared_norm / magnitude_sum) as f32 } else { 0.0 };
+                let bias = if self.has_biases { -0.5 * source.norms[index] * source.norms[index] } else { 0.0 };
+                // Truncation raises a bias, and would lower a scale by this factor on average.
+                (rows[lane], scales[lane], biases[lane]) =
+                    (source.rows[index], truncate_float(scale * 1.003), truncate_float(bias));
+                eighth_power_sum += (squared_norm * squared_norm) * (squared_norm * squared_norm);
+                bias_sum += f64::from(bias);
+            }
+            float_columns.copy_from_slice(&cast_slice(&[scales, biases])[..float_columns.len()]);
+            self.rows.push(rows);
+        }
+        let (headers, lane) = (&mut self.headers[list / BLOCK_ROWS], list % BLOCK_ROWS);
+        headers.steps[lane] = step;
+        headers.radii[lane] = (eighth_power_sum / members.len() as f64).sqrt().sqrt().sqrt() as f32;
+        headers.biases[lane] = (bias_sum / members.len() as f64) as f32;
+        headers.end_blocks[lane] = self.rows.len() as u32;
+    }
+}
+
+/// Returns a byte whose bit `i` tells whether component `i` is positive.
+#[inline(always)]
+fn pack_signs(components: &[f32; 8]) -> u8 {
+    let flags = u64::from_le_bytes(components.map(|component| u8::from(component > 0.0)));
+    (flags.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+}

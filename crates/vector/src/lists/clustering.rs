@@ -1,0 +1,188 @@
+//! Mini-batch k-means over byte rows. Products are integers and all other arithmetic has a fixed order, so every CPU
+//! finds the same clusters.
+
+use std::array;
+
+use raftsearch_blockfile::prefetch;
+
+use super::centroids::{CENTROID_MEAN, CentroidCodes};
+use crate::encoding::BYTE_DEVIATION;
+use crate::kernels::{BLOCK_ROWS, BYTE_BIAS, InstructionSet, LINE_BYTES, QuerySlice, SLICE_DIMENSIONS};
+use crate::space::compute_squared_norm;
+
+/// A power of two. It bounds the time for each row.
+pub(super) const MAX_CLUSTER_COUNT: usize = 4096;
+
+/// Each iteration draws this many new rows for each centroid.
+const SAMPLES_PER_CENTROID: usize = 32;
+const ITERATION_COUNT: usize = 3;
+
+/// The number of rows that share one pass over the centroids.
+const BATCH_ROWS: usize = 4;
+
+/// 2^32 divided by the golden ratio. Its multiples are evenly spread, whatever their number.
+const SAMPLE_STRIDE: u32 = 0x9e37_79b9;
+
+/// The rows of one tenant that have a vector.
+pub(crate) struct ByteRows {
+    pub(super) length: usize,
+    bytes: Vec<u8>,
+    pub(super) norms: Vec<f32>,
+    /// The row of each, counted from the tenant's first row.
+    pub(super) rows: Vec<u32>,
+}
+
+impl ByteRows {
+    /// Reserves memory for `count` byte rows of `length` bytes.
+    pub fn new(length: usize, count: usize) -> Self {
+        let (norms, rows) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        Self { length, bytes: Vec::with_capacity(length * count), norms, rows }
+    }
+
+    #[inline(always)]
+    pub fn push_row(&mut self, row: u32, byte_row: &[u8], norm: f32) {
+        self.bytes.extend_from_slice(byte_row);
+        self.norms.push(norm);
+        self.rows.push(row);
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_row(&self, index: usize) {
+        self.get_bytes(index).iter().step_by(LINE_BYTES).for_each(|byte| prefetch(byte));
+        prefetch(&self.bytes[(index + 1) * self.length - 1]);
+        prefetch(&self.norms[index]);
+        prefetch(&self.rows[index]);
+    }
+
+    /// Adds the rotated residual at `index` to `sums`.
+    #[inline(always)]
+    pub(super) fn add_residual(&self, index: usize, sums: &mut [f32]) {
+        let step = self.get_step(index);
+        for (sum, &byte) in sums.iter_mut().zip(self.get_bytes(index)) {
+            *sum += f32::from((byte ^ BYTE_BIAS) as i8) * step;
+        }
+    }
+
+    #[inline(always)]
+    fn get_bytes(&self, index: usize) -> &[u8] {
+        &self.bytes[index * self.length..][..self.length]
+    }
+
+    #[inline(always)]
+    fn get_step(&self, index: usize) -> f32 {
+        self.norms[index] / (BYTE_DEVIATION * (self.length as f32).sqrt())
+    }
+}
+
+/// A row and its nearest centroid.
+#[derive(Clone, Copy)]
+pub(super) struct Assignment {
+    /// The index in the [`ByteRows`].
+    pub index: u32,
+    pub cluster: u32,
+    /// Half of the approximate squared distance.
+    pub distance: f32,
+}
+
+/// Assigns each of `rows` to one of `cluster_count` clusters, of which some may stay empty.
+#[inline(always)]
+pub(super) fn cluster_rows(instruction_set: InstructionSet, rows: &ByteRows, cluster_count: usize) -> Vec<Assignment> {
+    let row_count = rows.norms.len() as u64;
+    let mut samples = (0u32..).map(|index| ((u64::from(index.wrapping_mul(SAMPLE_STRIDE)) * row_count) >> 32) as u32);
+    let block_count = cluster_count.div_ceil(BLOCK_ROWS);
+    let mut model = Model {
+        codes: CentroidCodes::new(rows.length, cluster_count),
+        steps: vec![[0.0; BLOCK_ROWS]; block_count],
+        half_squared_norms: vec![[f32::INFINITY; BLOCK_ROWS]; block_count],
+    };
+    let seeds = (0..cluster_count as u32).zip(&mut samples);
+    let mut assignments =
+        seeds.map(|(cluster, index)| Assignment { index, cluster, distance: 0.0 }).collect::<Vec<_>>();
+    for iteration in 0..=ITERATION_COUNT {
+        model.update_centroids(rows, &assignments);
+        let indexes: Vec<u32> = match iteration {
+            ITERATION_COUNT => (0..row_count as u32).collect(),
+            _ => samples.by_ref().take(cluster_count * SAMPLES_PER_CENTROID).collect(),
+        };
+        assignments = model.assign_rows(instruction_set, rows, &indexes);
+    }
+    assignments
+}
+
+struct Model {
+    codes: CentroidCodes,
+    steps: Vec<[f32; BLOCK_ROWS]>,
+    /// Infinite in lanes without a centroid.
+    half_squared_norms: Vec<[f32; BLOCK_ROWS]>,
+}
+
+impl Model {
+    /// Moves each centroid that has rows in `assignments` to their mean.
+    #[inline(always)]
+    fn update_centroids(&mut self, rows: &ByteRows, assignments: &[Assignment]) {
+        let mut counts = vec![0u32; self.steps.len() * BLOCK_ROWS];
+        let mut sums = vec![0.0; counts.len() * rows.length];
+        for &Assignment { index, cluster, .. } in assignments {
+            counts[cluster as usize] += 1;
+            rows.add_residual(index as usize, &mut sums[cluster as usize * rows.length..][..rows.length]);
+        }
+        for (cluster, (centroid, count)) in sums.chunks_exact_mut(rows.length).zip(counts).enumerate() {
+            if count > 0 {
+                centroid.iter_mut().for_each(|sum| *sum /= count as f32);
+                self.steps.as_flattened_mut()[cluster] = self.codes.quantize_centroid(cluster, centroid);
+                self.half_squared_norms.as_flattened_mut()[cluster] = 0.5 * compute_squared_norm(centroid) as f32;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn assign_rows(&self, instruction_set: InstructionSet, rows: &ByteRows, indexes: &[u32]) -> Vec<Assignment> {
+        let slice_count = rows.length / SLICE_DIMENSIONS;
+        let mut queries: Vec<QuerySlice> = vec![[0; SLICE_DIMENSIONS]; BATCH_ROWS * slice_count];
+        let block_count = self.steps.len();
+        let mut products: [_; BATCH_ROWS] = array::from_fn(|_| vec![[0; BLOCK_ROWS]; block_count]);
+        let mut assignments = Vec::with_capacity(indexes.len());
+        for (batch_index, batch) in indexes.chunks(BATCH_ROWS).enumerate() {
+            for &index in indexes.iter().skip((batch_index + 1) * BATCH_ROWS).take(BATCH_ROWS) {
+                rows.prefetch_row(index as usize);
+            }
+            let (mut steps, mut offsets) = ([0.0; BATCH_ROWS], [0.0; BATCH_ROWS]);
+            for (member, (&index, query)) in batch.iter().zip(queries.chunks_exact_mut(slice_count)).enumerate() {
+                let mut component_sum = 0;
+                for (component, &byte) in query.as_flattened_mut().iter_mut().zip(rows.get_bytes(index as usize)) {
+                    *component = (byte ^ BYTE_BIAS) as i8 / 2;
+                    component_sum += i32::from(*component);
+                }
+                steps[member] = 2.0 * rows.get_step(index as usize);
+                offsets[member] = CENTROID_MEAN * component_sum as f32;
+            }
+            let queries = array::from_fn(|member| &queries[member * slice_count..][..slice_count]);
+            for (codes, index) in self.codes.lines.chunks_exact(self.codes.block_lines).zip(0..block_count) {
+                let block_products = instruction_set.multiply_centroids::<BATCH_ROWS>(codes, queries);
+                for (products, block_products) in products.iter_mut().zip(block_products) {
+                    products[index] = block_products;
+                }
+            }
+            for (member, &index) in batch.iter().enumerate() {
+                let (products, norm) = (products[member].as_flattened(), rows.norms[index as usize]);
+                assignments.push(self.find_nearest(index, products, offsets[member], steps[member], norm));
+            }
+        }
+        assignments
+    }
+
+    /// Assigns the row at `index`, whose dot product with each centroid is (product - `offset`) × `step` × the
+    /// centroid's step.
+    #[inline(always)]
+    fn find_nearest(&self, index: u32, products: &[i32], offset: f32, step: f32, norm: f32) -> Assignment {
+        const CLUSTER_MASK: i32 = MAX_CLUSTER_COUNT as i32 - 1;
+        let centroids = self.steps.as_flattened().iter().zip(self.half_squared_norms.as_flattened());
+        let mut min_key = i32::MAX;
+        for (cluster, (&product, (centroid_step, half_squared_norm))) in products.iter().zip(centroids).enumerate() {
+            let distance = half_squared_norm + 0.5 * norm * norm - (product as f32 - offset) * step * centroid_step;
+            // The cluster replaces the last bits of the distance, so that one integer minimum finds both.
+            min_key = min_key.min(distance.to_bits() as i32 & !CLUSTER_MASK | cluster as i32);
+        }
+        Assignment { index, cluster: (min_key & CLUSTER_MASK) as u32, distance: f32::from_bits(min_key as u32) }
+    }
+}
