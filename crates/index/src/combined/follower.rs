@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use raftsearch_model::{CollectionSettings, DocumentKey, LogIndex, ShardId};
 
 use super::CombinedView;
+use super::maintenance::ShardViews;
 use crate::build::Builder;
 use crate::history::{KeyChange, Revision};
 use crate::segment::Segment;
@@ -14,38 +15,50 @@ use crate::{Backlog, Index, IndexOptions, Result, View};
 
 /// The index seals and merges like one of this many shards, which suits an index that receives every write.
 const POLICY_SHARD_COUNT: u32 = 12;
+/// The index is rebuilt when its shards divided by this were reopened, or have changed more than their histories
+/// retain. Each costs a direct search.
+const LOST_SHARD_DIVISOR: usize = 16;
+/// It is also rebuilt when its shards divided by this have left the node. Each costs only its masked rows.
+const DEPARTED_SHARD_DIVISOR: usize = 2;
 
 pub(super) struct Follower {
     index: Index,
+    pub builder: Builder,
     /// By shard, the revision whose documents `index` has.
     revisions: Vec<Option<Revision>>,
     /// The shards whose rows have been added, and those whose segments are being built.
     added_shard_count: usize,
     pending_shard_count: usize,
+    /// The added shards at the last compaction.
+    compacted_shard_count: usize,
     entry_count: LogIndex,
     /// It is set when the follower is dropped.
     pub is_cancelled: Arc<AtomicBool>,
 }
 
 impl Follower {
-    /// Creates an empty index that awaits the rows of `pending_shard_count` shards.
-    pub fn new(
-        builder: Builder,
-        settings: &CollectionSettings,
-        options: &IndexOptions,
-        pending_shard_count: usize,
-    ) -> Self {
+    /// Creates an empty index.
+    pub fn new(builder: Builder, settings: &CollectionSettings, options: &IndexOptions) -> Self {
         let policy_settings = CollectionSettings { shards: POLICY_SHARD_COUNT, ..settings.clone() };
         let options =
             IndexOptions { min_compressed_tokens: u64::MAX, min_combined_shards: u32::MAX, ..options.clone() };
         Self {
-            index: Index::create_empty(builder, &policy_settings, options),
+            index: Index::create_empty(builder.clone(), &policy_settings, options),
+            builder,
             revisions: vec![None; settings.shards as usize],
             added_shard_count: 0,
-            pending_shard_count,
+            pending_shard_count: 0,
+            compacted_shard_count: 0,
             entry_count: 0,
             is_cancelled: Arc::default(),
         }
+    }
+
+    /// Returns the `views` whose shards the index lacks, and awaits their rows. It returns none while others are awaited.
+    pub fn request_new_shards(&mut self, mut views: ShardViews) -> ShardViews {
+        views.retain(|(shard, _)| self.pending_shard_count == 0 && self.revisions[*shard as usize].is_none());
+        self.pending_shard_count += views.len();
+        views
     }
 
     /// Adds `segment`, which has the live rows of `views` and their tokens. It is `None` if there are no such rows.
@@ -54,7 +67,9 @@ impl Follower {
         views.iter().for_each(|(shard, view)| self.revisions[*shard as usize] = Some(view.revision));
         self.added_shard_count += views.len();
         self.pending_shard_count -= views.len();
-        if self.pending_shard_count == 0 {
+        // Shards that arrive a few at a time do not each cause a merge of everything.
+        if self.pending_shard_count == 0 && self.added_shard_count >= 2 * self.compacted_shard_count {
+            self.compacted_shard_count = self.added_shard_count;
             self.index.compact();
         }
         Ok(())
@@ -76,15 +91,17 @@ impl Follower {
         Ok(change_count)
     }
 
-    /// Returns the number of shards that a search of the current `views` has to mask or to search directly, and always
-    /// will.
-    pub fn count_lost_shards(&self, views: &[(ShardId, Arc<View>)]) -> usize {
-        let can_follow = |(shard, view): &&(ShardId, Arc<View>)| {
-            let pair = self.revisions[*shard as usize].zip(view.history.as_ref());
-            pair.is_some_and(|(revision, history)| history.has_revision(revision))
-        };
-        let usable_count = views.iter().filter(can_follow).count() + self.pending_shard_count;
-        views.len().max(self.added_shard_count + self.pending_shard_count).saturating_sub(usable_count)
+    /// Returns whether too many shards have left the node, or can never be brought to the revisions of `views`.
+    pub fn needs_rebuild(&self, views: &[(ShardId, Arc<View>)]) -> bool {
+        let (mut present_count, mut lost_count) = (0, 0);
+        for (shard, view) in views {
+            if let Some(revision) = self.revisions[*shard as usize] {
+                present_count += 1;
+                lost_count += usize::from(!view.history.as_ref().is_some_and(|history| history.has_revision(revision)));
+            }
+        }
+        lost_count * LOST_SHARD_DIVISOR > views.len()
+            || (self.added_shard_count - present_count) * DEPARTED_SHARD_DIVISOR > self.added_shard_count
     }
 
     pub fn publish(&mut self) -> CombinedView {

@@ -19,8 +19,7 @@ const MAX_MEAN_SHARD_ROWS: u64 = 16 << 10;
 const SHARDS_PER_CHANGE: u64 = 10;
 /// The changes per maintenance interval that are followed even without searches.
 const MIN_FOLLOWED_CHANGES: u64 = 1000;
-/// The index is rebuilt when its shards divided by this have moved, or have changed more than their histories retain.
-const LOST_SHARD_DIVISOR: usize = 16;
+
 /// The index leaves the disk's capacity divided by this to data that cannot be recomputed.
 const RESERVE_DIVISOR: u64 = 16;
 /// The maintenance intervals from the start of one build to that of the next.
@@ -31,7 +30,7 @@ const SHARDS_PER_SEGMENT: usize = 32;
 const CORES_PER_BUILD: usize = 4;
 
 /// The current view of each local shard.
-type ShardViews = Vec<(ShardId, Arc<View>)>;
+pub(super) type ShardViews = Vec<(ShardId, Arc<View>)>;
 
 /// What one maintenance remembers for the next.
 #[derive(Default)]
@@ -81,23 +80,26 @@ impl CombinedIndex {
         let space = views[0].1.directory.get_space().ok();
         let spare_bytes =
             space.map_or(0, |space| space.available_bytes.saturating_sub(space.total_bytes / RESERVE_DIVISOR));
-        let lost_count = self.follower.lock().as_ref().map(|follower| follower.count_lost_shards(&views));
-        match lost_count {
-            Some(count)
-                if count * LOST_SHARD_DIVISOR > views.len() || row_count > 2 * max_row_count || spare_bytes == 0 =>
-            {
-                self.discard(&mut self.follower.lock())
+        // The merge of the first segments needs their space again.
+        let fits = || {
+            let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);
+            (1..=max_row_count).contains(&row_count)
+                && 2 * snapshots.map(Snapshot::get_byte_count).sum::<u64>() < spare_bytes
+        };
+        let needs_rebuild = self.follower.lock().as_ref().map(|follower| follower.needs_rebuild(&views));
+        match needs_rebuild {
+            Some(needs_rebuild) if needs_rebuild || row_count > 2 * max_row_count || spare_bytes == 0 => {
+                return self.discard(&mut self.follower.lock());
             }
             Some(_) => self.follow_views(if pays_off { &views } else { &[] }),
-            None => {
-                let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);
-                // The merge of the first segments needs their space again.
-                let fits = 2 * snapshots.map(Snapshot::get_byte_count).sum::<u64>() < spare_bytes;
-                if pays_off && may_build && fits && (1..=max_row_count).contains(&row_count) {
-                    self.schedule.lock().intervals_until_build = MIN_BUILD_INTERVALS;
-                    self.start_builds(views);
-                }
+            None if pays_off && may_build && fits() => {
+                self.schedule.lock().intervals_until_build = MIN_BUILD_INTERVALS;
+                self.create_follower(&views[0].1);
             }
+            None => return,
+        }
+        if pays_off && fits() {
+            self.start_builds(views);
         }
     }
 
@@ -117,21 +119,28 @@ impl CombinedIndex {
         }
     }
 
-    fn start_builds(self: &Arc<Self>, views: ShardViews) {
+    fn create_follower(&self, view: &View) {
         let mut slot = self.follower.lock();
         if self.suspension_count.load(Ordering::SeqCst) > 0 {
             return;
         }
-        let View { space, analyzer, directory, .. } = &*views[0].1;
+        let View { space, analyzer, directory, .. } = view;
         let builder =
             Builder { directory: directory.share_path(), space: *space, analyzer: *analyzer, stores_text: false };
         let mut directories = self.directories.lock();
         directories.retain(|directory| directory.strong_count() > 0);
         directories.push(Arc::downgrade(&builder.directory));
-        let follower = slot.insert(Follower::new(builder.clone(), &self.settings, &self.options, views.len()));
-        let job_count = (directory.runtime.tasks.get_parallelism() / CORES_PER_BUILD).max(1);
-        for views in views.chunks(views.len().div_ceil(job_count)) {
-            let (builder, is_cancelled) = (builder.clone(), follower.is_cancelled.clone());
+        *slot = Some(Follower::new(builder, &self.settings, &self.options));
+    }
+
+    /// Starts to add the shards that the index lacks: all of them at first, and later those that the node receives.
+    fn start_builds(self: &Arc<Self>, views: ShardViews) {
+        let mut slot = self.follower.lock();
+        let Some(follower) = slot.as_mut() else { return };
+        let views = follower.request_new_shards(views);
+        let job_count = (follower.builder.directory.runtime.tasks.get_parallelism() / CORES_PER_BUILD).max(1);
+        for views in views.chunks(views.len().div_ceil(job_count).max(SHARDS_PER_SEGMENT)) {
+            let (builder, is_cancelled) = (follower.builder.clone(), follower.is_cancelled.clone());
             SegmentJob { combined: Arc::downgrade(self), builder, is_cancelled, views: views.to_vec() }.spawn();
         }
     }

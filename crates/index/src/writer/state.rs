@@ -126,12 +126,13 @@ impl State {
         }
     }
 
-    /// Adds `segment` as the oldest.
+    /// Adds `segment` as the newest, because a small one before larger ones would cause a merge of them all.
     pub fn add_segment(&mut self, segment: Segment) -> Result<(), Corruption> {
         let lengths = (0..segment.get_partition_count()).map(|index| Ok(segment.read_partition(index)?.total_length));
         let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
-        self.layout.segments.insert(0, LogicalSegment { size, build: None });
-        self.snapshots.insert(0, Snapshot::from_segment(segment));
+        let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;
+        self.layout.segments.push(LogicalSegment { size, build: None });
+        self.snapshots.insert(snapshot_index, Snapshot::from_segment(segment));
         Ok(())
     }
 

@@ -130,6 +130,24 @@ fn reopened_shards_are_searched_directly_until_the_index_is_rebuilt() {
 }
 
 #[test]
+fn shards_arrive_and_depart_without_a_rebuild() {
+    let mut node = Node::new(9);
+    let (mut views, _) = node.pin_shards(1.0);
+    node.combined = Arc::new(CombinedIndex::new(node.settings.clone(), node.host.options.clone()));
+    for (shards, expected_count) in [(0..20, 20), (0..23, 23), (10..40, 40), (21..40, 0)] {
+        for _ in 0..2 {
+            node.combined.start_maintenance(|| views[shards.clone()].to_vec());
+            node.host.advance_time(Duration::from_secs(1));
+        }
+        assert_eq!(node.combined.count_shards(), expected_count);
+        node.apply_writes(100);
+        let current = node.pin_shards(1.0);
+        node.check_searches(&current);
+        views = current.0;
+    }
+}
+
+#[test]
 fn suspension_removes_the_files_and_prevents_builds() {
     let mut node = Node::new(8);
     node.shards[0].0.begin_checkpoint().run().unwrap();
