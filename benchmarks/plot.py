@@ -15,7 +15,15 @@ DOTS_PER_INCH = 80
 SYNC_METRIC = "raftsearch_wal_sync_seconds_count"
 FRAME_METRIC = "raftsearch_raft_frames_sent_total"
 LEADER_METRIC = "raftsearch_raft_leaders"
-NODE_METRICS = {SYNC_METRIC: "fsyncs/s", FRAME_METRIC: "Raft frames/s", LEADER_METRIC: "leaders"}
+WAL_METRIC = "raftsearch_wal_size_bytes"
+TRANSFER_METRIC = "raftsearch_raft_snapshot_received_bytes_total"
+NODE_METRICS = {
+    SYNC_METRIC: "fsyncs/s",
+    FRAME_METRIC: "Raft frames/s",
+    LEADER_METRIC: "leaders",
+    WAL_METRIC: "WAL bytes",
+    TRANSFER_METRIC: "snapshot bytes/s",
+}
 """The metrics that a timeline shows for each node, if the report has them."""
 
 

@@ -18,6 +18,8 @@ from plot import (
     LEADER_METRIC,
     NODE_METRICS,
     SYNC_METRIC,
+    TRANSFER_METRIC,
+    WAL_METRIC,
     Json,
     get_last_phase,
     list_seconds,
@@ -31,6 +33,7 @@ JOINED_NODE_COUNT = 9
 REPAIR_SECOND = 11
 OVERLOAD_END_SECOND = 15
 WRITES_PER_SEARCH = 6 / 25
+SNAPSHOT_METRIC = "raftsearch_raft_snapshots_installed_total"
 
 
 @dataclass(frozen=True)
@@ -49,7 +52,7 @@ class Scenario:
     events: str
     targets: list[Target]
     options: dict[str, object] = field(default_factory=dict)
-    """Further options of `raftsearch bench`."""
+    """Options of `raftsearch bench` that differ from the usual ones."""
 
 
 def count_failures(phase: Json, kind: str) -> float:
@@ -112,6 +115,21 @@ def limit_search_p99(limit_ms: float) -> Target:
     return Target("worst 1 s search p99, ms", limit_ms, lambda p: p["summary"]["worst_second_p99_ms"]["search"])
 
 
+def create_snapshot_scenario() -> Scenario:
+    """One shard of 3 GB. A follower is dead while the WAL grows past its retention, and later loses its disk."""
+    targets = [
+        Target("largest WAL, MiB", 384, lambda phase: max(map(max, list_node_values(phase, WAL_METRIC))) / 2**20),
+        # The return needs one for the shard. The empty disk needs one for the shard and one for the metadata.
+        Target("installed snapshots", 3, lambda phase: sum(map(sum, list_node_values(phase, SNAPSHOT_METRIC)))),
+        Target("failed searches", 0, lambda phase: count_failures(phase, "search")),
+        limit_search_p99(100),
+    ]
+    metrics = ",".join([WAL_METRIC, TRANSFER_METRIC, SNAPSHOT_METRIC])
+    options = {"shards": 1, "dimensions": 768, "documents": 700_000, "rate": 500, "metrics": metrics}
+    events = "0:writes:3000,5:kill:3,60:writes:1000,60:start:3,60:wait,80:replace:3,80:wait"
+    return Scenario(3, 120, events, targets, options)
+
+
 def create_scenarios(capacity: float, node_count: int, document_count: int) -> dict[str, Scenario]:
     start, end = EVENT_SECOND, OVERLOAD_END_SECOND
     no_failures = [
@@ -152,11 +170,16 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
         "rolling-restart": Scenario(node_count, 17, restarts, [*invisible, no_failovers, rebalanced]),
         "drain": Scenario(node_count, 20, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
         "join": Scenario(3, 35, f"{start}:join:{JOINED_NODE_COUNT - 3},34:wait", [*invisible, no_failovers]),
+        "snapshot": create_snapshot_scenario(),
         "write-burst": Scenario(
             node_count,
             20,
             f"{start}:writes:{extra_writes},{end}:writes:0",
-            [Target("errors other than 429", 0, count_other_errors), limit_search_p99(100), no_failovers],
+            [
+                Target("errors other than 429", 0, count_other_errors),
+                Target("worst 1 s write p99, ms", 1000, lambda phase: phase["summary"]["worst_second_p99_ms"]["write"]),
+                no_failovers,
+            ],
         ),
         "overload": Scenario(
             node_count, 22, f"{start}:rate:{3 * capacity},{end}:rate:{LOAD_FRACTION * capacity}", overload_targets
@@ -189,14 +212,17 @@ def main() -> None:
     arguments, bench_arguments = parser.parse_known_args()
     directory: Path = arguments.directory
     directory.mkdir(parents=True, exist_ok=True)
-    command = [str(arguments.binary), "bench", f"--shards={arguments.shards}", f"--documents={arguments.documents}"]
-    command += [f"--metrics={','.join(NODE_METRICS)}", *bench_arguments]
+    command = [str(arguments.binary), "bench", *bench_arguments]
+    metrics = ",".join([SYNC_METRIC, FRAME_METRIC, LEADER_METRIC])
+    usual_options = {"shards": arguments.shards, "documents": arguments.documents, "metrics": metrics}
 
     @cache
     def measure_capacity(node_count: int) -> float:
         path = directory / f"capacity-{node_count}.json"
         options = {"nodes": node_count, "phases": "load,max-rate", "step-duration": 3, "duration": 8}
-        return float(run_bench(command, path, **options)[0]["max_rate"] or sys.exit("no rate was sustained"))
+        return float(
+            run_bench(command, path, **usual_options, **options)[0]["max_rate"] or sys.exit("no rate was sustained")
+        )
 
     rows = ["| Scenario | Figure | Measured | Limit | |", "|---|---|---:|---:|---|"]
     for name in arguments.scenario or names:
@@ -205,8 +231,9 @@ def main() -> None:
         scenario = create_scenarios(capacity, arguments.nodes, arguments.documents)[name]
         rate, path = round(LOAD_FRACTION * capacity), directory / f"{name}.json"
         options = {"nodes": scenario.node_count, "rate": rate, "duration": scenario.seconds, "events": scenario.events}
-        report, is_right = run_bench(command, path, **options, **scenario.options)
-        title = f"{name}: {scenario.node_count} nodes, {arguments.shards} shards, {rate:,} searches/s"
+        options = usual_options | options | scenario.options
+        report, is_right = run_bench(command, path, **options)
+        title = f"{name}: {scenario.node_count} nodes, {options['shards']} shards, {options['rate']:,} searches/s"
         plot_timeline(report, title, path.with_suffix(".png"))
         figures = [(target.name, target.measure(get_last_phase(report)), target.limit) for target in scenario.targets]
         for figure, value, limit in [("failed checks", float(not is_right), 0), *figures]:
