@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use raftsearch_runtime::system::create_executor;
+use raftsearch_runtime::system::create_tokio_runtime;
 use tokio::runtime::Handle;
 
 use crate::arguments::{Phase, RunOptions, TrafficOptions};
@@ -25,7 +25,7 @@ const TRIAL_SAMPLE_DIVISOR: u64 = 20;
 pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedCluster>) -> Result<Report> {
     let thread_count =
         options.traffic.threads.unwrap_or(thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS));
-    let runtime = create_executor(Some(thread_count))?;
+    let runtime = create_tokio_runtime(Some(thread_count))?;
     let _context = runtime.enter();
     let driver = Arc::new(Driver::new(options)?);
     let mut runner =

@@ -19,7 +19,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use raftsearch_runtime::system::{Allocator, create_executor};
+use raftsearch_runtime::system::{Allocator, create_tokio_runtime};
+use tokio::runtime::{Builder, Runtime};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -79,7 +80,10 @@ fn main() -> ExitCode {
 fn run_command() -> Result<()> {
     let matches = node::apply_settings_file(Arguments::command())?.get_matches();
     match Arguments::from_arg_matches(&matches)?.command {
-        Command::Node(arguments) => run_async(node::run(arguments)),
+        // A node has workers of its own, and needs this runtime only to accept connections and signals.
+        Command::Node(arguments) => {
+            run_on_runtime(Builder::new_current_thread().enable_all().build(), node::run(arguments))
+        }
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
         Command::Bench(arguments) => raftsearch_bench::run(*arguments),
         Command::Verify(arguments) => raftsearch_verify::run(&arguments),
@@ -99,8 +103,12 @@ fn run_command() -> Result<()> {
 
 /// Runs `command` on the main thread, which may block, with a multi-threaded Tokio runtime for its tasks.
 fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on_runtime(create_tokio_runtime(None), command)
+}
+
+fn run_on_runtime(runtime: std::io::Result<Runtime>, command: impl Future<Output = Result<()>>) -> Result<()> {
     // The process exits right after the command. A shutdown would cancel tasks that other threads still wait for.
-    let runtime = std::mem::ManuallyDrop::new(create_executor(None).context("cannot start the worker threads")?);
+    let runtime = std::mem::ManuallyDrop::new(runtime.context("cannot start the worker threads")?);
     runtime.block_on(command)
 }
 

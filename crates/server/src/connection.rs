@@ -89,8 +89,8 @@ pub async fn serve<T>(
             output = &mut stop => break output,
             accepted = listener.accept() => accepted,
         };
-        match accepted {
-            Ok((stream, _)) => drop(tokio::spawn(server.clone().serve_connection(stream))),
+        match accepted.and_then(|(stream, _)| stream.into_std()) {
+            Ok(stream) => server.state.node.get_runtime().spawn(server.clone().serve_connection(stream)),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -157,12 +157,12 @@ impl HttpBody for ObservedBody {
 }
 
 impl HttpServer {
-    async fn serve_connection(self: Arc<Self>, mut stream: TcpStream) {
+    async fn serve_connection(self: Arc<Self>, stream: std::net::TcpStream) {
         let client_timeout = self.state.config.client_timeout;
         let result = if let Ok(_permit) = self.connections.try_acquire() {
-            self.serve_stream(&mut stream, false).await
+            self.serve_stream(stream, false).await
         } else if let Ok(_permit) = self.excess_connections.try_acquire() {
-            timeout(client_timeout, self.serve_stream(&mut stream, true)).await.unwrap_or(Ok(()))
+            timeout(client_timeout, self.serve_stream(stream, true)).await.unwrap_or(Ok(()))
         } else {
             Err(io::Error::other("there are too many connections"))
         };
@@ -171,7 +171,8 @@ impl HttpServer {
         }
     }
 
-    async fn serve_stream(&self, stream: &mut TcpStream, is_excess: bool) -> io::Result<()> {
+    async fn serve_stream(&self, stream: std::net::TcpStream, is_excess: bool) -> io::Result<()> {
+        let stream = &mut TcpStream::from_std(stream)?;
         stream.set_nodelay(true)?;
         let ServerConfig { security, client_timeout, .. } = &self.state.config;
         let mut connection = ConnectionState {

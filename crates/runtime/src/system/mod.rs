@@ -3,6 +3,7 @@
 mod allocator;
 mod clock;
 mod disk;
+mod executor;
 #[cfg(target_os = "linux")]
 mod exit;
 mod framing;
@@ -15,16 +16,16 @@ use std::sync::Arc;
 pub use allocator::Allocator;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
-pub use tasks::create_executor;
+pub use tasks::create_tokio_runtime;
 pub use tls::{TlsNetwork, create_crypto_provider};
 
 use crate::{Random, Runtime};
 
-/// Creates the runtime of this process. The calling tokio runtime becomes the shared worker threads.
+/// Creates the runtime of this process.
 ///
 /// # Panics
 ///
-/// Panics outside a tokio runtime, or if the threads of the blocking pools cannot be started.
+/// Panics if the threads of the blocking pools cannot be started.
 pub fn create_runtime() -> Runtime {
     Runtime {
         clock: Arc::new(clock::SystemClock::new()),

@@ -1,20 +1,25 @@
-//! Tokio executors and thread pools.
+//! Executors and thread pools.
 
 use std::num::NonZero;
+use std::sync::LazyLock;
 use std::{io, thread};
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 
 use super::allocator::{disable_thread_cache, enable_thread_cache};
+use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
 
 /// Jobs of [`Pool::Disk`] mostly wait for `fdatasync`, so its size does not depend on the core count.
 const DISK_THREAD_COUNT: usize = 8;
 
+/// The shared worker threads of the process, which start with its first task.
+static WORKERS: LazyLock<&Executor> = LazyLock::new(|| Executor::start(count_cores()));
+
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Starts the shared worker threads of a process, by default one per core.
-pub fn create_executor(thread_count: Option<usize>) -> io::Result<tokio::runtime::Runtime> {
+/// Starts a Tokio runtime whose threads keep freed memory as the workers of a node do. By default it has one per core.
+pub fn create_tokio_runtime(thread_count: Option<usize>) -> io::Result<tokio::runtime::Runtime> {
     let mut builder = Builder::new_multi_thread();
     if let Some(thread_count) = thread_count {
         builder.worker_threads(thread_count);
@@ -24,7 +29,6 @@ pub fn create_executor(thread_count: Option<usize>) -> io::Result<tokio::runtime
 }
 
 pub(super) struct SystemTasks {
-    workers: Handle,
     parallelism: usize,
     log_jobs: flume::Sender<Job>,
     disk_jobs: flume::Sender<Job>,
@@ -35,9 +39,8 @@ pub(super) struct SystemTasks {
 
 impl SystemTasks {
     pub(super) fn new() -> Self {
-        let parallelism = thread::available_parallelism().map_or(1, NonZero::get);
+        let parallelism = count_cores();
         Self {
-            workers: Handle::current(),
             parallelism,
             log_jobs: start_pool("log", 1, || ()),
             disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
@@ -63,7 +66,11 @@ fn start_pool(name: &str, thread_count: usize, initialize_thread: fn()) -> flume
     sender
 }
 
-fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
+fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+pub(super) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
     if let Err(error) = thread::Builder::new().name(name.to_owned()).spawn(body) {
         panic!("cannot start thread `{name}`: {error}");
     }
@@ -79,7 +86,11 @@ fn lower_thread_priority() {
 
 impl Tasks for SystemTasks {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.workers.spawn(task);
+        WORKERS.spawn(task);
+    }
+
+    fn yield_to_io(&self) -> BoxFuture<'static, ()> {
+        Box::pin(WORKERS.yield_to_io())
     }
 
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {

@@ -1,0 +1,277 @@
+//! The shared worker threads: an executor that keeps as few of them awake as the load needs.
+//!
+//! Waking a thread costs more CPU time than most tasks do, and the woken thread starts with cold caches. So a new task
+//! wakes a worker only if none is running, and otherwise joins the one queue of all workers. A monitor adds a worker for
+//! each [`MONITOR_INTERVAL`] in which the workers never ran out of tasks, and a worker that finds none sleeps again. Busy
+//! workers also collect more messages into each frame. See `journal/executor.md`.
+//!
+//! Sockets and timers are those of a single-threaded Tokio runtime, which the workers take turns to poll.
+//!
+//! Invariant: at least one worker is awake. It runs a task, polls for events, or waits for them.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+use std::thread;
+use std::time::Duration;
+
+use async_task::Runnable;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::allocator::enable_thread_cache;
+use super::tasks::start_thread;
+use crate::BoxFuture;
+
+/// A task waits for at most about two of these intervals while a core is free.
+const MONITOR_INTERVAL: Duration = Duration::from_micros(500);
+/// The monitor adds one more worker at a time for each this many that are awake, so many cores are soon in use.
+const GROWTH_DIVISOR: usize = 4;
+/// Busy workers poll for events after this many tasks.
+const TASKS_PER_POLL: u32 = 61;
+
+#[derive(Default)]
+struct State {
+    /// Each task is in the queue at most once.
+    ready_tasks: VecDeque<Runnable>,
+    /// The tasks that continue after the next poll for events.
+    yielded_tasks: Vec<Waker>,
+    tasks_since_poll: u32,
+    /// Whether a worker polls or waits for events.
+    is_polling: bool,
+    /// Set while that worker waits, and no task has arrived for it.
+    waiting_poller: Option<Waker>,
+    worker_count: usize,
+    sleeping_count: usize,
+    /// Whether a worker has run out of tasks, and whether one has started a task, since the monitor's last check.
+    was_idle: bool,
+    was_busy: bool,
+}
+
+pub(super) struct Executor {
+    state: Mutex<State>,
+    worker_wakeup: Condvar,
+    monitor_wakeup: Condvar,
+    reactor: tokio::runtime::Runtime,
+    max_worker_count: usize,
+}
+
+impl Executor {
+    /// Starts an executor that runs until the process ends.
+    pub fn start(max_worker_count: usize) -> &'static Self {
+        let reactor = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let executor: &Self = Box::leak(Box::new(Self {
+            state: Mutex::new(State { worker_count: 1, ..State::default() }),
+            worker_wakeup: Condvar::new(),
+            monitor_wakeup: Condvar::new(),
+            reactor: reactor.expect("cannot create the reactor of the worker threads"),
+            max_worker_count,
+        }));
+        start_thread("worker", || executor.run_worker());
+        start_thread("monitor", || executor.run_monitor());
+        executor
+    }
+
+    /// A panic of `task` ends only that task.
+    pub fn spawn(&'static self, task: BoxFuture<'static, ()>) {
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| task, |runnable| self.schedule_task(runnable));
+        task.detach();
+        runnable.schedule();
+    }
+
+    /// Completes after the next poll for events, and after the tasks that were ready by then have started.
+    pub async fn yield_to_io(&self) {
+        let mut has_yielded = false;
+        poll_fn(|context| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            let mut state = self.state.lock();
+            if state.waiting_poller.is_some() {
+                // No task is ready and no event is pending.
+                return Poll::Ready(());
+            }
+            state.yielded_tasks.push(context.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    fn schedule_task(&self, runnable: Runnable) {
+        let mut state = self.state.lock();
+        state.ready_tasks.push_back(runnable);
+        let poller = state.waiting_poller.take();
+        drop(state);
+        if let Some(poller) = poller {
+            poller.wake();
+        }
+    }
+
+    fn run_worker(&self) {
+        enable_thread_cache();
+        let mut state = self.state.lock();
+        loop {
+            if !state.is_polling && (state.ready_tasks.is_empty() || state.tasks_since_poll >= TASKS_PER_POLL) {
+                self.poll_events(&mut state);
+            }
+            if let Some(runnable) = state.ready_tasks.pop_front() {
+                state.tasks_since_poll = state.tasks_since_poll.saturating_add(1);
+                if !std::mem::replace(&mut state.was_busy, true) {
+                    self.monitor_wakeup.notify_one();
+                }
+                // This gives the task the reactor, and a budget after which a socket that is always ready makes it yield.
+                MutexGuard::unlocked(&mut state, || self.reactor.handle().block_on(async { runnable.run() }));
+            } else if state.is_polling && !state.yielded_tasks.is_empty() {
+                Self::resume_yielded_tasks(&mut state);
+            } else if state.is_polling {
+                if self.are_all_workers_awake(&state) {
+                    self.monitor_wakeup.notify_one();
+                }
+                state.sleeping_count += 1;
+                self.worker_wakeup.wait(&mut state);
+            }
+        }
+    }
+
+    /// Wakes the tasks of socket events and timers, and then those that have yielded. Waits if there is no task at all.
+    fn poll_events(&self, state: &mut MutexGuard<State>) {
+        let has_tasks = |state: &State| !state.ready_tasks.is_empty() || !state.yielded_tasks.is_empty();
+        let may_wait = !has_tasks(state);
+        let wait_for_task = poll_fn(|context| {
+            let mut state = self.state.lock();
+            let is_ready = has_tasks(&state);
+            state.waiting_poller = (!is_ready).then(|| context.waker().clone());
+            if is_ready { Poll::Ready(()) } else { Poll::Pending }
+        });
+        (state.is_polling, state.tasks_since_poll) = (true, 0);
+        MutexGuard::unlocked(state, || match may_wait {
+            true => self.reactor.block_on(wait_for_task),
+            false => self.reactor.block_on(tokio::task::yield_now()),
+        });
+        state.is_polling = false;
+        state.was_idle |= may_wait;
+        Self::resume_yielded_tasks(state);
+    }
+
+    fn resume_yielded_tasks(state: &mut MutexGuard<State>) {
+        if !state.yielded_tasks.is_empty() {
+            let tasks = std::mem::take(&mut state.yielded_tasks);
+            MutexGuard::unlocked(state, || tasks.into_iter().for_each(Waker::wake));
+        }
+    }
+
+    fn run_monitor(&'static self) {
+        let mut state = self.state.lock();
+        loop {
+            MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
+            let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));
+            let is_waiting = state.waiting_poller.is_some();
+            if self.are_all_workers_awake(&state) {
+                // No task start wakes the monitor while this is set.
+                state.was_busy = true;
+                self.monitor_wakeup.wait(&mut state);
+            } else if !is_waiting && !was_idle {
+                let awake_count = state.worker_count - state.sleeping_count;
+                (0..=awake_count / GROWTH_DIVISOR).for_each(|_| self.add_worker(&mut state));
+            } else if is_waiting && !was_busy {
+                self.monitor_wakeup.wait(&mut state);
+            }
+        }
+    }
+
+    fn are_all_workers_awake(&self, state: &State) -> bool {
+        state.worker_count == self.max_worker_count && state.sleeping_count == 0
+    }
+
+    fn add_worker(&'static self, state: &mut MutexGuard<State>) {
+        if self.worker_wakeup.notify_one() {
+            state.sleeping_count -= 1;
+        } else if state.worker_count < self.max_worker_count {
+            state.worker_count += 1;
+            MutexGuard::unlocked(state, || start_thread("worker", || self.run_worker()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::{Arc, Barrier, mpsc};
+
+    use super::*;
+
+    /// Runs `count` tasks at once, and returns when all have ended.
+    fn run_tasks<F>(executor: &'static Executor, count: usize, create_task: impl Fn(usize) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (sender, receiver) = mpsc::channel();
+        for index in 0..count {
+            let (task, sender) = (create_task(index), sender.clone());
+            executor.spawn(Box::pin(async move {
+                task.await;
+                sender.send(()).unwrap()
+            }));
+        }
+        for _ in 0..count {
+            receiver.recv_timeout(Duration::from_secs(60)).expect("each task ends");
+        }
+    }
+
+    #[test]
+    fn busy_workers_are_joined_by_all_others_after_each_idle_period() {
+        let executor = Executor::start(6);
+        for idle_intervals in [0, 1, 2, 20, 0, 20] {
+            thread::sleep(MONITOR_INTERVAL * idle_intervals);
+            let barrier = Arc::new(Barrier::new(6));
+            run_tasks(executor, 6, |_| {
+                let barrier = barrier.clone();
+                async move { _ = barrier.wait() }
+            });
+        }
+        assert_eq!(executor.state.lock().worker_count, 6);
+    }
+
+    #[test]
+    fn timer_fires_while_another_task_is_always_ready_or_blocks_its_worker() {
+        for (worker_count, is_blocking) in [(1, false), (2, true)] {
+            let has_fired = Arc::new(AtomicBool::new(false));
+            run_tasks(Executor::start(worker_count), 2, |index| {
+                let has_fired = has_fired.clone();
+                async move {
+                    if index == 0 {
+                        tokio::time::sleep(Duration::from_millis(5)).await;
+                        has_fired.store(true, Relaxed);
+                    }
+                    while !has_fired.load(Relaxed) {
+                        if is_blocking { thread::yield_now() } else { tokio::task::consume_budget().await }
+                    }
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn no_wakeup_is_lost_between_yields_timers_and_other_threads() {
+        for worker_count in [1, 4] {
+            let executor = Executor::start(worker_count);
+            run_tasks(executor, 20, |index| async move {
+                for step in index..index + 300 {
+                    match step % 30 {
+                        0 => tokio::time::sleep(Duration::from_millis(1)).await,
+                        1 => thread::sleep(MONITOR_INTERVAL),
+                        2..10 => tokio::task::spawn_blocking(|| ()).await.unwrap(),
+                        _ => executor.yield_to_io().await,
+                    }
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn panic_ends_only_its_task() {
+        let executor = Executor::start(1);
+        executor.spawn(Box::pin(async { panic!("this panic is expected") }));
+        run_tasks(executor, 1, |_| async {});
+    }
+}
