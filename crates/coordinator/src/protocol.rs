@@ -137,8 +137,8 @@ pub struct SearchReply {
 pub struct Fetch {
     /// The views.
     pub pin: Pin,
-    /// The shard and the row of each document.
-    pub rows: Vec<(ShardId, RowAddress)>,
+    /// The shard, the row and the id of each document.
+    pub rows: Vec<(ShardId, RowAddress, CompactString)>,
 }
 
 /// Asks a voter whether some documents were written after a view.

@@ -161,24 +161,6 @@ impl Snapshot {
         }
     }
 
-    /// Starts loading the fields that a key lookup reads.
-    #[inline]
-    pub fn prefetch_key_fields(&self) {
-        match &self.source {
-            Source::Memtable(memtable) => memtable.rows.prefetch_key_fields(),
-            Source::Segment(segment) => segment.rows.prefetch_key_fields(),
-        }
-        prefetch(self.get_changes());
-    }
-
-    /// Starts loading the likely row of `key` in a segment. It reads what [`Snapshot::prefetch_key`] loads.
-    #[inline]
-    pub fn prefetch_key_row(&self, key: HashedKey<'_>) {
-        if let Some(row) = self.as_segment().and_then(|segment| segment.prefetch_key_row(key)) {
-            self.get_changes().prefetch_deletions(row, 0);
-        }
-    }
-
     pub fn find_key(&self, key: HashedKey<'_>) -> Result<Lookup, Corruption> {
         let found = match &self.source {
             Source::Memtable(memtable) => memtable.rows.find_row(key, self.counts.rows).map(|row| (row, 0)),

@@ -23,6 +23,11 @@ pub struct RowAddress {
     pub row: u32,
 }
 
+impl RowAddress {
+    /// Stands for the row of a candidate that has to be found by its id, with [`View::locate_candidate`].
+    pub const UNKNOWN: Self = Self { source: 0, row: u32::MAX };
+}
+
 /// The documents after one prefix of the log. Holding a view never blocks the writer.
 #[repr(C)]
 pub struct View {
@@ -78,6 +83,11 @@ impl View {
     /// Returns the row of the document with `key`.
     pub fn find_row(&self, key: &DocumentKey) -> Result<Option<RowAddress>> {
         Ok(find_live_row(&self.snapshots, key.into())?.map(|(source, row)| RowAddress { source: source as u32, row }))
+    }
+
+    /// Returns the row of the candidate with `address` and `id` that a search of `tenant` in this view returned.
+    pub fn locate_candidate(&self, address: RowAddress, tenant: &str, id: &str) -> Result<Option<RowAddress>> {
+        if address == RowAddress::UNKNOWN { self.find_row(&DocumentKey::new(tenant, id)) } else { Ok(Some(address)) }
     }
 
     /// Starts loading what [`View::fetch_document`] reads. Calling it for all hits first overlaps their cache misses.

@@ -266,7 +266,11 @@ impl Fetching<'_, '_> {
         let fetches = call.pinned.chunk_by(is_same_part).map(|indexes| {
             let mut rows = Vec::with_capacity(self.page.len());
             for hits in indexes.iter().map(get_hits) {
-                rows.extend(hits.entry_indexes.iter().map(|&index| (hits.shard, self.page[index].row)));
+                rows.extend(
+                    hits.entry_indexes
+                        .iter()
+                        .map(|&index| (hits.shard, self.page[index].row, self.page[index].id.clone())),
+                );
             }
             Fetch { pin: parts[get_hits(&indexes[0]).part_index].pin.clone(), rows }
         });

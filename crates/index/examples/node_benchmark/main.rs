@@ -312,7 +312,9 @@ fn run_search(
     measure_time(fetch_time, || {
         hits.clone().for_each(|hit| views[hit.view as usize].prefetch_document(hit.row));
         for hit in hits {
-            black_box(views[hit.view as usize].fetch_document(hit.row, false)?);
+            let view = &views[hit.view as usize];
+            let row = view.locate_candidate(hit.row, &query.tenant, &hit.id)?;
+            black_box(row.map(|row| view.fetch_document(row, false)).transpose()?);
         }
         anyhow::Ok(())
     })?;

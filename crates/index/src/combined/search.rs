@@ -8,8 +8,7 @@ use raftsearch_model::ShardId;
 
 use super::{CombinedIndex, CombinedView};
 use crate::hashing::{HashedKey, HashedTenant};
-use crate::source::find_live_row;
-use crate::{Candidate, Candidates, Query, Result, RowAddress, SearchPlan, View};
+use crate::{Candidates, Query, Result, RowAddress, SearchPlan, View};
 
 /// A search follows no further shard after this many changes, and no shard that has more than four times as many.
 const MAX_FOLLOWED_CHANGES: u64 = 64;
@@ -19,6 +18,8 @@ const MIN_COVERAGE_DIVISOR: usize = 8;
 impl CombinedIndex {
     /// Returns what a [`SearchPlan`] of `views` and `query` returns, or `None` if `is_admitted` refuses its
     /// [`SearchPlan::get_row_count`]. `shards` has the distinct shard of each view.
+    ///
+    /// A candidate's row may be [`RowAddress::UNKNOWN`], because few candidates are fetched.
     pub fn search_views(
         &self,
         shards: &[ShardId],
@@ -105,44 +106,18 @@ impl CombinedView {
         }
         let mut candidates = plan.execute()?;
 
-        let keyword_hits = candidates.keyword.iter_mut().map(|hit| &mut hit.candidate);
-        let mut combined_hits = Vec::with_capacity(keyword_hits.len() + candidates.vector.len());
-        for hit in keyword_hits.chain(&mut candidates.vector) {
-            match hit.view.checked_sub(1) {
-                Some(index) => hit.view = direct_indexes[index as usize] as u32,
-                None => combined_hits.push(hit),
+        let mut view_indexes = vec![None; self.revisions.len()];
+        (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = Some(index));
+        let tenant = HashedTenant::new(&query.tenant);
+        for hit in candidates.keyword.iter_mut().map(|hit| &mut hit.candidate).chain(&mut candidates.vector) {
+            if let Some(index) = hit.view.checked_sub(1) {
+                hit.view = direct_indexes[index as usize] as u32;
+                continue;
             }
+            let shard = HashedKey::new(tenant, &hit.id).compute_shard(view_indexes.len() as u32);
+            let create_error = || Corruption::new(format!("hit \"{}\" belongs to no searched shard", hit.id));
+            (hit.view, hit.row) = (view_indexes[shard as usize].ok_or_else(create_error)?, RowAddress::UNKNOWN);
         }
-        locate_hits(&mut combined_hits, &query.tenant, shards, views, self.revisions.len())?;
         Ok(Some(candidates))
     }
-}
-
-/// Replaces the addresses of `hits` by those of their documents in `views`, in passes that each prefetch for the next.
-fn locate_hits(
-    hits: &mut [&mut Candidate],
-    tenant: &str,
-    shards: &[ShardId],
-    views: &[&View],
-    shard_count: usize,
-) -> Result<(), Corruption> {
-    let tenant = HashedTenant::new(tenant);
-    let create_error = |id: &str| Corruption::new(format!("document \"{id}\" of the combined index is in no shard"));
-    let mut view_indexes = vec![u32::MAX; shard_count];
-    (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = index);
-    let mut keys = Vec::with_capacity(hits.len());
-    for Candidate { view, row, id, .. } in hits.iter_mut().map(|hit| &mut **hit) {
-        let key = HashedKey::new(tenant, id);
-        *view = view_indexes[key.compute_shard(shard_count as u32) as usize];
-        let snapshots = &views.get(*view as usize).ok_or_else(|| create_error(id))?.snapshots;
-        snapshots.iter().for_each(|snapshot| snapshot.prefetch_key_fields());
-        keys.push((key, snapshots, row));
-    }
-    keys.iter().for_each(|(key, snapshots, _)| snapshots.iter().for_each(|snapshot| snapshot.prefetch_key(*key)));
-    keys.iter().for_each(|(key, snapshots, _)| snapshots.iter().for_each(|snapshot| snapshot.prefetch_key_row(*key)));
-    for (key, snapshots, address) in keys {
-        let (source, row) = find_live_row(snapshots, key)?.ok_or_else(|| create_error(key.id))?;
-        *address = RowAddress { source: source as u32, row };
-    }
-    Ok(())
 }

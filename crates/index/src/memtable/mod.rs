@@ -222,11 +222,6 @@ impl Memtable {
     }
 
     #[inline]
-    pub fn prefetch_key_fields(&self) {
-        prefetch(&self.key_slots);
-    }
-
-    #[inline]
     pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
         prefetch(&self.key_slots[get_home_slot(key.hash, self.key_slots.len())]);
     }

@@ -76,7 +76,9 @@ impl Model {
                 expected.iter().map(|(score, document)| (*score, document.key.id.as_str())).collect();
             assert_eq!(actual_ranking, expected_ranking, "{query:?}");
             for (candidate, (_, document)) in actual.into_iter().zip(expected) {
-                assert_eq!(&views[candidate.view as usize].fetch_document(candidate.row, true).unwrap(), document);
+                let view = views[candidate.view as usize];
+                let row = view.locate_candidate(candidate.row, &query.tenant, &candidate.id).unwrap().unwrap();
+                assert_eq!(&view.fetch_document(row, true).unwrap(), document);
             }
         };
 

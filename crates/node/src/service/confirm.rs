@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 
 use raftsearch_coordinator::ViewSet;
-use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
-use raftsearch_index::{IndexError, RowAddress};
+use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Fetch, Response, Vote};
+use raftsearch_index::IndexError;
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
@@ -33,15 +33,17 @@ impl DocumentList<'_> {
         self.documents.push(document);
     }
 
-    fn append_rows(&mut self, views: Option<&ViewSet>, rows: &[(ShardId, RowAddress)]) {
+    fn append_rows(&mut self, views: Option<&ViewSet>, tenant: &str, fetch: &Fetch) {
         let get_view = |shard| Some(views?.get_view(shard)?.1);
-        for &(shard, row) in rows {
-            get_view(shard).inspect(|view| view.prefetch_document(row));
+        for (shard, row, _) in &fetch.rows {
+            get_view(*shard).inspect(|view| view.prefetch_document(*row));
         }
         let include_vector = self.include_vector;
-        for &(shard, row) in rows {
-            let read = || get_view(shard).map(|view| view.fetch_document(row, include_vector)).transpose();
-            self.append_document(shard, read);
+        for (shard, row, id) in &fetch.rows {
+            self.append_document(*shard, || {
+                let Some(view) = get_view(*shard) else { return Ok(None) };
+                view.locate_candidate(*row, tenant, id)?.map(|row| view.fetch_document(row, include_vector)).transpose()
+            });
         }
     }
 
@@ -75,7 +77,7 @@ impl Service {
         let mut list =
             DocumentList { replicas: &replicas, include_vector: call.include_vector, documents, byte_count: 0 };
         for fetch in &call.fetches {
-            list.append_rows(self.pins.get_views(&fetch.pin).as_deref(), &fetch.rows);
+            list.append_rows(self.pins.get_views(&fetch.pin).as_deref(), &call.tenant, fetch);
         }
         for check in call.checks.iter().filter(|check| check.returns_documents) {
             list.append_checked_documents(&call.tenant, check);
