@@ -1,7 +1,7 @@
 //! Bounds of BM25 scores from postings alone, and the threshold that they give.
 
 use super::Bm25;
-use crate::posting::{IMPACT_CODE_COUNT, LENGTH_CLASS_MINIMA, Posting, SATURATED_FREQUENCY};
+use crate::posting::{IMPACT_CODE_COUNT, LENGTH_CLASS_MINIMA, SATURATED_FREQUENCY, WidePosting};
 use crate::segment::list::ImpactBound;
 
 const CLASS_COUNT: usize = LENGTH_CLASS_MINIMA.len();
@@ -41,14 +41,14 @@ impl ImpactTable {
     }
 
     #[inline]
-    pub fn get_upper_bound(&self, posting: &Posting) -> f32 {
+    pub fn get_upper_bound(&self, posting: WidePosting) -> f32 {
         self.upper_bounds[posting.get_impact_code()]
     }
 
     /// Returns the factor from the upper bound of the score of the posting's row to a lower bound.
     #[inline]
-    pub fn get_lower_ratio(&self, posting: &Posting) -> f32 {
-        self.lower_ratios[posting.get_length_class() as usize]
+    pub fn get_lower_ratio(&self, posting: WidePosting) -> f32 {
+        self.lower_ratios[posting.get_length_class()]
     }
 
     /// Returns an upper bound of the impacts of a list.

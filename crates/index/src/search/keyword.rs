@@ -10,7 +10,7 @@ use raftsearch_blockfile::Corruption;
 use smallvec::SmallVec;
 
 use super::bounds::{ImpactTable, Threshold};
-use super::lists::{TermLists, Unit};
+use super::lists::{ListPrefetcher, TermList, TermLists, Unit, prefetch_slice};
 use super::scanner::{BoundedRow, Scanner, ScoredList};
 use super::scope::Scopes;
 use super::{Bm25, Candidate, KeywordCandidate};
@@ -74,7 +74,9 @@ pub(super) fn rank_documents(
     ranker.seed_threshold();
     let mut scanner = SCANNER.take().unwrap_or_else(bytemuck::zeroed_box);
     let mut scored_lists = Vec::new();
+    let mut prefetcher = ListPrefetcher::default();
     for (unit_index, unit) in (0..).zip(&lists.units) {
+        prefetcher.advance(lists, unit_index as usize, |later| ranker.prefetch_unit(later));
         ranker.scan_unit(unit_index, unit, &mut scored_lists, &mut scanner);
         let is_last = unit_index as usize + 1 == lists.units.len();
         if is_last || ranker.pending_rows.len() > MAX_PENDING_ROWS.saturating_add(limit.saturating_mul(4)) {
@@ -97,11 +99,14 @@ impl<'a> Ranker<'a> {
         let suitable_terms =
             (0..).zip(posting_counts).filter(|&(_, count)| count >= self.limit && count * 8 <= total_count);
         let Some((term, _)) = suitable_terms.min_by_key(|&(_, count)| count) else { return };
-        for unit in &self.lists.units {
-            let Some(list) = self.lists.get_lists(unit).iter().find(|list| list.term == term) else { continue };
+        let (lists, mut prefetcher) = (self.lists, ListPrefetcher::default());
+        let find_list = |unit| lists.get_lists(unit).iter().find(|list| list.term == term);
+        for (index, unit) in lists.units.iter().enumerate() {
+            prefetcher.advance(lists, index, |later| find_list(later).map_or(0, |list| prefetch_slice(lists.get_postings(list))));
+            let Some(list) = find_list(unit) else { continue };
             let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
             for posting in self.lists.get_postings(list) {
-                let impact = self.impacts.get_upper_bound(posting) * self.impacts.get_lower_ratio(posting);
+                let impact = self.impacts.get_upper_bound(posting.widen()) * self.impacts.get_lower_ratio(posting.widen());
                 let lower_bound = self.idfs[term as usize] * impact;
                 if lower_bound > self.threshold.value
                     && mask.is_none_or(|mask| get_bit(mask, posting.get_row()))
@@ -114,16 +119,26 @@ impl<'a> Ranker<'a> {
         self.threshold.forget_documents();
     }
 
+    /// Starts loading what the scan of `unit` reads. Returns the number of cache lines.
+    #[inline(always)]
+    fn prefetch_unit(&self, unit: &Unit<'_>) -> usize {
+        let lists = self.lists.get_lists(unit);
+        // The shortest list is almost always essential.
+        let shortest = lists.iter().min_by_key(|list| self.lists.get_postings(list).len());
+        let dense_postings = shortest.filter(|list| !list.get_bitmap().is_empty()).map(|list| self.lists.get_postings(list));
+        dense_postings.map_or(0, prefetch_slice) + lists.iter().map(TermList::prefetch_rows).sum::<usize>()
+    }
+
     /// Adds the rows of `unit` whose upper bounds reach the threshold to the pending rows.
     #[inline(always)]
     fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &mut Vec<ScoredList<'a>>, scanner: &mut Scanner) {
         self.sort_lists(unit, lists);
         let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
         for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, self.threshold.value) {
-            let row = posting.get_row();
+            let row = posting.get_row() as u32;
             if bound >= self.threshold.value && self.scopes.matches_filter(unit.scope, unit.first_row + row) {
                 self.pending_rows.push(PendingRow { upper_bound: bound, unit: unit_index, row });
-                self.threshold.add_document(bound * self.impacts.get_lower_ratio(&posting));
+                self.threshold.add_document(bound * self.impacts.get_lower_ratio(posting));
             }
         }
     }
@@ -135,7 +150,7 @@ impl<'a> Ranker<'a> {
             let (postings, idf) = (self.lists.get_postings(list), self.idfs[list.term as usize]);
             let impact = match list.get_bound() {
                 Some(bound) => self.impacts.compute_list_bound(bound),
-                None => postings.iter().map(|posting| self.impacts.get_upper_bound(posting)).fold(0.0, f32::max),
+                None => postings.iter().map(|posting| self.impacts.get_upper_bound(posting.widen())).fold(0.0, f32::max),
             };
             lists.push(ScoredList {
                 postings,

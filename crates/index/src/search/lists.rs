@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, prefetch};
 
 use super::scope::{Scope, Scopes, TenantRows};
 use crate::bitmap::get_bit;
@@ -16,6 +16,9 @@ use crate::segment::list::{ImpactBound, PostingList};
 
 /// About how many lookups are in flight at once. Their cache lines must stay in the L1 cache.
 const BATCH_LOOKUPS: usize = 128;
+/// How far a [`ListPrefetcher`] runs ahead.
+const PREFETCHED_LINES: usize = 64;
+const MAX_PREFETCHED_UNITS: usize = 16;
 
 /// One query term in one partition or memtable.
 pub(super) struct TermList<'a> {
@@ -114,7 +117,12 @@ impl<'a> TermLists<'a> {
     #[inline(always)]
     pub fn count_documents(&self, scopes: &Scopes<'_>) -> Vec<u64> {
         let mut frequencies = vec![0; self.term_hashes.len()];
-        for unit in &self.units {
+        let mut prefetcher = ListPrefetcher::default();
+        for (index, unit) in self.units.iter().enumerate() {
+            prefetcher.advance(self, index, |later| match later.scope.live_mask {
+                Some(_) => self.get_lists(later).iter().map(TermList::prefetch_rows).sum(),
+                None => 0,
+            });
             let live_mask = unit.slice_mask(scopes.get_mask(unit.scope, unit.scope.live_mask));
             for list in self.get_lists(unit) {
                 frequencies[list.term as usize] += match (&list.location, live_mask) {
@@ -179,7 +187,6 @@ impl<'a> TermLists<'a> {
                 let is_verified = segment.vocabulary.read_hash(entry.ordinal)? == hash;
                 if let Some(entry) = if is_verified { Some(entry) } else { segment.find_term(partition, hash)? } {
                     let list = segment.read_list(partition, entry)?;
-                    list.prefetch();
                     self.lists.push(TermList { term, location: ListLocation::Segment(list) });
                 }
             }
@@ -246,7 +253,50 @@ impl<'a> TermLists<'a> {
     }
 }
 
+/// Keeps the cache lines of the next few units in flight during a pass over all units.
+#[derive(Default)]
+pub(super) struct ListPrefetcher {
+    next_unit: usize,
+    /// The lines of the units up to `next_unit`, and by unit index modulo the length, those up to that unit.
+    line_count: usize,
+    cumulative_line_counts: [usize; MAX_PREFETCHED_UNITS],
+}
+
+impl ListPrefetcher {
+    /// Call it before reading the unit at `index`. `prefetch_unit` returns the number of lines that it requested.
+    #[inline(always)]
+    pub fn advance<'a, 'b>(&mut self, lists: &'b TermLists<'a>, index: usize, prefetch_unit: impl Fn(&'b Unit<'a>) -> usize) {
+        let end = lists.units.len().min(index + MAX_PREFETCHED_UNITS);
+        while self.next_unit < end
+            && (self.next_unit <= index
+                || self.line_count - self.cumulative_line_counts[index % MAX_PREFETCHED_UNITS] < PREFETCHED_LINES)
+        {
+            self.line_count += prefetch_unit(&lists.units[self.next_unit]);
+            self.cumulative_line_counts[self.next_unit % MAX_PREFETCHED_UNITS] = self.line_count;
+            self.next_unit += 1;
+        }
+    }
+}
+
+/// Starts loading `values`, up to a page of them. Returns the number of cache lines.
+#[inline(always)]
+pub(super) fn prefetch_slice<T>(values: &[T]) -> usize {
+    let line_count = (values.as_ptr().addr() % 64 + size_of_val(values).min(4096)).div_ceil(64);
+    (0..line_count).for_each(|line| prefetch(values.as_ptr().wrapping_byte_add(line * 64)));
+    line_count
+}
+
 impl TermList<'_> {
+    /// Starts loading the bitmap of a dense list or the postings of another. Returns the number of cache lines.
+    #[inline(always)]
+    pub fn prefetch_rows(&self) -> usize {
+        match &self.location {
+            ListLocation::Segment(list) if list.get_bitmap().is_empty() => prefetch_slice(list.get_postings()),
+            ListLocation::Segment(list) => prefetch_slice(list.get_bitmap()),
+            ListLocation::Memtable(_) => 0,
+        }
+    }
+
     /// See [`PostingList::get_bitmap`].
     #[inline]
     pub fn get_bitmap(&self) -> &[[u8; 8]] {

@@ -1,17 +1,22 @@
 //! MaxScore within one partition or memtable.
 //!
-//! Whether a row passes a test is unpredictable, so each pass writes every row and advances its output only for those
-//! that pass.
+//! A row starts with its score in the essential lists plus the bounds of all optional lists. Each pass over an optional
+//! list lowers that, and drops the rows below the threshold. Whether a row passes a test is unpredictable, so each pass
+//! writes every row and advances its output only for those that pass.
 
 use bytemuck::Zeroable;
+use raftsearch_blockfile::prefetch;
 
 use super::bounds::ImpactTable;
 use crate::bitmap::get_bit;
-use crate::posting::{MAX_PARTITION_ROWS, Posting, find_posting};
+use crate::posting::{MAX_PARTITION_ROWS, Posting, WidePosting, count_earlier_rows};
 
 const ROW_COUNT: usize = MAX_PARTITION_ROWS as usize;
+const WORD_COUNT: usize = ROW_COUNT / 64;
 /// A binary search for one row costs as much as spreading this many postings over the accumulators.
 const POSTINGS_PER_SEARCH: usize = 12;
+/// For more rows than this, a bitmap's bits are counted once for all of them.
+const MAX_SEPARATELY_RANKED_ROWS: usize = 3;
 
 /// One term of the unit that is being scanned.
 pub(super) struct ScoredList<'a> {
@@ -24,11 +29,11 @@ pub(super) struct ScoredList<'a> {
     pub cumulative_bound: f32,
 }
 
-/// A row and the upper bound of its score in the lists that have been read.
+/// A row and the upper bound of its score.
 #[derive(Clone, Copy, Zeroable)]
 pub(super) struct BoundedRow {
     /// One of the row's postings.
-    pub posting: Posting,
+    pub posting: WidePosting,
     pub bound: f32,
 }
 
@@ -40,6 +45,8 @@ pub(super) struct Scanner {
     /// The first `row_count` are the rows that may still reach the threshold. The last is only written.
     rows: [BoundedRow; ROW_COUNT + 1],
     row_count: usize,
+    /// For the rows that a dense list has, the index in `rows` and that of the posting.
+    matches: [(u16, u16); ROW_COUNT],
 }
 
 impl Scanner {
@@ -55,91 +62,138 @@ impl Scanner {
     ) -> &[BoundedRow] {
         // A row that occurs only in the optional lists cannot reach the threshold.
         let (optional, essential) = lists.split_at(lists.partition_point(|list| list.cumulative_bound < threshold));
-        let get_minimum = |lists: &[ScoredList<'_>]| threshold - lists.last().map_or(0.0, |list| list.cumulative_bound);
-        self.sum_lists(essential, impacts, get_minimum(optional));
+        self.sum_lists(essential, optional.last().map_or(0.0, |list| list.cumulative_bound), impacts, threshold);
         if let Some(mask) = mask {
-            self.retain_rows(|_, row| get_bit(mask, row.posting.get_row()));
+            self.retain_rows(|_, row| get_bit(mask, row.posting.get_row() as u32));
         }
         let mut remaining = optional;
-        while !remaining.is_empty() && self.row_count > 0 {
-            // Each pass over the rows serves as many lists as have fewer postings together.
-            let mut posting_count = 0;
-            let start = remaining.iter().rposition(|list| {
-                posting_count += list.postings.len();
-                posting_count > self.row_count
-            });
-            let lists;
-            (remaining, lists) = remaining.split_at(start.map_or(0, |index| (index + 1).min(remaining.len() - 1)));
-            match lists {
-                [list] if list.postings.len() > self.row_count => {
-                    self.add_long_list(list, impacts, get_minimum(remaining))
-                }
-                _ => self.add_lists(lists, impacts, get_minimum(remaining)),
+        while let [earlier @ .., list] = remaining
+            && self.row_count > 0
+        {
+            if !list.bitmap.is_empty() {
+                self.probe_bitmap(list, threshold);
+                remaining = earlier;
+            } else if self.row_count * POSTINGS_PER_SEARCH < list.postings.len() {
+                self.search_list(list, impacts, threshold);
+                remaining = earlier;
+            } else {
+                // One pass over the rows serves as many lists as have fewer postings together.
+                let mut posting_count = list.postings.len();
+                let last_excluded = earlier.iter().rposition(|list| {
+                    posting_count += list.postings.len();
+                    posting_count > self.row_count || !list.bitmap.is_empty()
+                });
+                let lists;
+                (remaining, lists) = remaining.split_at(last_excluded.map_or(0, |index| index + 1));
+                self.add_lists(lists, impacts, threshold);
+            }
+        }
+        // The postings of dense lists are read last, because they are the only data that was not prefetched.
+        for list in optional.iter().rev().filter(|list| !list.bitmap.is_empty()) {
+            if self.row_count > 0 {
+                self.add_dense_list(list, impacts, threshold);
             }
         }
         &self.rows[..self.row_count]
     }
 
-    /// Collects the rows whose sum over `lists` reaches the positive `minimum`.
+    /// Collects the rows of `lists` whose sum plus `optional_bound`, which is less than `threshold`, reaches it.
     #[inline(always)]
-    fn sum_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable, minimum: f32) {
+    fn sum_lists(&mut self, lists: &[ScoredList<'_>], optional_bound: f32, impacts: &ImpactTable, threshold: f32) {
         self.row_count = 0;
         // The first list tends to be the longest. It is read once, and the other lists are summed into its rows.
         let Some((first, others)) = lists.split_first() else { return };
         self.accumulate_lists(others, impacts);
         let mut count = 0;
-        let mut push_row = |posting: Posting, bound: f32| {
+        let mut push_row = |posting: WidePosting, sum: f32| {
+            let bound = sum + optional_bound;
             self.rows[count.min(ROW_COUNT)] = BoundedRow { posting, bound };
-            count += usize::from(bound >= minimum);
+            count += usize::from(bound >= threshold);
         };
-        let mut take_sum = |posting: &Posting| std::mem::take(&mut self.accumulators[posting.get_row() as usize]);
+        let mut take_sum = |posting: WidePosting| std::mem::take(&mut self.accumulators[posting.get_row()]);
+        let idf = first.idf;
         if others.is_empty() {
-            for posting in first.postings {
-                push_row(*posting, first.idf * impacts.get_upper_bound(posting));
-            }
+            WidePosting::visit_all(first.postings, |posting| push_row(posting, idf * impacts.get_upper_bound(posting)));
         } else {
-            for posting in first.postings {
-                push_row(*posting, first.idf * impacts.get_upper_bound(posting) + take_sum(posting));
-            }
+            WidePosting::visit_all(first.postings, |posting| {
+                push_row(posting, idf * impacts.get_upper_bound(posting) + take_sum(posting))
+            });
         }
         for list in others {
-            for posting in list.postings {
-                push_row(*posting, take_sum(posting));
-            }
+            WidePosting::visit_all(list.postings, |posting| push_row(posting, take_sum(posting)));
         }
         self.row_count = count.min(ROW_COUNT);
     }
 
-    /// Like [`Scanner::add_lists`], but reads only parts of `list` if few rows remain.
+    /// Removes the bound of the dense `list` from the rows that it does not have.
     #[inline(always)]
-    fn add_long_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, minimum: f32) {
-        if !list.bitmap.is_empty() {
-            self.retain_rows(|_, BoundedRow { posting, bound }| {
-                let word = list.bitmap.get(posting.get_row() as usize / 64).map_or(0, |&word| u64::from_le_bytes(word));
-                (*bound >= minimum) | (word >> (posting.get_row() % 64) & 1 != 0)
-            });
-        }
-        if self.row_count * POSTINGS_PER_SEARCH < list.postings.len() {
-            return self.retain_rows(
-                #[inline(always)]
-                |_, row| {
-                    if let Some(posting) = find_posting(list.postings, list.bitmap, row.posting.get_row()) {
-                        row.bound += list.idf * impacts.get_upper_bound(posting);
-                    }
-                    row.bound >= minimum
-                },
-            );
-        }
-        self.add_lists(std::slice::from_ref(list), impacts, minimum);
+    fn probe_bitmap(&mut self, list: &ScoredList<'_>, threshold: f32) {
+        let (bitmap, deductions) = (list.bitmap, [list.bound, 0.0]);
+        self.retain_rows(|_, row| {
+            row.bound -= deductions[usize::from(has_row(bitmap, row.posting.get_row()))];
+            row.bound >= threshold
+        });
     }
 
-    /// Adds `lists` to the rows' bounds, and keeps the rows that then reach `minimum`.
+    /// Replaces the bound of the dense `list` by its score in the rows that it has.
     #[inline(always)]
-    fn add_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable, minimum: f32) {
+    fn add_dense_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, threshold: f32) {
+        let (rows, mut row_count, mut match_count) = (&mut self.rows[..self.row_count], 0, 0);
+        for index in 0..rows.len() {
+            let row = rows[index];
+            let is_retained = row.bound >= threshold;
+            rows[row_count] = row;
+            self.matches[match_count % ROW_COUNT] = (row_count as u16, row.posting.get_row() as u16);
+            match_count += usize::from(is_retained & has_row(list.bitmap, row.posting.get_row()));
+            row_count += usize::from(is_retained);
+        }
+        self.row_count = row_count;
+        let matches = &mut self.matches[..match_count];
+        if match_count <= MAX_SEPARATELY_RANKED_ROWS {
+            matches.iter_mut().for_each(|(_, row)| *row = count_earlier_rows(list.bitmap, usize::from(*row)) as u16);
+        } else {
+            let (mut earlier_counts, mut count) = ([0u16; WORD_COUNT], 0u16);
+            for (earlier_count, &word) in earlier_counts.iter_mut().zip(list.bitmap) {
+                *earlier_count = count;
+                count = count.wrapping_add(u64::from_le_bytes(word).count_ones() as u16);
+            }
+            for (_, row) in matches.iter_mut() {
+                let word_index = usize::from(*row) / 64;
+                let earlier_bits = u64::from_le_bytes(list.bitmap[word_index]) & !(u64::MAX << (*row % 64));
+                *row = earlier_counts[word_index % WORD_COUNT].wrapping_add(earlier_bits.count_ones() as u16);
+                prefetch(list.postings.as_ptr().wrapping_add(usize::from(*row)));
+            }
+        }
+        for &mut (index, rank) in matches {
+            let impact = list.postings.get(usize::from(rank)).map_or(0.0, |posting| impacts.get_upper_bound(posting.widen()));
+            rows[usize::from(index)].bound += list.idf * impact - list.bound;
+        }
+    }
+
+    /// Replaces the bound of `list` by its score, with one binary search for each row.
+    #[inline(always)]
+    fn search_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, threshold: f32) {
+        self.retain_rows(
+            #[inline(always)]
+            |_, row| {
+                let target = row.posting.get_row() as u32;
+                if let Ok(index) = list.postings.binary_search_by_key(&target, Posting::get_row) {
+                    row.bound += list.idf * impacts.get_upper_bound(list.postings[index].widen());
+                }
+                row.bound -= list.bound;
+                row.bound >= threshold
+            },
+        );
+    }
+
+    /// Replaces the bounds of `lists` by their scores.
+    #[inline(always)]
+    fn add_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable, threshold: f32) {
         self.accumulate_lists(lists, impacts);
+        let total_bound: f32 = lists.iter().map(|list| list.bound).sum();
         self.retain_rows(|accumulators, row| {
-            row.bound += accumulators[row.posting.get_row() as usize];
-            row.bound >= minimum
+            row.bound += accumulators[row.posting.get_row()] - total_bound;
+            row.bound >= threshold
         });
         for list in lists {
             for posting in list.postings {
@@ -150,10 +204,10 @@ impl Scanner {
 
     #[inline(always)]
     fn accumulate_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable) {
-        for list in lists {
-            for posting in list.postings {
-                self.accumulators[posting.get_row() as usize] += list.idf * impacts.get_upper_bound(posting);
-            }
+        for &ScoredList { postings, idf, .. } in lists {
+            WidePosting::visit_all(postings, |posting| {
+                self.accumulators[posting.get_row()] += idf * impacts.get_upper_bound(posting)
+            });
         }
     }
 
@@ -168,4 +222,9 @@ impl Scanner {
         }
         self.row_count = count;
     }
+}
+
+#[inline(always)]
+fn has_row(bitmap: &[[u8; 8]], row: usize) -> bool {
+    bitmap.get(row / 64).map_or(0, |&word| u64::from_le_bytes(word)) >> (row % 64) & 1 != 0
 }

@@ -13,7 +13,7 @@
 //! ```
 
 use bytemuck::{Pod, Zeroable};
-use raftsearch_blockfile::{Corruption, Section, prefetch};
+use raftsearch_blockfile::{Corruption, Section};
 
 use super::format::Partition;
 use super::varint::{MAX_VARINT_BYTES, skip_varints, take_varint};
@@ -165,15 +165,6 @@ impl<'a> PostingList<'a> {
     #[inline]
     pub fn get_bitmap(&self) -> &'a [[u8; 8]] {
         if let Self::Stored(list) = self { list.bitmap } else { &[] }
-    }
-
-    /// Starts loading the first cache lines of what counting the live rows reads.
-    #[inline]
-    pub fn prefetch(&self) {
-        let Self::Stored(list) = self else { return };
-        let bytes: &[u8] =
-            if list.bitmap.is_empty() { bytemuck::cast_slice(list.postings) } else { list.bitmap.as_flattened() };
-        bytes.iter().step_by(64).take(8).chain(bytes.last()).for_each(|byte| prefetch(byte));
     }
 
     /// Returns the bound of a long list.
