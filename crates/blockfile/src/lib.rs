@@ -15,7 +15,7 @@ mod section;
 mod writer;
 
 pub use format::{BLOCK_BYTES, SECTION_ALIGNMENT};
-pub use prefetch::{prefetch, prefetch_lines};
+pub use prefetch::{prefetch, prefetch_lines, prefetch_slice};
 pub use reader::BlockFile;
 pub use section::Section;
 pub use writer::BlockFileWriter;

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::filter::ValueSet;
 use crate::format::{ColumnDescriptor, ColumnLayout};
+use crate::scan::{mark_bitmap, mark_rows};
 
 /// Ascending, disjoint, non-empty ranges of ordinals.
 pub(crate) type OrdinalRanges = SmallVec<[Range<u32>; 4]>;
@@ -75,8 +76,15 @@ impl<'a> Column<'a> {
         self.descriptor.value_count
     }
 
-    /// Starts loading a small dictionary and the first ordinals of `rows` in a dense column.
-    pub(crate) fn prefetch(&self, rows: &Range<u32>) {
+    /// Starts loading a small dictionary and the first ordinals of `rows` in a dense column, or the first bits of `values`.
+    pub(crate) fn prefetch(&self, values: &ValueSet, rows: &Range<u32>) {
+        if self.uses_bitmaps(rows) {
+            for ordinal in self.find_ordinals(values).into_iter().flatten().flatten() {
+                let start = self.layout.get_bitmap_offset(ordinal) + rows.start as usize / 8;
+                (0..rows.len() / 8 + 63).step_by(64).take(12).for_each(|offset| self.section.prefetch(start + offset));
+            }
+            return;
+        }
         self.section.prefetch(self.layout.offsets_start);
         self.section.prefetch(self.layout.rows_start.wrapping_sub(1));
         let start = self.layout.ordinals_start.wrapping_add(rows.start as usize * self.layout.ordinal_width);
@@ -127,6 +135,29 @@ impl<'a> Column<'a> {
     /// Returns the first ordinal whose value is not less than `value`, or the one after the last.
     fn find_lower_bound(&self, value: &[u8]) -> Result<u32, Corruption> {
         find_partition_point(1..self.descriptor.value_count + 1, |ordinal| Ok(self.read_value(ordinal)? < value))
+    }
+
+    /// Sets bit `i` of `mask` if row `rows.start + i` has an ordinal in `ranges`. `mask` has just enough words.
+    pub(crate) fn mark_rows(
+        &self,
+        ranges: &[Range<u32>],
+        rows: &Range<u32>,
+        mask: &mut [u64],
+    ) -> Result<(), Corruption> {
+        if self.uses_bitmaps(rows) {
+            for ordinal in ranges.iter().cloned().flatten() {
+                let offset = self.layout.get_bitmap_offset(ordinal) + rows.start as usize / 64 * size_of::<u64>();
+                mark_bitmap(self.section.read_slice(offset, mask.len() + 1)?, rows, mask);
+            }
+        } else if !ranges.is_empty() {
+            mark_rows(&self.read_entries(rows)?, ranges, rows.start, mask);
+        }
+        Ok(())
+    }
+
+    /// The ordinals of fewer rows lie in as few cache lines, and their location does not depend on the dictionary.
+    fn uses_bitmaps(&self, rows: &Range<u32>) -> bool {
+        self.layout.bitmap_word_count > 0 && rows.len() >= 256
     }
 
     /// Returns the values of `rows`, which lie within the section's rows.

@@ -2,18 +2,22 @@
 //!
 //! ```text
 //! section: Header | ColumnDescriptor for each column, sorted by key | columns
-//! column:  dictionary offsets | dictionary bytes | rows (sparse columns only) | ordinals
+//! column:  dictionary offsets | dictionary bytes | rows (sparse columns only) | ordinals | value bitmaps
 //! ```
 //!
 //! The dictionary holds the column's distinct values in order. An ordinal is 1 + an index into it. A dense column has
 //! one ordinal per row, where 0 means that the row has no value. A sparse column has `(row, ordinal)` entries in
 //! ascending order, and any number of them per row. Offsets and ordinals have the smallest width that fits.
+//! A long dense column with few values also has a bitmap of the rows of each value, so a filter reads one bit per row.
 
 use bytemuck::{Pod, Zeroable};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
-/// The alignment of a column and of its rows and ordinals.
-pub(crate) const ALIGNMENT: usize = 4;
+/// The alignment of a column and of its rows, ordinals and bitmaps.
+pub(crate) const ALIGNMENT: usize = 8;
+/// The limits of a column that has value bitmaps.
+const MAX_BITMAP_VALUES: u32 = 8;
+const MIN_BITMAP_ROWS: u32 = 1024;
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
@@ -44,7 +48,18 @@ pub(crate) struct ColumnLayout {
     pub(crate) dictionary_start: usize,
     pub(crate) rows_start: usize,
     pub(crate) ordinals_start: usize,
+    pub(crate) bitmaps_start: usize,
+    /// The words of one bitmap, of which the last is spare, or 0 if there are no bitmaps.
+    pub(crate) bitmap_word_count: usize,
     pub(crate) end: usize,
+}
+
+impl ColumnLayout {
+    /// Returns the position of the bitmap of `ordinal`, which is not 0.
+    #[inline]
+    pub(crate) fn get_bitmap_offset(&self, ordinal: u32) -> usize {
+        self.bitmaps_start + (ordinal as usize - 1) * self.bitmap_word_count * size_of::<u64>()
+    }
 }
 
 impl ColumnDescriptor {
@@ -57,8 +72,22 @@ impl ColumnDescriptor {
         let dictionary_start = offsets_start.saturating_add((self.value_count as usize + 1) * offset_width);
         let rows_start = align_offset(dictionary_start.saturating_add(self.dictionary_bytes as usize));
         let ordinals_start = rows_start.saturating_add(self.sparse_entry_count as usize * size_of::<u32>());
-        let end = align_offset(ordinals_start.saturating_add(ordinal_count as usize * ordinal_width));
-        ColumnLayout { offset_width, ordinal_width, offsets_start, dictionary_start, rows_start, ordinals_start, end }
+        let bitmaps_start = align_offset(ordinals_start.saturating_add(ordinal_count as usize * ordinal_width));
+        let has_bitmaps =
+            self.sparse_entry_count == 0 && self.value_count <= MAX_BITMAP_VALUES && row_count >= MIN_BITMAP_ROWS;
+        let bitmap_word_count = if has_bitmaps { row_count.div_ceil(64) as usize + 1 } else { 0 };
+        let end = bitmaps_start.saturating_add(self.value_count as usize * bitmap_word_count * size_of::<u64>());
+        ColumnLayout {
+            offset_width,
+            ordinal_width,
+            offsets_start,
+            dictionary_start,
+            rows_start,
+            ordinals_start,
+            bitmaps_start,
+            bitmap_word_count,
+            end,
+        }
     }
 }
 

@@ -9,7 +9,6 @@ use crate::CompiledFilter;
 use crate::column::{Column, find_partition_point};
 use crate::filter::Node;
 use crate::format::{ColumnDescriptor, FORMAT_VERSION, Header};
-use crate::scan::mark_rows;
 use crate::value::ColumnKey;
 
 /// The metadata columns of one segment.
@@ -51,10 +50,10 @@ impl ColumnsReader {
 
     fn prefetch_node(&self, node: &Node, rows: &Range<u32>, remaining_conditions: &mut usize) {
         match node {
-            Node::Condition { column, .. } => {
+            Node::Condition { column, values } => {
                 *remaining_conditions -= 1;
                 if let Ok(Some(column)) = self.find_column(*column) {
-                    column.prefetch(rows);
+                    column.prefetch(values, rows);
                 }
             }
             Node::Not(node) => self.prefetch_node(node, rows, remaining_conditions),
@@ -101,9 +100,7 @@ impl ColumnsReader {
             Node::Condition { column, values } => {
                 let Some(column) = self.find_column(*column)? else { return Ok(()) };
                 let ranges = column.find_ordinals(values)?;
-                if !ranges.is_empty() {
-                    mark_rows(&column.read_entries(rows)?, &ranges, rows.start, mask);
-                }
+                column.mark_rows(&ranges, rows, mask)?;
             }
             Node::Not(node) => {
                 self.evaluate_node(node, rows, mask)?;

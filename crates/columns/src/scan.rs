@@ -16,6 +16,18 @@ pub(crate) fn mark_rows(entries: &Entries<'_>, ranges: &[Range<u32>], first_row:
     }
 }
 
+/// Sets bit `row - rows.start` of `mask` for each of `rows` that is set in `words`, which start with the word of the
+/// first row and are one more than those of `mask`.
+pub(crate) fn mark_bitmap(words: &[u64], rows: &Range<u32>, mask: &mut [u64]) {
+    let shift = rows.start % 64;
+    for ((word, low), high) in mask.iter_mut().zip(words).zip(&words[1..]) {
+        *word |= low >> shift | high << 1 << (63 - shift);
+    }
+    if let Some(last) = mask.last_mut() {
+        *last &= u64::MAX >> (rows.len().wrapping_neg() % 64);
+    }
+}
+
 fn mark_typed_rows<T: Copy + Ord + Into<u32> + TryFrom<u32>>(
     rows: Option<&[u32]>,
     ordinals: &[T],

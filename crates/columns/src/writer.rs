@@ -142,6 +142,9 @@ impl SortedColumn<'_> {
                 index
             };
             store_element(&mut bytes[layout.ordinals_start..], layout.ordinal_width, ordinal_index, ordinal.into());
+            if layout.bitmap_word_count > 0 {
+                bytes[layout.get_bitmap_offset(ordinal) + row as usize / 8] |= 1 << (row % 8);
+            }
         }
         bytes
     }

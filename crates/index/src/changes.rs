@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use bytemuck::{Zeroable, zeroed_slice_box};
-use raftsearch_blockfile::prefetch;
+use raftsearch_blockfile::{prefetch, prefetch_slice};
 use raftsearch_columns::ParsedRow;
 use raftsearch_model::{LogIndex, Metadata};
 
@@ -24,6 +24,8 @@ const SIGNATURE_BITS: usize = 32;
 
 /// The most of them that a search reads. Three bits identify a value, and more would cost more than they save.
 const MAX_FILTER_BITMAPS: usize = 3;
+
+const MAX_PREFETCHED_WORDS: usize = 96;
 
 /// The deleted rows of a partition.
 #[derive(Clone, Copy, Default)]
@@ -164,34 +166,28 @@ impl Changes {
     }
 
     /// Writes to `mask`, whose bit 0 is `first_row`, the rows that the first `deletion_count` deletions leave live.
-    /// `partitions` are those of the rows; bits beyond them are arbitrary. Returns the sum of their totals.
+    /// `partition` is that of the rows; bits beyond it are arbitrary. Returns its totals.
     #[inline(always)]
     pub fn copy_live_rows(
         &self,
         first_row: u32,
-        partitions: Range<u32>,
+        partition: u32,
         deletion_count: u32,
         mask: &mut [u64],
     ) -> DeletionTotals {
         visit_words(&self.deleted_rows, first_row, mask, |word, deleted| *word = !deleted);
-        let mut sum = DeletionTotals::default();
-        for partition in partitions {
-            let totals = self.undo_deletions(partition, deletion_count, |row| {
-                let index = row.wrapping_sub(first_row);
-                mask.get_mut(index as usize / 64).into_iter().for_each(|word| *word |= 1 << (index % 64));
-            });
-            sum = DeletionTotals { row_count: sum.row_count + totals.row_count, length: sum.length + totals.length };
-        }
-        sum
+        self.undo_deletions(partition, deletion_count, |row| {
+            let index = row.wrapping_sub(first_row);
+            mask.get_mut(index as usize / 64).into_iter().for_each(|word| *word |= 1 << (index % 64));
+        })
     }
 
     /// Clears the rows of `mask`, whose bit 0 is `first_row`, that never had every bit of `signature` after a patch.
     /// Rows may remain because of patches after the caller's view.
     #[inline(always)]
     pub fn retain_patched_rows(&self, first_row: u32, signature: u64, mask: &mut [u64]) {
-        for bitmap in
-            [&*self.patched_rows].into_iter().chain(self.iterate_signature_bitmaps(signature).take(MAX_FILTER_BITMAPS))
-        {
+        let all_patched_rows = (signature == 0).then_some(&*self.patched_rows);
+        for bitmap in self.iterate_signature_bitmaps(signature).take(MAX_FILTER_BITMAPS).chain(all_patched_rows) {
             let mut remaining = 0;
             visit_words(bitmap, first_row, mask, |word, rows| {
                 *word &= rows;
@@ -203,10 +199,10 @@ impl Changes {
         }
     }
 
-    /// Starts loading the deletion bit of `row` and the state of `partition`.
+    /// Starts loading the first deletion bits of `rows` and the state of `partition`.
     #[inline]
-    pub fn prefetch_deletions(&self, row: u32, partition: u32) {
-        prefetch(self.deleted_rows.as_ptr().wrapping_add(row as usize / 64));
+    pub fn prefetch_deletions(&self, rows: &Range<u32>, partition: u32) {
+        prefetch_bits(&self.deleted_rows, rows);
         prefetch(self.partitions.as_ptr().wrapping_add(partition as usize));
     }
 
@@ -224,7 +220,7 @@ impl Changes {
         if rows.len() > 32 || self.patched_rows[word_index].load(Relaxed) >> (rows.start % 64) << (63 - rows.len()) != 0
         {
             let bitmaps = self.iterate_signature_bitmaps(signature).take(MAX_FILTER_BITMAPS);
-            bitmaps.for_each(|bitmap| prefetch(&bitmap[word_index]));
+            bitmaps.for_each(|bitmap| prefetch_bits(bitmap, rows));
         }
     }
 
@@ -258,6 +254,13 @@ fn visit_words(bitmap: &[AtomicU64], first_row: u32, mask: &mut [u64], mut visit
         visit(word, low >> shift | high << 1 << (63 - shift));
         low = high;
     }
+}
+
+/// Starts loading the first bits of `rows`. The CPU's own prefetcher takes over from there.
+#[inline]
+fn prefetch_bits(bitmap: &[AtomicU64], rows: &Range<u32>) {
+    let words = bitmap.get(rows.start as usize / 64..=rows.end as usize / 64).unwrap_or_default();
+    prefetch_slice(&words[..words.len().min(MAX_PREFETCHED_WORDS)]);
 }
 
 #[inline]

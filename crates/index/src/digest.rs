@@ -51,12 +51,12 @@ fn hash_postings(snapshot: &Snapshot) -> Result<Vec<u64>, Corruption> {
         }
         Source::Segment(segment) => {
             let segment = &segment.rows;
-            for index in 0..segment.get_partition_count() {
-                let partition = segment.read_partition(index)?;
+            for partition in segment.iterate_tenants() {
+                let partition = partition?;
                 for entry in segment.get_dictionary(partition).iterate_entries()? {
                     let term_hash = segment.vocabulary.read_hash(entry.ordinal)?;
-                    segment.read_list(partition, entry)?.visit_positions(|posting, frequency, _| {
-                        add_posting(partition.first_row + posting.get_row(), term_hash, frequency);
+                    segment.read_list(partition, entry)?.visit_positions(|row, frequency, _| {
+                        add_posting(partition.first_row + row, term_hash, frequency);
                     })?;
                 }
             }

@@ -2,8 +2,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
-/// The most rows of a partition or a memtable, so that a row fits 14 bits.
-pub(crate) const MAX_PARTITION_ROWS: u32 = 1 << 14;
+/// The rows of a chunk of a partition, and the most of a memtable, so that a posting's row fits 14 bits.
+pub(crate) const CHUNK_ROWS: u32 = 1 << 14;
 /// A posting stores this for every term frequency from here on. The exact one is stored elsewhere.
 pub(crate) const SATURATED_FREQUENCY: u32 = 31;
 /// The shortest document of each length class, in tokens.
@@ -19,7 +19,7 @@ pub(crate) fn get_length_class(length: u32) -> u32 {
     LENGTH_CLASS_MINIMA.partition_point(|&minimum| minimum <= length) as u32 - 1
 }
 
-/// A term's occurrences in one row. From the low bits: length class (5), term frequency (5), row in the partition (14).
+/// A term's occurrences in one row. From the low bits: length class (5), term frequency (5), row in the chunk (14).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct Posting([u8; 3]);
@@ -71,7 +71,7 @@ impl WidePosting {
 
     #[inline(always)]
     pub fn get_row(self) -> usize {
-        (self.0 >> IMPACT_CODE_COUNT.ilog2()) as usize % MAX_PARTITION_ROWS as usize
+        (self.0 >> IMPACT_CODE_COUNT.ilog2()) as usize % CHUNK_ROWS as usize
     }
 
     /// Returns `32 * frequency + length class`.

@@ -11,7 +11,7 @@ use super::order::RowOrder;
 use crate::hashing::{get_home_slot, hash_term};
 use crate::segment::dictionary::TermEntry;
 use crate::segment::format::Partition;
-use crate::segment::list::encode_inline_list;
+use crate::segment::list::Occurrence;
 use crate::segment::list_encoder::ListEncoder;
 
 /// One occurrence of a term in the current piece.
@@ -113,13 +113,16 @@ impl Inverter {
                 let (length, bytes) = self.term_text[first.term_offset as usize..].split_at(1);
                 &bytes[..length[0].into()]
             });
-            let inline_list = encode_inline_list(first.row.into(), first.length_class.into(), first.position);
+            let inline_list =
+                Occurrence { row: first.row.into(), length_class: first.length_class.into(), position: first.position }
+                    .encode(row_count);
             let list = inline_list.filter(|_| tokens.len() == 1).or_else(|| {
                 for tokens in tokens.chunk_by(|left, right| left.row == right.row) {
                     let positions = tokens.iter().map(|token| token.position);
                     self.encoder.push_posting(tokens[0].row.into(), tokens[0].length_class.into(), positions);
                 }
-                self.encoder.finish_list(row_count, &mut self.lists, lists_start)
+                let offset = self.lists.len() - lists_start;
+                self.encoder.finish_list(row_count, &mut self.lists, offset)
             });
             self.entries.extend(list.map(|list| TermEntry { ordinal, list }));
         }

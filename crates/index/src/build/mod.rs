@@ -10,6 +10,7 @@ mod postings;
 mod rows;
 mod terms;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -20,6 +21,7 @@ pub(crate) use order::NO_ROW;
 
 use crate::Result;
 use crate::files::{Directory, SegmentFile, TemporaryFile};
+use crate::posting::CHUNK_ROWS;
 use crate::segment::Segment;
 use crate::segment::format::{FORMAT_VERSION, Header, section};
 use crate::segment::vocabulary::write_vocabulary;
@@ -58,17 +60,20 @@ impl Builder {
     ) -> Result<Option<BuiltSegment>> {
         let is_cancelled = || is_cancelled.load(Ordering::Relaxed);
         let order = RowOrder::new(inputs)?;
-        let mut partitions = order.split_partitions();
+        let mut partitions = order.list_partitions();
         let (temporary, mut writer) = TemporaryFile::create(&self.directory)?;
         writer
             .write_section(section::HEADER, &[Header { version: FORMAT_VERSION, row_count: order.get_row_count() }])?;
 
         let mut rows = RowsWriter::new(&order, self.stores_text, compresses_text, &mut writer)?;
         for (tenant, partition) in &mut partitions {
-            if is_cancelled() {
-                return Ok(None);
+            let Range { start, end } = partition.get_tenant_rows();
+            for start in (start..end).step_by(CHUNK_ROWS as usize) {
+                if is_cancelled() {
+                    return Ok(None);
+                }
+                rows.write_rows(*tenant, partition, start..end.min(start + CHUNK_ROWS), &mut writer)?;
             }
-            rows.write_partition(*tenant, partition, &mut writer)?;
         }
         rows.finish(&mut writer)?;
 
@@ -87,12 +92,11 @@ impl Builder {
         writer.begin_section(section::POSTINGS)?;
         let mut postings = PostingsWriter::new(&order, &inversion, &terms);
         for (_, partition) in &mut partitions {
-            if is_cancelled() {
+            if is_cancelled() || postings.write_partition(partition, &is_cancelled, &mut writer)?.is_break() {
                 return Ok(None);
             }
-            postings.write_partition(partition, &mut writer)?;
         }
-        write_partitions(partitions, order.tenants.len(), &mut writer)?;
+        write_partitions(partitions, &mut writer)?;
 
         // The output has new checksums, so damage of an input since its blocks were first read must not reach it.
         inputs.iter().try_for_each(Snapshot::verify_blocks)?;

@@ -6,7 +6,6 @@ use bytemuck::Zeroable;
 use raftsearch_blockfile::Corruption;
 
 use crate::hashing::HashedTenant;
-use crate::posting::MAX_PARTITION_ROWS;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
 use crate::source::{Snapshot, Source};
@@ -74,7 +73,7 @@ impl<'a> RowOrder<'a> {
             };
             let partition = match rows {
                 InputRows::Partition(segment, partition) => {
-                    (partition.first_row..partition.first_row + partition.row_count).for_each(append_row);
+                    partition.get_tenant_rows().for_each(append_row);
                     Some((segment, partition))
                 }
                 InputRows::Listed(rows) => {
@@ -118,24 +117,13 @@ impl<'a> RowOrder<'a> {
         get_memtable_row(row).inspect(|(memtable, row)| memtable.prefetch_content(*row));
     }
 
-    /// Returns each tenant's partitions, with only their tenant hashes, rows and indexes set.
-    pub fn split_partitions(&self) -> Vec<(HashedTenant<'a>, Partition)> {
-        let mut partitions = Vec::with_capacity(self.tenants.len());
-        for tenant in &self.tenants {
-            for first_row in tenant.rows.clone().step_by(MAX_PARTITION_ROWS as usize) {
-                let remaining_row_count = tenant.rows.end - first_row;
-                let partition = Partition {
-                    tenant_hash: tenant.key.hash,
-                    first_row,
-                    row_count: remaining_row_count.min(MAX_PARTITION_ROWS),
-                    remaining_row_count,
-                    index: partitions.len() as u32,
-                    ..Partition::zeroed()
-                };
-                partitions.push((tenant.key, partition));
-            }
-        }
-        partitions
+    /// Returns each tenant's partition, with only its tenant hash, rows and index set.
+    pub fn list_partitions(&self) -> Vec<(HashedTenant<'a>, Partition)> {
+        let create_partition = |(index, Tenant { key, rows }): (u32, &Tenant<'a>)| {
+            let (first_row, row_count) = (rows.start, rows.len() as u32);
+            (*key, Partition { tenant_hash: key.hash, first_row, row_count, index, ..Partition::zeroed() })
+        };
+        (0..).zip(&self.tenants).map(create_partition).collect()
     }
 }
 

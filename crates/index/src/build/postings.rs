@@ -1,6 +1,7 @@
-//! Merges the posting lists of one new partition at a time, so memory does not grow with the segment.
+//! Merges the posting lists of one new partition at a time.
 
 use std::io::Write;
+use std::ops::ControlFlow;
 
 use raftsearch_blockfile::{BlockFileWriter, Corruption, SECTION_ALIGNMENT, Section};
 
@@ -11,8 +12,11 @@ use super::terms::{MappedTerm, MergedTerms};
 use crate::Result;
 use crate::segment::dictionary::{Bucket, KeyLayout, TermEntry, encode_dictionary};
 use crate::segment::format::Partition;
-use crate::segment::list::{PostingList, read_all_lists, replace_inline_row};
+use crate::segment::list::{Occurrence, PostingList, read_all_lists};
 use crate::segment::list_encoder::ListEncoder;
+
+/// Merged lists are written when they have this many bytes.
+const BUFFERED_LIST_BYTES: usize = 256 << 10;
 
 /// The posting lists of one piece.
 struct PieceLists<'a> {
@@ -25,7 +29,7 @@ struct PieceLists<'a> {
 }
 
 impl PieceLists<'_> {
-    /// Returns the row in `output` of the piece's `row`, unless it is deleted or belongs to another partition.
+    /// Returns the row in `output` of the piece's `row`, unless it is deleted.
     #[inline]
     fn map_row(&self, row: u32, output: &Partition) -> Option<u32> {
         let new_row = self.row_map.map_or(Some(self.first_row + row), |map| map.get(row as usize).copied())?;
@@ -47,7 +51,7 @@ pub(super) struct PostingsWriter<'a> {
     order: &'a RowOrder<'a>,
     inversion: &'a Inversion,
     terms: &'a MergedTerms<'a>,
-    /// The first piece that reaches into the next partition.
+    /// The first piece of the next partition.
     first_piece: usize,
     pieces: Vec<PieceLists<'a>>,
     piece_entries: Vec<TermEntry>,
@@ -77,24 +81,29 @@ impl<'a> PostingsWriter<'a> {
         }
     }
 
-    /// Writes the lists and the dictionary of the next `partition`, and stores their location in it.
-    pub fn write_partition(&mut self, partition: &mut Partition, writer: &mut BlockFileWriter) -> Result<()> {
+    /// Writes the lists and the dictionary of the next `partition`, and stores their location in it. Breaks soon after
+    /// `is_cancelled` returns true.
+    pub fn write_partition(
+        &mut self,
+        partition: &mut Partition,
+        is_cancelled: &dyn Fn() -> bool,
+        writer: &mut BlockFileWriter,
+    ) -> Result<ControlFlow<()>> {
         self.collect_input_lists(partition)?;
         self.entries.clear();
         let lists_offset = writer.get_section_length();
         match &self.pieces[..] {
             // Merging would reproduce the piece's lists.
-            [piece @ PieceLists { row_map: None, .. }]
-                if (piece.first_row, piece.partition.row_count) == (partition.first_row, partition.row_count) =>
-            {
+            [piece @ PieceLists { row_map: None, .. }] => {
                 let to_entry =
                     |list: &InputList| (list.term.hash, TermEntry { ordinal: list.term.ordinal, list: list.reference });
                 self.entries.extend(self.input_lists.iter().map(to_entry));
                 writer.write_all(read_all_lists(piece.section, piece.partition)?)?;
             }
             _ => {
-                self.merge_lists(partition)?;
-                writer.write_all(&self.lists)?;
+                if self.merge_lists(partition, is_cancelled, writer)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
             }
         }
         writer.align(SECTION_ALIGNMENT)?;
@@ -103,17 +112,18 @@ impl<'a> PostingsWriter<'a> {
         let layout = KeyLayout::new(self.terms.terms.len());
         partition.bucket_count =
             encode_dictionary(&self.entries, layout, self.order.get_row_count(), &mut self.buckets);
-        Ok(writer.write_slice(&self.buckets)?)
+        writer.write_slice(&self.buckets)?;
+        Ok(ControlFlow::Continue(()))
     }
 
-    /// Lists the terms of the pieces that overlap `output`, sorted by piece and then by hash.
+    /// Lists the terms of the pieces of `output`, sorted by piece and then by hash.
     fn collect_input_lists(&mut self, output: &Partition) -> Result<(), Corruption> {
         self.pieces.clear();
         self.input_lists.clear();
         let end_row = output.first_row + output.row_count;
         let pieces = self.order.pieces.iter().zip(&self.inversion.pieces).skip(self.first_piece);
         for (piece, inverted) in pieces.take_while(|(piece, _)| piece.rows.start < end_row) {
-            self.first_piece += usize::from(piece.rows.end <= end_row);
+            self.first_piece += 1;
             let (section, partition, entries, map) = match (piece.partition, inverted) {
                 (Some((segment, partition)), _) => {
                     segment.get_dictionary(partition).read_entries(&mut self.piece_entries)?;
@@ -142,32 +152,48 @@ impl<'a> PostingsWriter<'a> {
         Ok(())
     }
 
-    fn merge_lists(&mut self, output: &Partition) -> Result<(), Corruption> {
+    fn merge_lists(
+        &mut self,
+        output: &Partition,
+        is_cancelled: &dyn Fn() -> bool,
+        writer: &mut BlockFileWriter,
+    ) -> Result<ControlFlow<()>> {
         self.lists.clear();
+        let mut written_length = 0;
         let input_lists = match self.pieces.len() {
             1 => &self.input_lists,
             _ => self.sorter.sort(&self.input_lists, |list| list.term.hash),
         };
         for term_lists in input_lists.chunk_by(|left, right| { left.term.hash } == { right.term.hash }) {
             let InputList { term: MappedTerm { hash, mut ordinal }, piece, reference } = term_lists[0];
-            let list = match PostingList::decode_inline(reference) {
-                Some(list) if term_lists.len() == 1 => {
-                    let row = self.pieces[piece as usize].map_row(list.get_postings()[0].get_row(), output);
-                    row.map(|row| replace_inline_row(reference, row))
+            let first_piece = &self.pieces[piece as usize];
+            let occurrence =
+                Occurrence::decode(reference, first_piece.partition.row_count).filter(|_| term_lists.len() == 1);
+            let mut list = occurrence.and_then(|occurrence| {
+                Occurrence { row: first_piece.map_row(occurrence.row, output)?, ..occurrence }.encode(output.row_count)
+            });
+            if list.is_none() {
+                for input_list in term_lists {
+                    let piece = &self.pieces[input_list.piece as usize];
+                    let list = PostingList::read(piece.section, piece.partition, input_list.reference)?;
+                    self.encoder.push_list(&list, |row| piece.map_row(row, output))?;
+                    // An input that has the term only in deleted rows has ordinal 0.
+                    ordinal = ordinal.max(input_list.term.ordinal);
                 }
-                _ => {
-                    for input_list in term_lists {
-                        let piece = &self.pieces[input_list.piece as usize];
-                        let list = PostingList::read(piece.section, piece.partition, input_list.reference)?;
-                        self.encoder.push_list(&list, |row| piece.map_row(row, output))?;
-                        // An input that has the term only in deleted rows has ordinal 0.
-                        ordinal = ordinal.max(input_list.term.ordinal);
+                let offset = written_length + self.lists.len();
+                list = self.encoder.finish_list(output.row_count, &mut self.lists, offset);
+                if self.lists.len() >= BUFFERED_LIST_BYTES {
+                    if is_cancelled() {
+                        return Ok(ControlFlow::Break(()));
                     }
-                    self.encoder.finish_list(output.row_count, &mut self.lists, 0)
+                    writer.write_all(&self.lists)?;
+                    written_length += self.lists.len();
+                    self.lists.clear();
                 }
-            };
+            }
             self.entries.extend(list.map(|list| (hash, TermEntry { ordinal, list })));
         }
-        Ok(())
+        writer.write_all(&self.lists)?;
+        Ok(ControlFlow::Continue(()))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::io::{self, Write};
+use std::ops::Range;
 
 use bytemuck::Zeroable;
 use raftsearch_blockfile::BlockFileWriter;
@@ -54,14 +55,15 @@ impl<'a> RowsWriter<'a> {
         })
     }
 
-    /// Writes the records of the next `partition`, and stores their total length in it.
-    pub fn write_partition(
+    /// Writes the records of the next `rows`, which belong to `partition`, and adds their lengths to its total.
+    pub fn write_rows(
         &mut self,
         tenant: HashedTenant<'_>,
         partition: &mut Partition,
+        rows: Range<u32>,
         writer: &mut BlockFileWriter,
     ) -> Result<()> {
-        for row in partition.first_row..partition.first_row + partition.row_count {
+        for row in rows {
             self.order.prefetch_row(row + 2);
             let (snapshot, input_row) = self.order.get_origin(row);
             let mut stored = snapshot.read_row(input_row)?;
@@ -111,22 +113,20 @@ impl<'a> RowsWriter<'a> {
 /// Writes the tenants' names, the partitions and the table of tenants.
 pub(super) fn write_partitions(
     partitions: Vec<(HashedTenant<'_>, Partition)>,
-    tenant_count: usize,
     writer: &mut BlockFileWriter,
 ) -> io::Result<()> {
     let mut records = Vec::with_capacity(partitions.len());
     // At this load, a lookup of an absent tenant reads 1.6 slots on average.
-    let mut slots = vec![Partition::zeroed(); tenant_count * 3];
+    let mut slots = vec![Partition::zeroed(); partitions.len() * 3];
     writer.begin_section(section::TENANT_NAMES)?;
-    for tenant_partitions in partitions.chunk_by(|left, right| left.0.name == right.0.name) {
-        let (tenant, first) = tenant_partitions[0];
+    for (tenant, partition) in partitions {
         let mut tenant_name = tenant.inline_name;
         if tenant_name.get_inline().is_none() {
             tenant_name = InlineString::from_location(writer.get_section_length(), tenant.name.len() as u32);
             writer.write_all(tenant.name.as_bytes())?;
         }
-        records.extend(tenant_partitions.iter().map(|&(_, partition)| Partition { tenant_name, ..partition }));
-        insert_slot(&mut slots, tenant.hash, Partition { tenant_name, ..first }, |slot| slot.row_count == 0);
+        records.push(Partition { tenant_name, ..partition });
+        insert_slot(&mut slots, tenant.hash, Partition { tenant_name, ..partition }, |slot| slot.row_count == 0);
     }
     writer.write_section(section::PARTITIONS, &records)?;
     writer.write_section(section::TENANTS, &slots)

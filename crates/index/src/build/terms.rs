@@ -99,9 +99,9 @@ fn mark_live_terms(piece: &Piece<'_>, row_map: &[u32], is_live: &mut [bool]) -> 
     let row_map = &row_map[partition.first_row as usize..];
     for entry in segment.get_dictionary(partition).iterate_entries()? {
         let Some(is_live) = is_live.get_mut(entry.ordinal as usize).filter(|is_live| !**is_live) else { continue };
-        *is_live = !has_deletions
-            || (segment.read_list(partition, entry)?.get_postings().iter())
-                .any(|posting| row_map.get(posting.get_row() as usize).is_some_and(|&row| row != NO_ROW));
+        let require_deleted =
+            |row: u32, _: &_| row_map.get(row as usize).is_none_or(|&row| row == NO_ROW).then_some(()).ok_or(());
+        *is_live = !has_deletions || segment.read_list(partition, entry)?.visit_postings(require_deleted).is_err();
     }
     Ok(())
 }

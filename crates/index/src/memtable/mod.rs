@@ -75,7 +75,7 @@ pub(crate) struct Memtable {
 }
 
 impl Memtable {
-    /// Creates a memtable for at most `capacity` rows, which is at most [`crate::posting::MAX_PARTITION_ROWS`].
+    /// Creates a memtable for at most `capacity` rows, which is at most [`crate::posting::CHUNK_ROWS`].
     pub fn new(capacity: u32, space: VectorSpace) -> Self {
         let row_capacity = capacity as usize;
         Self {

@@ -1,4 +1,4 @@
-//! The keyword ranking: term-at-a-time MaxScore over all partitions under one threshold.
+//! The keyword ranking: term-at-a-time MaxScore over all chunks under one threshold.
 //!
 //! Postings alone bound every score from both sides. Only the rows whose upper bound reaches the final threshold have
 //! their exact lengths and ids read.
@@ -6,12 +6,13 @@
 use std::cell::Cell;
 use std::cmp::Reverse;
 
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, prefetch_slice};
 use smallvec::SmallVec;
 
 use super::bounds::{ImpactTable, Threshold};
-use super::lists::{ListPrefetcher, TermList, TermLists, Unit, prefetch_slice};
-use super::scanner::{BoundedRow, Scanner, ScoredList};
+use super::lists::{TermLists, Unit};
+use super::prefetching::UnitPrefetcher;
+use super::scanner::{BoundedRow, Scanner, ScoredList, prefetch_lists};
 use super::scope::Scopes;
 use super::{Bm25, Candidate, KeywordCandidate};
 use crate::bitmap::get_bit;
@@ -73,11 +74,11 @@ pub(super) fn rank_documents(
     };
     ranker.seed_threshold();
     let mut scanner = SCANNER.take().unwrap_or_else(bytemuck::zeroed_box);
-    let mut scored_lists = Vec::new();
-    let mut prefetcher = ListPrefetcher::default();
+    let scored_lists = ranker.sort_lists();
+    let mut prefetcher = UnitPrefetcher::new(&lists.units);
     for (unit_index, unit) in (0..).zip(&lists.units) {
-        prefetcher.advance(lists, unit_index as usize, |later| ranker.prefetch_unit(later));
-        ranker.scan_unit(unit_index, unit, &mut scored_lists, &mut scanner);
+        prefetcher.advance(|later| prefetch_lists(&scored_lists[later.lists.clone()], ranker.threshold.value));
+        ranker.scan_unit(unit_index, unit, &scored_lists[unit.lists.clone()], &mut scanner);
         let is_last = unit_index as usize + 1 == lists.units.len();
         if is_last || ranker.pending_rows.len() > MAX_PENDING_ROWS.saturating_add(limit.saturating_mul(4)) {
             ranker.score_pending_rows()?;
@@ -99,14 +100,15 @@ impl<'a> Ranker<'a> {
         let suitable_terms =
             (0..).zip(posting_counts).filter(|&(_, count)| count >= self.limit && count * 8 <= total_count);
         let Some((term, _)) = suitable_terms.min_by_key(|&(_, count)| count) else { return };
-        let (lists, mut prefetcher) = (self.lists, ListPrefetcher::default());
+        let (lists, mut prefetcher) = (self.lists, UnitPrefetcher::new(&self.lists.units));
         let find_list = |unit| lists.get_lists(unit).iter().find(|list| list.term == term);
-        for (index, unit) in lists.units.iter().enumerate() {
-            prefetcher.advance(lists, index, |later| find_list(later).map_or(0, |list| prefetch_slice(lists.get_postings(list))));
+        for unit in &lists.units {
+            prefetcher.advance(|later| find_list(later).map_or(0, |list| prefetch_slice(lists.get_postings(list))));
             let Some(list) = find_list(unit) else { continue };
             let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
             for posting in self.lists.get_postings(list) {
-                let impact = self.impacts.get_upper_bound(posting.widen()) * self.impacts.get_lower_ratio(posting.widen());
+                let impact =
+                    self.impacts.get_upper_bound(posting.widen()) * self.impacts.get_lower_ratio(posting.widen());
                 let lower_bound = self.idfs[term as usize] * impact;
                 if lower_bound > self.threshold.value
                     && mask.is_none_or(|mask| get_bit(mask, posting.get_row()))
@@ -119,20 +121,9 @@ impl<'a> Ranker<'a> {
         self.threshold.forget_documents();
     }
 
-    /// Starts loading what the scan of `unit` reads. Returns the number of cache lines.
-    #[inline(always)]
-    fn prefetch_unit(&self, unit: &Unit<'_>) -> usize {
-        let lists = self.lists.get_lists(unit);
-        // The shortest list is almost always essential.
-        let shortest = lists.iter().min_by_key(|list| self.lists.get_postings(list).len());
-        let dense_postings = shortest.filter(|list| !list.get_bitmap().is_empty()).map(|list| self.lists.get_postings(list));
-        dense_postings.map_or(0, prefetch_slice) + lists.iter().map(TermList::prefetch_rows).sum::<usize>()
-    }
-
     /// Adds the rows of `unit` whose upper bounds reach the threshold to the pending rows.
     #[inline(always)]
-    fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &mut Vec<ScoredList<'a>>, scanner: &mut Scanner) {
-        self.sort_lists(unit, lists);
+    fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &[ScoredList<'_>], scanner: &mut Scanner) {
         let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
         for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, self.threshold.value) {
             let row = posting.get_row() as u32;
@@ -143,29 +134,36 @@ impl<'a> Ranker<'a> {
         }
     }
 
-    /// Fills `lists` with the lists of `unit` by ascending bound.
-    fn sort_lists(&self, unit: &Unit<'_>, lists: &mut Vec<ScoredList<'a>>) {
-        lists.clear();
-        for list in self.lists.get_lists(unit) {
+    /// Returns the lists of each unit by ascending bound.
+    #[inline(always)]
+    fn sort_lists(&self) -> Vec<ScoredList<'a>> {
+        let mut scored_lists = Vec::with_capacity(self.lists.lists.len());
+        for list in &self.lists.lists {
             let (postings, idf) = (self.lists.get_postings(list), self.idfs[list.term as usize]);
-            let impact = match list.get_bound() {
+            let impact = match list.bound {
                 Some(bound) => self.impacts.compute_list_bound(bound),
-                None => postings.iter().map(|posting| self.impacts.get_upper_bound(posting.widen())).fold(0.0, f32::max),
+                None => {
+                    postings.iter().map(|posting| self.impacts.get_upper_bound(posting.widen())).fold(0.0, f32::max)
+                }
             };
-            lists.push(ScoredList {
+            scored_lists.push(ScoredList {
                 postings,
-                bitmap: list.get_bitmap(),
+                bitmap: list.bitmap,
                 idf,
                 bound: idf * impact,
                 cumulative_bound: 0.0,
             });
         }
-        lists.sort_unstable_by_key(|list| list.bound.to_bits());
-        let mut sum = 0.0;
-        for list in lists {
-            sum += list.bound;
-            list.cumulative_bound = sum;
+        for unit in &self.lists.units {
+            let lists = &mut scored_lists[unit.lists.clone()];
+            lists.sort_unstable_by_key(|list| list.bound.to_bits());
+            let mut sum = 0.0;
+            for list in lists {
+                sum += list.bound;
+                list.cumulative_bound = sum;
+            }
         }
+        scored_lists
     }
 
     /// Scores the pending rows exactly, and keeps the best `limit` candidates.

@@ -5,7 +5,9 @@ mod bounds;
 mod extended;
 mod keyword;
 mod lists;
+mod lookup;
 mod nearest;
+mod prefetching;
 mod query;
 mod scanner;
 mod scope;
@@ -80,7 +82,7 @@ impl<'a> SearchPlan<'a> {
     #[inline(always)]
     fn compute_candidates(self) -> Result<Candidates> {
         let Self { query, space, extended_views, mut scopes, first_view_shards } = self;
-        scopes.compute_live_masks()?;
+        scopes.compute_live_masks();
         first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             scopes.apply_filter(CompiledFilter::new(filter))?;

@@ -1,20 +1,22 @@
-//! MaxScore within one partition or memtable.
+//! MaxScore within one chunk or memtable.
 //!
 //! A row starts with its score in the essential lists plus the bounds of all optional lists. Each pass over an optional
 //! list lowers that, and drops the rows below the threshold. Whether a row passes a test is unpredictable, so each pass
 //! writes every row and advances its output only for those that pass.
 
 use bytemuck::Zeroable;
-use raftsearch_blockfile::prefetch;
+use raftsearch_blockfile::{prefetch, prefetch_slice};
 
 use super::bounds::ImpactTable;
 use crate::bitmap::get_bit;
-use crate::posting::{MAX_PARTITION_ROWS, Posting, WidePosting, count_earlier_rows};
+use crate::posting::{CHUNK_ROWS, Posting, WidePosting, count_earlier_rows};
 
-const ROW_COUNT: usize = MAX_PARTITION_ROWS as usize;
+const ROW_COUNT: usize = CHUNK_ROWS as usize;
 const WORD_COUNT: usize = ROW_COUNT / 64;
 /// A binary search for one row costs as much as spreading this many postings over the accumulators.
 const POSTINGS_PER_SEARCH: usize = 12;
+/// An optional list is prefetched unless it has more bytes than this for each row that is looked up in it.
+const PREFETCHED_BYTES_PER_ROW: usize = 256;
 /// For more rows than this, a bitmap's bits are counted once for all of them.
 const MAX_SEPARATELY_RANKED_ROWS: usize = 3;
 
@@ -49,6 +51,31 @@ pub(super) struct Scanner {
     matches: [(u16, u16); ROW_COUNT],
 }
 
+/// Returns the optional and the essential lists. A row that occurs only in the former cannot reach `threshold`.
+#[inline(always)]
+fn split_lists<'a, 'b>(lists: &'a [ScoredList<'b>], threshold: f32) -> (&'a [ScoredList<'b>], &'a [ScoredList<'b>]) {
+    lists.split_at(lists.partition_point(|list| list.cumulative_bound < threshold))
+}
+
+/// Starts loading what [`Scanner::find_rows`] is likely to read. Returns the number of cache lines.
+#[inline(always)]
+pub(super) fn prefetch_lists(lists: &[ScoredList<'_>], threshold: f32) -> usize {
+    let (optional, essential) = split_lists(lists, threshold);
+    let mut row_count: usize = essential.iter().map(|list| list.postings.len()).sum();
+    let mut line_count = essential.iter().map(|list| prefetch_slice(list.postings)).sum();
+    for list in optional.iter().rev() {
+        let bytes: &[u8] =
+            if list.bitmap.is_empty() { bytemuck::cast_slice(list.postings) } else { list.bitmap.as_flattened() };
+        if bytes.len() > row_count * PREFETCHED_BYTES_PER_ROW {
+            break;
+        }
+        line_count += prefetch_slice(bytes);
+        // An estimate of the rows that the list leaves.
+        row_count /= 2;
+    }
+    line_count
+}
+
 impl Scanner {
     /// Returns the rows in `mask` whose upper bound reaches the positive `threshold`, and some others. `lists` are
     /// sorted by ascending bound.
@@ -60,8 +87,7 @@ impl Scanner {
         impacts: &ImpactTable,
         threshold: f32,
     ) -> &[BoundedRow] {
-        // A row that occurs only in the optional lists cannot reach the threshold.
-        let (optional, essential) = lists.split_at(lists.partition_point(|list| list.cumulative_bound < threshold));
+        let (optional, essential) = split_lists(lists, threshold);
         self.sum_lists(essential, optional.last().map_or(0.0, |list| list.cumulative_bound), impacts, threshold);
         if let Some(mask) = mask {
             self.retain_rows(|_, row| get_bit(mask, row.posting.get_row() as u32));
@@ -165,7 +191,8 @@ impl Scanner {
             }
         }
         for &mut (index, rank) in matches {
-            let impact = list.postings.get(usize::from(rank)).map_or(0.0, |posting| impacts.get_upper_bound(posting.widen()));
+            let impact =
+                list.postings.get(usize::from(rank)).map_or(0.0, |posting| impacts.get_upper_bound(posting.widen()));
             rows[usize::from(index)].bound += list.idf * impact - list.bound;
         }
     }

@@ -19,7 +19,7 @@ use crate::{RowAddress, View};
 /// Where a tenant's rows are.
 #[derive(Clone, Copy)]
 pub(crate) enum TenantRows<'a> {
-    /// A row range that starts with this partition.
+    /// The row range of this partition.
     Segment(&'a Segment, &'a Partition),
     /// Scattered rows of the tenant with this index.
     Memtable(&'a Memtable, u32),
@@ -92,7 +92,7 @@ impl<'a> Scopes<'a> {
             for (snapshot, source) in view.snapshots.iter().zip(0..) {
                 let (tenant_rows, rows) = match &snapshot.source {
                     Source::Segment(segment) => match segment.rows.find_tenant(tenant)? {
-                        Some(first) => (TenantRows::Segment(&segment.rows, first), first.get_tenant_rows()),
+                        Some(partition) => (TenantRows::Segment(&segment.rows, partition), partition.get_tenant_rows()),
                         None => continue,
                     },
                     Source::Memtable(memtable) => match memtable.rows.prefetch_tenant(tenant) {
@@ -117,7 +117,7 @@ impl<'a> Scopes<'a> {
         }
         scopes.retain_mut(|scope| {
             let partition = match &mut scope.tenant_rows {
-                TenantRows::Segment(_, first) => first.index,
+                TenantRows::Segment(_, partition) => partition.index,
                 TenantRows::Memtable(memtable, index) => {
                     let Some(found) = memtable.find_tenant(tenant) else { return false };
                     *index = found;
@@ -125,7 +125,7 @@ impl<'a> Scopes<'a> {
                 }
             };
             if scope.snapshot.counts.deletions > 0 {
-                scope.snapshot.get_changes().prefetch_deletions(scope.rows.start, partition);
+                scope.snapshot.get_changes().prefetch_deletions(&scope.rows, partition);
             }
             true
         });
@@ -143,22 +143,19 @@ impl<'a> Scopes<'a> {
 
     /// Sets each scope's live mask and the tenant's statistics.
     #[inline(always)]
-    pub fn compute_live_masks(&mut self) -> Result<(), Corruption> {
+    pub fn compute_live_masks(&mut self) {
         self.words.reserve(self.scopes.iter().map(Scope::get_word_count).sum());
         for scope in &mut self.scopes {
             let (changes, deletion_count) = (scope.snapshot.get_changes(), scope.snapshot.counts.deletions);
             match scope.tenant_rows {
-                TenantRows::Segment(segment, first) => {
-                    for partition in segment.iterate_partitions(first) {
-                        self.total_length = self.total_length.wrapping_add(partition?.total_length);
-                    }
+                TenantRows::Segment(_, partition) => {
+                    self.total_length = self.total_length.wrapping_add(partition.total_length);
                     self.document_count += scope.rows.len() as u64;
-                    let partitions = first.get_tenant_partitions();
-                    if deletion_count == 0 || !partitions.clone().any(|index| changes.may_have_deletions(index)) {
+                    if deletion_count == 0 || !changes.may_have_deletions(partition.index) {
                         continue;
                     }
                     let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
-                    let deleted = changes.copy_live_rows(scope.rows.start, partitions, deletion_count, mask);
+                    let deleted = changes.copy_live_rows(scope.rows.start, partition.index, deletion_count, mask);
                     clear_trailing_bits(mask, scope.rows.len() as u32);
                     self.document_count = self.document_count.saturating_sub(deleted.row_count.into());
                     self.total_length = self.total_length.wrapping_sub(deleted.length);
@@ -168,7 +165,7 @@ impl<'a> Scopes<'a> {
                     let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
                     mask.fill(u64::MAX);
                     if deletion_count > 0 {
-                        changes.copy_live_rows(0, 0..1, deletion_count, mask);
+                        changes.copy_live_rows(0, 0, deletion_count, mask);
                     }
                     memtable.retain_tenant_rows(tenant, mask);
                     clear_trailing_bits(mask, scope.rows.end);
@@ -186,7 +183,6 @@ impl<'a> Scopes<'a> {
                 }
             }
         }
-        Ok(())
     }
 
     /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.

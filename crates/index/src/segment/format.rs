@@ -13,9 +13,9 @@ const RECORD_OFFSET_BITS: u32 = 40;
 pub(crate) mod section {
     /// One [`super::Header`].
     pub const HEADER: &str = "header";
-    /// One [`super::Partition`] per partition, sorted by tenant and row.
+    /// One [`super::Partition`] per tenant, sorted by name.
     pub const PARTITIONS: &str = "partitions";
-    /// A linear-probing table of each tenant's first [`super::Partition`].
+    /// A linear-probing table of each tenant's [`super::Partition`].
     pub const TENANTS: &str = "tenants";
     /// The tenant names that are not inline.
     pub const TENANT_NAMES: &str = "tenant_names";
@@ -48,8 +48,7 @@ pub(crate) struct Header {
     pub row_count: u32,
 }
 
-/// Up to [`crate::posting::MAX_PARTITION_ROWS`] adjacent rows of one tenant, with their own inverted index. All but a
-/// tenant's last partition are full. The record fills one cache line.
+/// The adjacent rows of one tenant, with their own inverted index. The record fills one cache line.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Partition {
@@ -65,9 +64,8 @@ pub(crate) struct Partition {
     pub first_row: u32,
     /// It is 0 only in an empty slot of the tenant table.
     pub row_count: u32,
-    /// The rows of this and all later partitions of the tenant.
-    pub remaining_row_count: u32,
     pub index: u32,
+    pub padding: u32,
     /// Out of line, it is in the section of tenant names.
     pub tenant_name: InlineString<16>,
 }

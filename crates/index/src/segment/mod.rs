@@ -22,7 +22,6 @@ use raftsearch_vector::{SegmentVectors, VectorSpace};
 
 use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
-use crate::posting::MAX_PARTITION_ROWS;
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
 use format::{FORMAT_VERSION, Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
@@ -95,7 +94,7 @@ impl Segment {
         self.partition_count
     }
 
-    /// Returns the partition at `index`. Its tenant's rows lie inside the segment.
+    /// Returns the partition at `index`. Its rows lie inside the segment.
     #[inline]
     pub fn read_partition(&self, index: u32) -> Result<&Partition, Corruption> {
         let partition: &Partition = &self.partitions.read_slice(index as usize * size_of::<Partition>(), 1)?[0];
@@ -105,33 +104,9 @@ impl Segment {
         self.check_partition(partition)
     }
 
-    /// Returns `first` and the later partitions of its tenant.
-    #[inline]
-    pub fn iterate_partitions<'a>(
-        &'a self,
-        first: &'a Partition,
-    ) -> impl Iterator<Item = Result<&'a Partition, Corruption>> {
-        (0..first.remaining_row_count.div_ceil(MAX_PARTITION_ROWS)).map(move |offset| {
-            if offset == 0 {
-                return Ok(first);
-            }
-            let partition = self.read_partition(first.index + offset)?;
-            let skipped_rows = offset * MAX_PARTITION_ROWS;
-            if partition.get_tenant_rows() != (first.first_row + skipped_rows..first.get_tenant_rows().end) {
-                return Err(self.partitions.create_error(format_args!("partition {} has a gap", partition.index)));
-            }
-            Ok(partition)
-        })
-    }
-
-    /// Returns the first partition of each tenant, sorted by name.
+    /// Returns the partition of each tenant, sorted by name.
     pub fn iterate_tenants(&self) -> impl Iterator<Item = Result<&Partition, Corruption>> {
-        let mut index = 0;
-        std::iter::from_fn(move || {
-            let first = (index < self.get_partition_count()).then(|| self.read_partition(index))?;
-            index += first.as_ref().map_or(1, |first| first.remaining_row_count.div_ceil(MAX_PARTITION_ROWS));
-            Some(first)
-        })
+        (0..self.partition_count).map(|index| self.read_partition(index))
     }
 
     /// Starts loading the fields that a search reads once it has found its tenant.
@@ -148,7 +123,7 @@ impl Segment {
         self.tenants.prefetch(get_home_slot(tenant.hash, slot_count) * size_of::<Partition>());
     }
 
-    /// Returns the first partition of `tenant`.
+    /// Returns the partition of `tenant`.
     #[inline]
     pub fn find_tenant(&self, tenant: HashedTenant<'_>) -> Result<Option<&Partition>, Corruption> {
         for slot in probe_slots(tenant.hash, self.tenants.len() / size_of::<Partition>()) {
@@ -202,10 +177,10 @@ impl Segment {
     pub fn load_row_shards(&self, shard_count: u32) -> Result<&[ShardId], Corruption> {
         let compute_shards = || {
             let mut shards = vec![0; self.row_count as usize];
-            for first in self.iterate_tenants() {
-                let first = first?;
-                let tenant = HashedTenant::new(self.read_tenant_name(first)?);
-                for row in first.get_tenant_rows() {
+            for partition in self.iterate_tenants() {
+                let partition = partition?;
+                let tenant = HashedTenant::new(self.read_tenant_name(partition)?);
+                for row in partition.get_tenant_rows() {
                     let id = self.read_id(row, self.read_row_header(row)?)?;
                     shards[row as usize] = HashedKey::new(tenant, id).compute_shard(shard_count);
                 }
@@ -276,9 +251,8 @@ impl Segment {
     #[inline]
     fn check_partition<'a>(&self, partition: &'a Partition) -> Result<&'a Partition, Corruption> {
         let is_valid = partition.row_count > 0
-            && partition.row_count == partition.remaining_row_count.min(MAX_PARTITION_ROWS)
-            && partition.first_row.saturating_add(partition.remaining_row_count) <= self.row_count
-            && partition.get_tenant_partitions().end <= self.partition_count;
+            && partition.first_row.saturating_add(partition.row_count) <= self.row_count
+            && partition.index < self.partition_count;
         if !is_valid {
             return Err(self.partitions.create_error(format_args!("partition {} has invalid rows", partition.index)));
         }
@@ -287,16 +261,9 @@ impl Segment {
 }
 
 impl Partition {
-    /// Returns the rows of this and all later partitions of the tenant.
     #[inline]
     pub fn get_tenant_rows(&self) -> Range<u32> {
-        self.first_row..self.first_row + self.remaining_row_count
-    }
-
-    /// Returns the indexes of this and all later partitions of the tenant.
-    #[inline]
-    pub fn get_tenant_partitions(&self) -> Range<u32> {
-        self.index..self.index.saturating_add(self.remaining_row_count.div_ceil(MAX_PARTITION_ROWS))
+        self.first_row..self.first_row + self.row_count
     }
 }
 

@@ -17,7 +17,7 @@ use super::state::{Layout, State};
 use crate::Result;
 use crate::files::{Directory, SegmentFile};
 use crate::memtable::Memtable;
-use crate::posting::MAX_PARTITION_ROWS;
+use crate::posting::CHUNK_ROWS;
 use crate::segment::Segment;
 use crate::source::{Counts, Snapshot, Source};
 
@@ -181,7 +181,7 @@ impl State {
                 self.builder.space,
             )?),
             SavedRows::Memtable { capacity, documents } => {
-                if !(documents.len().max(1)..=MAX_PARTITION_ROWS as usize).contains(&(capacity as usize)) {
+                if !(documents.len().max(1)..=CHUNK_ROWS as usize).contains(&(capacity as usize)) {
                     return Err(create_error(format_args!("a memtable has capacity {capacity}")).into());
                 }
                 let mut snapshot = Snapshot::from_memtable(Memtable::new(capacity, self.builder.space));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::BuildLimiter;
 use crate::memtable::Memtable;
-use crate::posting::MAX_PARTITION_ROWS;
+use crate::posting::CHUNK_ROWS;
 use crate::segment::format::MAX_SEGMENT_ROWS;
 
 /// The memtable rows of all shards together, outside of bulk writes and during them. One node may hold every shard.
@@ -145,7 +145,7 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(settings: &CollectionSettings, options: &IndexOptions) -> Self {
         let shard_count = settings.shards.max(1);
-        let max_memtable_rows = options.max_memtable_rows.clamp(1, MAX_PARTITION_ROWS);
+        let max_memtable_rows = options.max_memtable_rows.clamp(1, CHUNK_ROWS);
         Self {
             base_memtable_rows: (COLLECTION_MEMTABLE_ROWS / shard_count)
                 .clamp(MIN_MEMTABLE_ROWS, MAX_BASE_MEMTABLE_ROWS)

@@ -128,7 +128,7 @@ impl State {
 
     /// Adds `segment` as the newest, because a small one before larger ones would cause a merge of them all.
     pub fn add_segment(&mut self, segment: Segment) -> Result<(), Corruption> {
-        let lengths = (0..segment.get_partition_count()).map(|index| Ok(segment.read_partition(index)?.total_length));
+        let lengths = segment.iterate_tenants().map(|partition| Ok(partition?.total_length));
         let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
         let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;
         self.layout.segments.push(LogicalSegment { size, build: None });

@@ -22,7 +22,7 @@ const PROBE_COST: usize = 40;
 /// The distinct terms of one pattern in one source.
 pub(super) enum Expansion<'a> {
     /// The entries in the tenant's dictionaries, in ascending order of partition.
-    Segment(&'a Segment, Vec<(&'a Partition, TermEntry)>),
+    Segment(&'a Segment, &'a Partition, Vec<TermEntry>),
     /// The term hashes.
     Memtable(&'a Memtable, Vec<u64>),
 }
@@ -38,8 +38,8 @@ impl<'q> Expander<'q> {
     pub fn new(patterns: &'q [TermPattern], analyzer: Analyzer, scopes: &Scopes<'_>) -> Self {
         let patterns: Vec<_> = patterns.iter().map(PatternExpander::new).collect();
         for scope in &scopes.scopes {
-            if let TenantRows::Segment(segment, first) = scope.tenant_rows {
-                patterns.iter().for_each(|pattern| segment.get_dictionary(first).prefetch(pattern.exact_hash));
+            if let TenantRows::Segment(segment, partition) = scope.tenant_rows {
+                patterns.iter().for_each(|pattern| segment.get_dictionary(partition).prefetch(pattern.exact_hash));
             }
         }
         Self { analyzer, patterns }
@@ -48,8 +48,8 @@ impl<'q> Expander<'q> {
     /// Returns the expansion of each pattern.
     pub fn expand_patterns<'a>(&mut self, scope: &Scope<'a>) -> Result<Vec<Expansion<'a>>, Corruption> {
         let expand_pattern = |pattern: &mut PatternExpander<'_>| match scope.tenant_rows {
-            TenantRows::Segment(segment, first) => {
-                Ok(Expansion::Segment(segment, pattern.find_entries(segment, first)?))
+            TenantRows::Segment(segment, partition) => {
+                Ok(Expansion::Segment(segment, partition, pattern.find_entries(segment, partition)?))
             }
             TenantRows::Memtable(memtable, tenant) => {
                 Ok(Expansion::Memtable(memtable, pattern.list_hashes(memtable, tenant, scope.rows.end, self.analyzer)))
@@ -94,44 +94,30 @@ impl<'q> PatternExpander<'q> {
 
     /// The vocabulary has the terms of all tenants. A partition with a small dictionary is scanned, and a large one is
     /// probed for each matching term of the vocabulary.
-    fn find_entries<'a>(
-        &mut self,
-        segment: &'a Segment,
-        first: &'a Partition,
-    ) -> Result<Vec<(&'a Partition, TermEntry)>, Corruption> {
+    fn find_entries(&mut self, segment: &Segment, partition: &Partition) -> Result<Vec<TermEntry>, Corruption> {
         let vocabulary = &segment.vocabulary;
         let find_range = |prefix: Option<&str>| prefix.map_or(Ok(0..0), |prefix| vocabulary.find_prefix(prefix));
         let ranges = OrdinalRanges {
             prefix: find_range(self.pattern.prefix.as_deref())?,
             fuzzy: find_range(self.pattern.get_fuzzy_prefix())?,
         };
-        let (mut entries, mut terms) = (Vec::new(), None);
-        for partition in segment.iterate_partitions(first) {
-            let (partition, start) = (partition?, entries.len());
-            let dictionary = segment.get_dictionary(partition);
-            if partition.bucket_count as usize * BUCKET_SCAN_COST
-                < ranges.prefix.len() * PROBE_COST + ranges.fuzzy.len()
-            {
-                let scanned = self.scan_dictionary(segment, partition, &ranges)?;
-                entries.extend(scanned.into_iter().map(|entry| (partition, entry)));
-            } else if self.pattern.is_expanded() {
-                if terms.is_none() {
-                    terms = Some(self.list_terms(vocabulary, &ranges)?);
-                }
-                terms.iter().flatten().for_each(|&(_, hash)| dictionary.prefetch(hash));
-                for &(ordinal, hash) in terms.iter().flatten() {
-                    let entry = dictionary.find_entry(hash, |other| Ok(other == ordinal))?;
-                    entries.extend(entry.map(|entry| (partition, entry)));
-                }
-            }
-            // A stem need not start with the prefix that was typed.
-            if let Some(exact) = segment.find_term(partition, self.exact_hash)?
-                && entries[start..].iter().all(|(_, entry)| entry.ordinal != exact.ordinal)
-            {
-                entries.push((partition, exact));
+        let (mut entries, dictionary) = (Vec::new(), segment.get_dictionary(partition));
+        if partition.bucket_count as usize * BUCKET_SCAN_COST < ranges.prefix.len() * PROBE_COST + ranges.fuzzy.len() {
+            entries = self.scan_dictionary(segment, partition, &ranges)?;
+        } else if self.pattern.is_expanded() {
+            let terms = self.list_terms(vocabulary, &ranges)?;
+            terms.iter().for_each(|&(_, hash)| dictionary.prefetch(hash));
+            for (ordinal, hash) in terms {
+                entries.extend(dictionary.find_entry(hash, |other| Ok(other == ordinal))?);
             }
         }
-        entries.iter().for_each(|&(partition, entry)| segment.prefetch_entry(partition, entry));
+        // A stem need not start with the prefix that was typed.
+        if let Some(exact) = segment.find_term(partition, self.exact_hash)?
+            && entries.iter().all(|entry| entry.ordinal != exact.ordinal)
+        {
+            entries.push(exact);
+        }
+        entries.iter().for_each(|&entry| segment.prefetch_entry(partition, entry));
         Ok(entries)
     }
 

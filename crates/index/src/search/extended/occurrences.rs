@@ -45,14 +45,16 @@ impl<'a> Occurrences<'a> {
         let is_live = |row: u32| (row as usize) < row_count && live_mask.is_none_or(|mask| get_bit(mask, row));
         let mut frequencies = Frequencies::new();
         match &self.expansions[pattern] {
-            Expansion::Segment(segment, entries) => {
-                for &(partition, entry) in entries {
-                    let (list, first_row) =
-                        (segment.read_list(partition, entry)?, partition.first_row - self.scope.rows.start);
-                    frequencies.reserve(list.get_postings().len());
-                    for posting in list.get_postings().iter().filter(|posting| is_live(first_row + posting.get_row())) {
-                        frequencies.push((first_row + posting.get_row(), list.read_frequency(posting)?));
-                    }
+            Expansion::Segment(segment, partition, entries) => {
+                for &entry in entries {
+                    let list = segment.read_list(partition, entry)?;
+                    frequencies.reserve(list.count_postings());
+                    list.visit_postings(|row, posting| {
+                        if is_live(row) {
+                            frequencies.push((row, list.read_frequency(row, posting)?));
+                        }
+                        Ok(())
+                    })?;
                 }
             }
             Expansion::Memtable(memtable, hashes) => {
@@ -79,10 +81,9 @@ impl<'a> Occurrences<'a> {
         let mut memtable_hashes = Vec::new();
         for (pattern, expansion) in self.expansions.iter().enumerate().filter(|&(pattern, _)| is_needed[pattern]) {
             match expansion {
-                Expansion::Segment(segment, entries) => {
-                    for &(partition, entry) in entries {
-                        segment.read_list(partition, entry)?.visit_positions(|posting, _, encoded| {
-                            let row = partition.first_row - self.scope.rows.start + posting.get_row();
+                Expansion::Segment(segment, partition, entries) => {
+                    for &entry in entries {
+                        segment.read_list(partition, entry)?.visit_positions(|row, _, encoded| {
                             if get_bit(mask, row) {
                                 positions[pattern]
                                     .extend(encoded.decode().map(|position| pack_position(row, position)));

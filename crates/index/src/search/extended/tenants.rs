@@ -23,12 +23,12 @@ pub(super) fn list_tenants(views: &[&View], query: &TenantQuery) -> Result<BTree
         let live_flags = snapshot.list_live_flags();
         match &snapshot.source {
             Source::Segment(segment) => {
-                for first in segment.rows.iterate_tenants() {
-                    let first = first?;
-                    let rows = first.get_tenant_rows();
+                for partition in segment.rows.iterate_tenants() {
+                    let partition = partition?;
+                    let rows = partition.get_tenant_rows();
                     let live_count =
                         live_flags[rows.start as usize..rows.end as usize].iter().filter(|&&is_live| is_live).count();
-                    add_documents(segment.rows.read_tenant_name(first)?, live_count);
+                    add_documents(segment.rows.read_tenant_name(partition)?, live_count);
                 }
             }
             Source::Memtable(_) => {
