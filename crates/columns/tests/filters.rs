@@ -244,6 +244,18 @@ fn sparse_keys_take_space_in_proportion_to_their_values() {
 }
 
 #[test]
+fn long_columns_of_few_values_agree_with_json() {
+    for row_count in [1023, 1024, 1536, 2001] {
+        let create_row = |number: u64| match number * number % 11 {
+            0 => json!({}),
+            remainder => json!({"a": remainder}),
+        };
+        let rows: Vec<_> = (0..row_count).map(create_row).collect();
+        check_filters(&rows, &list_comparisons("a", &[json!(1), json!(2), json!(4), json!(9)]));
+    }
+}
+
+#[test]
 fn no_damaged_byte_causes_a_panic() {
     let rows: Vec<_> = (0..20).map(|number| json!({"a": number % 3, "b": [number, "x"]})).collect();
     let filter = Filter::Or(["a", "b"].iter().flat_map(|key| list_comparisons(key, &[json!(1)])).collect());

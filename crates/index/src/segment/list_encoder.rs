@@ -169,3 +169,40 @@ fn compute_bound(postings: &[Posting]) -> ImpactBound {
     }
     ImpactBound { max_frequency: (max_code / LENGTH_CLASS_MINIMA.len()) as u8, min_length_per_occurrence: min_ratio }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use raftsearch_blockfile::{SECTION_ALIGNMENT, Section};
+
+    use super::*;
+    use crate::segment::format::{MAX_SEGMENT_ROWS, Partition};
+
+    proptest! {
+        #[test]
+        fn list_returns_the_encoded_rows_and_positions(
+            row_count in prop_oneof![1..300, CHUNK_ROWS..CHUNK_ROWS + 2, 1..=MAX_SEGMENT_ROWS, Just(MAX_SEGMENT_ROWS)],
+            // The distance from the last row, the first position and the frequency.
+            postings in prop_oneof![Just(1..2), Just(1..1500)].prop_flat_map(|length| prop::collection::vec(
+                (prop_oneof![0..3000u32, any::<u32>()], prop_oneof![0..80u32, 0..5000u32], prop_oneof![Just(1), 1..40u32]),
+                length,
+            )),
+        ) {
+            let expected: BTreeMap<u32, Vec<u32>> = (postings.into_iter())
+                .map(|(distance, first, frequency)| (row_count - 1 - distance % row_count, (first..first + frequency).collect()))
+                .collect();
+            let (mut encoder, mut bytes) = (ListEncoder::default(), Vec::new());
+            expected.iter().for_each(|(&row, positions)| encoder.push_posting(row, 7, positions.iter().copied()));
+            let reference = encoder.finish_list(row_count, &mut bytes, 0).unwrap();
+            bytes.extend([0; SECTION_ALIGNMENT]);
+            let section = Section::from_bytes(bytes);
+            let list = PostingList::read(&section, &Partition { row_count, ..Partition::zeroed() }, reference)?;
+
+            let mut actual = Vec::new();
+            list.visit_positions(|row, _, positions| actual.push((row, positions.decode().collect::<Vec<_>>())))?;
+            prop_assert_eq!(actual, Vec::from_iter(expected));
+        }
+    }
+}

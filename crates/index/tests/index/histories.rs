@@ -72,7 +72,7 @@ proptest! {
 }
 
 #[test]
-fn tenant_of_several_partitions_matches_the_model() {
+fn tenant_of_several_chunks_matches_the_model() {
     const DOCUMENT_COUNT: u32 = 40_000;
     let mut generator = Generator::new(1, DOCUMENT_COUNT);
     let mut model = Model::default();
