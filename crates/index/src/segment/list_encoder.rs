@@ -183,7 +183,7 @@ mod tests {
     proptest! {
         #[test]
         fn list_returns_the_encoded_rows_and_positions(
-            row_count in prop_oneof![1..300, CHUNK_ROWS..CHUNK_ROWS + 2, 1..=MAX_SEGMENT_ROWS, Just(MAX_SEGMENT_ROWS)],
+            row_count in prop_oneof![1..300u32, CHUNK_ROWS..CHUNK_ROWS + 2, 1..=MAX_SEGMENT_ROWS, Just(MAX_SEGMENT_ROWS)],
             // The distance from the last row, the first position and the frequency.
             postings in prop_oneof![Just(1..2), Just(1..1500)].prop_flat_map(|length| prop::collection::vec(
                 (prop_oneof![0..3000u32, any::<u32>()], prop_oneof![0..80u32, 0..5000u32], prop_oneof![Just(1), 1..40u32]),
