@@ -46,6 +46,9 @@ struct Arguments {
     memtable_share: f64,
     #[arg(long, default_value_t = 50)]
     limit: usize,
+    /// The length of the ranking of which the hits are this node's share; by default --limit.
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    window: usize,
     /// The share of the searches that have a filter.
     #[arg(long, default_value_t = 0.3)]
     filtered_share: f64,
@@ -81,6 +84,8 @@ struct Node {
     memtable_masks: Vec<Vec<(u32, Vec<u64>)>>,
     /// The filter's result for the first rows of every range.
     mask: Vec<u64>,
+    limit: usize,
+    window: usize,
 }
 
 impl Node {
@@ -104,6 +109,8 @@ impl Node {
             memtables: Vec::new(),
             segment_rows: vec![Vec::new(); tenants.len()],
             memtable_masks: vec![Vec::new(); tenants.len()],
+            limit: arguments.limit,
+            window: arguments.window.max(arguments.limit),
             mask: (0..word_count).map(generate_word).collect(),
         };
         let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -171,6 +178,7 @@ impl Node {
 
     fn run_search(&self, query: &Query, limit: usize, exact: bool) -> (Vec<VectorHit>, SearchCounters) {
         let mut search = VectorSearch::new(self.space, &query.vector, limit, exact);
+        search.set_window(if limit == self.limit { self.window } else { limit });
         for (index, rows) in &self.segment_rows[query.tenant] {
             let mask = query.is_filtered.then(|| &self.mask[rows.start as usize % 8 % self.mask.len()..]);
             let mask = mask.map(|words| if words.len() * 64 >= rows.len() { words } else { &self.mask });
@@ -228,9 +236,9 @@ fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<d
     ))
 }
 
-/// Prints the recall of a search for `limit` hits and of its best 10, and that of a search for 10 hits.
+/// Prints the recall of a search for `limit` hits and of its share of the best 10, and that of a search for 10 hits.
 fn print_recall(node: &Node, queries: &[Query], limit: usize) {
-    let cases = [(limit, limit), (limit, limit.min(10)), (10, 10)];
+    let cases = [(limit, limit), (limit, (10 * limit).div_ceil(node.window).min(limit)), (10, 10)];
     let mut counts = [(0, 0); 3];
     for query in queries {
         let exact_hits = node.run_search(query, limit.max(10), true).0;

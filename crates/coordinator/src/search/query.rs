@@ -66,7 +66,7 @@ impl QueryBuilder {
         let query = Query {
             tenant: request.tenant.clone(),
             keyword: terms.filter(|_| !is_sorted).map(|terms| KeywordQuery { terms, limit: window, statistics: None }),
-            vector: vector.map(|vector| VectorQuery { vector, limit: window, exact: request.exact }),
+            vector: vector.map(|vector| VectorQuery { vector, limit: window, window, exact: request.exact }),
             filter: request.filter.clone(),
             extension: extension.map(Box::new),
         };

@@ -59,7 +59,12 @@ impl Workload {
                 limit,
                 statistics: None,
             }),
-            vector: request.vector.map(|vector| VectorQuery { vector, limit, exact: false }),
+            vector: request.vector.map(|vector| VectorQuery {
+                vector,
+                limit,
+                window: request.rank_window,
+                exact: false,
+            }),
             filter: request.filter,
         }
     }

@@ -18,6 +18,7 @@ pub(super) fn rank_documents(
     let remove_tag = |error: SourceCorruption| error.corruption;
     let matches_filter = |index: u32, row: u32| scopes.matches_filter(&scopes.scopes[index as usize], row);
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
+    search.set_window(query.window);
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
     }

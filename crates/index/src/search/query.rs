@@ -50,6 +50,8 @@ pub struct VectorQuery {
     pub vector: Vec<f32>,
     /// The most candidates to return.
     pub limit: usize,
+    /// The length of the cluster-wide ranking, of which `limit` may be one node's share.
+    pub window: usize,
     /// Whether no neighbor may be missed.
     pub exact: bool,
 }

@@ -82,7 +82,7 @@ impl Generator {
             extension: None,
             tenant: self.draw_tenant().into(),
             keyword: Some(KeywordQuery { terms, limit, statistics }),
-            vector: Some(VectorQuery { vector: self.draw_vector(), limit, exact: true }),
+            vector: Some(VectorQuery { vector: self.draw_vector(), limit, window: limit, exact: true }),
             filter,
         }
     }

@@ -11,10 +11,12 @@
 //! An offset is a row's rotated residual minus the centroid of its list. A list has whole blocks, and a lane without a
 //! row has the scale NaN. Rows without a vector are in no list.
 
+mod audit;
 mod builder;
 mod centroids;
 mod clustering;
 
+pub(crate) use audit::AuditState;
 pub(crate) use builder::build_lists;
 use bytemuck::{Pod, Zeroable};
 pub(crate) use centroids::{CENTROID_ERROR, CENTROID_MEAN};
@@ -67,6 +69,7 @@ impl ListCounts {
 #[derive(Clone, Copy)]
 pub(crate) struct Lists<'a> {
     pub list_count: usize,
+    pub audit: &'a AuditState,
     pub has_biases: bool,
     pub centroids: &'a [Line],
     pub headers: &'a [ListHeaders],
@@ -82,12 +85,14 @@ impl<'a> Lists<'a> {
         counts: ListCounts,
         padded_dimensions: usize,
         has_biases: bool,
+        audit: &'a AuditState,
     ) -> Result<Self, Corruption> {
         let [headers, rows, blocks, end] = counts.compute_offsets(padded_dimensions, has_biases);
         let words: &[u32] = section.read_slice(offset, end / size_of::<u32>())?;
         let get_words = |start: usize, end: usize| &words[start / size_of::<u32>()..end / size_of::<u32>()];
         Ok(Self {
             list_count: counts.list_count as usize,
+            audit,
             has_biases,
             centroids: bytemuck::cast_slice(get_words(0, headers)),
             headers: bytemuck::cast_slice(get_words(headers, rows)),

@@ -28,6 +28,7 @@ pub(super) struct RowReference {
 }
 
 /// A row that awaits its bounds.
+#[derive(Clone)]
 struct PendingRow<'a> {
     reference: RowReference,
     byte_row: &'a [u8],
@@ -36,6 +37,7 @@ struct PendingRow<'a> {
 }
 
 /// Bounds the scores of rows in prefetched batches, and keeps those that may be among the best.
+#[derive(Clone)]
 pub(super) struct ByteStage<'a> {
     pub forms: QueryForms,
     instruction_set: InstructionSet,
@@ -84,16 +86,16 @@ impl<'a> ByteStage<'a> {
         self.find_lower_bound(self.limit.div_ceil(2))
     }
 
-    /// Replaces `depths` with those of the best `limit` rows that came from lists. Returns false instead if there are
-    /// fewer rows. Call it directly after [`Self::raise_threshold`].
-    pub fn list_best_depths(&self, depths: &mut Vec<f32>) -> bool {
+    /// Replaces `depths` with those of the rows from lists whose lower bound reaches `minimum`. Call it directly after
+    /// [`Self::raise_threshold`].
+    pub fn list_depths(&self, minimum: f32, depths: &mut Vec<f32>) {
         depths.clear();
-        let best = self.survivors.iter().zip(&self.lower_bounds).filter(|&(_, &bound)| bound >= self.threshold);
+        let best = self.survivors.iter().zip(&self.lower_bounds).filter(|&(_, &bound)| bound >= minimum);
         depths.extend(best.map(|((_, reference), _)| reference.depth).filter(|depth| !depth.is_nan()));
-        self.threshold > f32::NEG_INFINITY
     }
 
-    fn find_lower_bound(&self, count: usize) -> f32 {
+    /// Returns a lower bound of the best `count` rows. Call it directly after [`Self::raise_threshold`].
+    pub fn find_lower_bound(&self, count: usize) -> f32 {
         self.instruction_set.vectorize(
             #[inline(always)]
             || find_cutoff(&self.lower_bounds, count, count / 16),

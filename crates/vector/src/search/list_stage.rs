@@ -9,6 +9,7 @@ use raftsearch_blockfile::prefetch;
 
 use super::byte_stage::ByteStage;
 use super::list_query::{ListQuery, SIGN_MARGINS};
+use super::margins::PROMISED_RANKS;
 use super::prefetch_slice;
 use super::probe_depth::{compute_required_depth, compute_share};
 use super::row_mask::RowMask;
@@ -29,6 +30,9 @@ const MAX_DEPTH_STEP: f32 = 0.5;
 
 /// The number of candidates between the prefetch of a candidate's row number and its use.
 const ROW_PREFETCH_DISTANCE: usize = 24;
+
+/// An audit's hits replace those of its search if that has missed this many of the best rows.
+const MIN_CORRECTED_MISSES: usize = 2;
 
 /// The searched rows of one tenant in one segment.
 pub(super) struct ListedRange<'a> {
@@ -56,11 +60,22 @@ struct Probe<'a> {
     depth: f32,
 }
 
+/// The lists of all ranges, in their order.
+struct ScoredLists {
+    /// The position of each is its index.
+    priorities: Candidates,
+    centroid_scores: Vec<f32>,
+    /// The lists with at least this priority have been scanned.
+    cutoff: f32,
+}
+
 /// Collects lists from all sources, so that they compete by priority.
 pub(super) struct ListStage<'a> {
     instruction_set: InstructionSet,
     padded_dimensions: usize,
     limit: usize,
+    /// The length of the ranking that the hits become part of.
+    pub window: usize,
     /// The least number of candidates with which the threshold is raised.
     promising_count: usize,
     /// Each range, with the index of its query.
@@ -83,6 +98,7 @@ impl<'a> ListStage<'a> {
             instruction_set,
             padded_dimensions,
             limit,
+            window: limit,
             promising_count,
             ranges,
             queries,
@@ -105,48 +121,66 @@ impl<'a> ListStage<'a> {
     /// Scans lists until few of the best rows remain in others, and passes each row that may be among the best to
     /// `byte_stage`.
     pub fn scan_lists(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        if self.ranges.is_empty() {
+        // The largest segment is the last to be merged away.
+        let all_lists = self.ranges.iter().map(|(range, _)| &range.lists);
+        let Some(audit) = all_lists.max_by_key(|lists| lists.rows.len()).map(|lists| lists.audit) else {
             return Ok(());
+        };
+        let (extra_depth, is_audit) = audit.begin_search();
+        let mut lists = self.score_lists();
+        self.run_rounds(&mut lists, extra_depth, byte_stage)?;
+        if is_audit {
+            let (mut audit_stage, mut depths, row_count) = (byte_stage.clone(), Vec::new(), self.row_count);
+            self.run_round(&mut lists, usize::MAX, f32::INFINITY, &mut audit_stage)?;
+            self.refine_candidates(&mut audit_stage)?;
+            let promised_count = (PROMISED_RANKS * self.limit).div_ceil(self.window).min(self.limit);
+            audit_stage.list_depths(audit_stage.find_lower_bound(promised_count), &mut depths);
+            let missed_count = depths.iter().filter(|depth| depth.is_infinite()).count().min(promised_count);
+            audit.record_audit(missed_count, promised_count);
+            match missed_count >= MIN_CORRECTED_MISSES.min(promised_count) {
+                true => *byte_stage = audit_stage,
+                false => self.row_count = row_count,
+            }
         }
-        self.instruction_set.vectorize(
-            #[inline(always)]
-            || self.run_rounds(byte_stage),
-        )
+        Ok(())
     }
 
-    #[inline(always)]
-    fn run_rounds(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
+    fn score_lists(&mut self) -> ScoredLists {
         let list_count: usize = self.ranges.iter().map(|(range, _)| range.lists.list_count).sum();
         assert!(list_count * MAX_LIST_ROWS <= u32::MAX as usize, "{list_count} lists exceed the limit of a search");
         let (mut priorities, mut centroid_scores) =
             (Candidates::default(), Vec::with_capacity(list_count + BLOCK_ROWS));
         priorities.reserve(list_count + BLOCK_ROWS);
-        for (range, query_index) in &self.ranges {
-            let query = &self.queries[*query_index];
-            query.score_centroids(self.instruction_set, &range.lists, &mut priorities, &mut centroid_scores);
-        }
         self.probes.reserve(list_count / 2);
+        self.instruction_set.vectorize(
+            #[inline(always)]
+            || {
+                for (range, query_index) in &self.ranges {
+                    let query = &self.queries[*query_index];
+                    query.score_centroids(self.instruction_set, &range.lists, &mut priorities, &mut centroid_scores);
+                }
+            },
+        );
+        ScoredLists { priorities, centroid_scores, cutoff: f32::INFINITY }
+    }
 
-        let (mut depth, mut required_depth, mut cutoff) = (START_DEPTH, f32::INFINITY, f32::INFINITY);
-        let mut depths = Vec::new();
-        while cutoff > f32::NEG_INFINITY {
+    /// Scans `lists` up to `extra_depth` beyond the required depth, and refines all candidates.
+    fn run_rounds(
+        &mut self,
+        lists: &mut ScoredLists,
+        extra_depth: f32,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<(), SourceCorruption> {
+        let (mut depth, mut required_depth, mut depths) = (START_DEPTH, f32::INFINITY, Vec::new());
+        while lists.cutoff > f32::NEG_INFINITY {
             let next_depth = required_depth.clamp(depth + MIN_DEPTH_STEP, depth + MAX_DEPTH_STEP);
-            let count = (compute_share(next_depth) * (list_count + 1) as f32) as usize;
-            if count > self.probes.len() {
-                let next_cutoff = match count < list_count {
-                    true => find_cutoff(priorities.get_scores(), count, count / 16),
-                    false => f32::NEG_INFINITY,
-                };
-                let first_probe = self.probes.len();
-                self.push_probes(&priorities, next_cutoff..cutoff, &centroid_scores, (depth + next_depth) / 2.0);
-                self.scan_probes(first_probe, byte_stage.get_threshold());
-                self.prune_candidates(self.promising_count, byte_stage)?;
-                cutoff = next_cutoff;
-            }
+            let count = (compute_share(next_depth) * (lists.priorities.len() + 1) as f32) as usize;
+            self.run_round(lists, count, (depth + next_depth) / 2.0, byte_stage)?;
             depth = next_depth;
             for is_final in [false, true] {
-                if byte_stage.list_best_depths(&mut depths) {
-                    required_depth = compute_required_depth(&depths, self.limit);
+                if byte_stage.get_threshold() > f32::NEG_INFINITY {
+                    byte_stage.list_depths(byte_stage.get_threshold(), &mut depths);
+                    required_depth = compute_required_depth(&depths, self.window) + extra_depth;
                 }
                 if required_depth > depth + MIN_DEPTH_STEP / 2.0 {
                     break;
@@ -159,12 +193,39 @@ impl<'a> ListStage<'a> {
         self.refine_candidates(byte_stage)
     }
 
+    /// Scans those of the best `count` of `lists` that have not been scanned. Their rows get `depth`.
+    fn run_round(
+        &mut self,
+        lists: &mut ScoredLists,
+        count: usize,
+        depth: f32,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<(), SourceCorruption> {
+        let first_probe = self.probes.len();
+        if count <= first_probe && count < lists.priorities.len() {
+            return Ok(());
+        }
+        self.instruction_set.vectorize(
+            #[inline(always)]
+            || {
+                let cutoff = match count < lists.priorities.len() {
+                    true => find_cutoff(lists.priorities.get_scores(), count, count / 16),
+                    false => f32::NEG_INFINITY,
+                };
+                self.push_probes(&lists.priorities, cutoff..lists.cutoff, &lists.centroid_scores, depth);
+                lists.cutoff = cutoff;
+                self.scan_probes(first_probe, byte_stage.get_threshold());
+                self.prune_candidates(self.promising_count, byte_stage)
+            },
+        )
+    }
+
     /// Appends a probe for each list whose priority is in `selection`.
     #[inline(always)]
     fn push_probes(&mut self, priorities: &Candidates, selection: Range<f32>, centroid_scores: &[f32], depth: f32) {
         self.selected.clear();
         self.instruction_set.select_candidates(priorities, selection.start, selection.end, &mut self.selected);
-        let margin = SIGN_MARGINS.interpolate(self.limit);
+        let margin = SIGN_MARGINS.interpolate(self.window);
         let (mut positions, mut first_list) = (self.selected.get_positions(), 0);
         for ((ListedRange { lists, .. }, query_index), range_index) in self.ranges.iter().zip(0..) {
             let query = &self.queries[*query_index];

@@ -1,7 +1,7 @@
 //! Error margins that depend on the length of the ranking.
 
 /// Recall is promised for this many best rows.
-const PROMISED_RANKS: usize = 10;
+pub(super) const PROMISED_RANKS: usize = 10;
 
 /// The ends of the range of a margin. The best rows of a long ranking are far from its threshold, and lie in the first
 /// lists, so they are found with a smaller margin.

@@ -121,6 +121,12 @@ impl<'a> VectorSearch<'a> {
         )
     }
 
+    /// Declares that the hits are merged with those of other searches into a ranking of `window` rows, which is at
+    /// least `limit`. The worse hits then matter less, and the search takes less time to be sure of them.
+    pub fn set_window(&mut self, window: usize) {
+        self.list_stage.window = window.max(self.limit);
+    }
+
     /// Restricts the search to the rows that `filter` accepts, in addition to the masks. Set it before adding a source.
     ///
     /// `filter` is called only for rows that are about to enter the best `limit`, possibly twice. It suits a costly

@@ -18,10 +18,10 @@ const CHEAP_DEPTH: f32 = -0.43;
 const PRIOR_WEIGHT: f32 = 0.25;
 const PRIOR_DEPTH: f32 = -1.5;
 
-/// Returns the depth that a search for `limit` rows must reach, given the `depths` of those that it has found in lists.
-pub(super) fn compute_required_depth(depths: &[f32], limit: usize) -> f32 {
+/// Returns the depth that a search for a ranking of `window` rows must reach, given the `depths` of those that it has found in lists.
+pub(super) fn compute_required_depth(depths: &[f32], window: usize) -> f32 {
     let mean = (depths.iter().sum::<f32>() + PRIOR_WEIGHT * PRIOR_DEPTH) / (depths.len() as f32 + PRIOR_WEIGHT);
-    let depth = mean + DEPTH_MARGINS.interpolate(limit);
+    let depth = mean + DEPTH_MARGINS.interpolate(window);
     depth + 0.5 * (depth - CHEAP_DEPTH).max(0.0)
 }
 

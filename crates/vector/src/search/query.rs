@@ -31,6 +31,7 @@ const ROUNDING_ERROR: f32 = 2e-6;
 pub(super) const UNDERFLOW_ERROR: f32 = 1e-30;
 
 /// The formulas for the rows of one center.
+#[derive(Clone)]
 pub(super) struct Bounds {
     /// The upper bounds from a 1-bit and a 2-bit code.
     code_uppers: [ScoreFormula; 2],
@@ -66,6 +67,7 @@ pub(super) fn tighten_unit_threshold(
 }
 
 /// A query, quantized relative to each center that the search has met. Form 0 is relative to the origin.
+#[derive(Clone)]
 pub(super) struct QueryForms {
     metric: Metric,
     rotated: Vec<f32>,

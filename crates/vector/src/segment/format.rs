@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use raftsearch_model::Metric;
 
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::lists::ListCounts;
+use crate::lists::{AuditState, ListCounts};
 use crate::space::VectorSpace;
 
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -125,6 +125,7 @@ pub(super) struct ListLocation {
     pub rows: Range<u32>,
     pub offset: usize,
     pub record: ListRecord,
+    pub audit: AuditState,
     /// The number of blocks without codes in this and all earlier partitions.
     pub omitted_block_count: usize,
 }
@@ -152,7 +153,8 @@ impl Layout {
             if PartitionKind::decode(kind_tag) == PartitionKind::Lists {
                 let record = records[list_locations.len()];
                 omitted_block_count += get_inner_blocks(&(start_row as usize..end_row as usize)).len();
-                list_locations.push(ListLocation { rows: start_row..end_row, offset, record, omitted_block_count });
+                let (rows, audit) = (start_row..end_row, AuditState::default());
+                list_locations.push(ListLocation { rows, offset, record, audit, omitted_block_count });
                 let has_biases = PartitionKind::decode(record.kind_tag).has_biases(space.metric);
                 let [.., length] = record.counts.compute_offsets(space.padded_dimensions, has_biases);
                 offset = (offset + length).min(usize::MAX / 2);

@@ -170,7 +170,8 @@ impl SegmentVectors {
         let location = &locations[locations.partition_point(|location| location.rows.end <= row)];
         let kind = PartitionKind::decode(location.record.kind_tag);
         let (length, has_biases) = (self.space.padded_dimensions, kind.has_biases(self.space.metric));
-        let lists = Lists::read(&self.section, location.offset, location.record.counts, length, has_biases)?;
+        let lists =
+            Lists::read(&self.section, location.offset, location.record.counts, length, has_biases, &location.audit)?;
         Ok((location.rows.start, kind, lists))
     }
 

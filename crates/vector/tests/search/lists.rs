@@ -96,6 +96,27 @@ fn recall_holds_if_the_filter_excludes_the_nearest_lists() {
     }
 }
 
+/// Hashed words with TF-IDF weights: rows are clustered by their topic, but a rare word outweighs it.
+#[test]
+fn audits_restore_recall_where_the_best_rows_are_scattered() {
+    let mut generator = Generator::new(Distribution::Uniform, 256, 8);
+    let words: Vec<_> = (0..4100).map(|_| generator.generate_vector()).collect();
+    let mut generate_text = || {
+        let (topic, rare_word) = (generator.random.random_range(0..100), generator.random.random_range(100..4100));
+        let add_words = |(topic, rare_word): (&f32, &f32)| topic + 1.1 * rare_word;
+        words[topic].iter().zip(&words[rare_word]).map(add_words).collect::<Vec<f32>>()
+    };
+    let rows = (0..16_000).map(|_| Some(generate_text())).collect();
+    let fixture = Fixture::new(VectorSpace::new(256, Metric::Cosine), rows, 16_000);
+    let recalls = (0..400).map(|_| {
+        let request = Request { query: &generate_text(), limit: 10, rows: 0..12_000, is_matching: &[true; 16_000] };
+        fixture.check_hits(&request, &fixture.run_search(&request, false).0)
+    });
+    let recall = recalls.sum::<f64>() / 400.0;
+    println!("recall {recall:.3}");
+    assert!(recall >= 0.95, "recall {recall}");
+}
+
 #[test]
 fn no_tight_cluster_is_systematically_missed() {
     for seed in 0..20 {
