@@ -119,6 +119,12 @@ pub(super) fn disable_thread_cache() {
     reset_stacks(|_| 0);
 }
 
+/// Returns the calling thread's empty pages, and all memory that no thread uses, to the operating system.
+pub(super) fn release_free_memory() {
+    // SAFETY: the function has no precondition.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
 /// The global allocator of a process that serves requests. Only the threads of executors keep freed blocks.
 pub struct Allocator;
 

@@ -2,11 +2,12 @@
 
 use std::num::NonZero;
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{io, thread};
 
 use tokio::runtime::Builder;
 
-use super::allocator::{disable_thread_cache, enable_thread_cache};
+use super::allocator::{disable_thread_cache, enable_thread_cache, release_free_memory};
 use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
 
@@ -15,6 +16,9 @@ const DISK_THREAD_COUNT: usize = 8;
 
 /// The shared worker threads of the process, which start with its first task.
 static WORKERS: LazyLock<&Executor> = LazyLock::new(|| Executor::start(count_cores()));
+
+/// A thread of a pool that is idle for this long releases its memory, which mimalloc otherwise does only while allocating.
+const RELEASE_DELAY: Duration = Duration::from_secs(2);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -60,7 +64,13 @@ fn start_pool(name: &str, thread_count: usize, initialize_thread: fn()) -> flume
         let receiver = receiver.clone();
         start_thread(name, move || {
             initialize_thread();
-            receiver.into_iter().for_each(|job| job());
+            while let Ok(job) = receiver.recv() {
+                job();
+                while let Ok(job) = receiver.recv_timeout(RELEASE_DELAY) {
+                    job();
+                }
+                release_free_memory();
+            }
         });
     }
     sender
