@@ -43,8 +43,8 @@ const METADATA_BYTES_PER_WEIGHT: usize = 256;
 pub struct IndexOptions {
     /// A memtable is sealed at this many rows at the latest. It must be equal on all replicas.
     pub max_memtable_rows: u32,
-    /// A shard with at least this many tokens compresses its segments, except those below a sixteenth of it. A smaller
-    /// shard rather saves the time. It must be equal on all replicas.
+    /// A segment with at least this many tokens is compressed. A smaller one is soon merged, and rather saves the time.
+    /// It must be equal on all replicas.
     pub min_compressed_tokens: u64,
     /// A build that writes this many bytes waits for `build_limiter`. Replacing as many bytes of the last checkpoint
     /// calls for a new one.
@@ -59,7 +59,7 @@ impl Default for IndexOptions {
     fn default() -> Self {
         Self {
             max_memtable_rows: 8192,
-            min_compressed_tokens: 8 << 20,
+            min_compressed_tokens: 1 << 20,
             large_build_bytes: 64 << 20,
             min_combined_shards: 48,
             build_limiter: BuildLimiter::default(),
@@ -209,10 +209,9 @@ impl Policy {
             || size.garbage > size.get_weight() / GARBAGE_DIVISOR + u64::from(self.base_memtable_rows / 2)
     }
 
-    /// Returns whether a segment of `size` is compressed in a shard whose other segments have `other_tokens`.
-    pub fn compresses_text(&self, size: &Size, other_tokens: u64) -> bool {
-        size.live_tokens >= self.min_compressed_tokens / 16
-            && size.live_tokens.saturating_add(other_tokens) >= self.min_compressed_tokens
+    /// Returns whether a segment of `size` is compressed.
+    pub fn compresses_text(&self, size: &Size) -> bool {
+        size.live_tokens >= self.min_compressed_tokens
     }
 
     /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.

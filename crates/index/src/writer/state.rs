@@ -279,9 +279,7 @@ impl State {
         }
         let build = PendingBuild {
             input_counts: self.snapshots[snapshots].iter().map(|snapshot| snapshot.counts).collect(),
-            compresses_text: self
-                .policy
-                .compresses_text(&size, self.layout.segments.iter().map(|segment| segment.size.live_tokens).sum()),
+            compresses_text: self.policy.compresses_text(&size),
             is_cancelled: Arc::default(),
         };
         self.start_build(&build);
