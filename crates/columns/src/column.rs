@@ -7,7 +7,12 @@ use smallvec::SmallVec;
 
 use crate::filter::ValueSet;
 use crate::format::{ColumnDescriptor, ColumnLayout};
-use crate::scan::{mark_bitmap, mark_rows};
+use crate::scan::{mark_bitmap, mark_buckets, mark_rows};
+
+/// The ordinals of fewer rows lie in about as few cache lines as their bits or buckets.
+const MIN_SUMMARIZED_ROWS: usize = 256;
+/// Each range takes one pass over the buckets.
+const MAX_BUCKET_RANGES: usize = 8;
 
 /// Ascending, disjoint, non-empty ranges of ordinals.
 pub(crate) type OrdinalRanges = SmallVec<[Range<u32>; 4]>;
@@ -17,6 +22,25 @@ pub(crate) enum Ordinals<'a> {
     U8(&'a [u8]),
     U16(&'a [u16]),
     U32(&'a [u32]),
+}
+
+impl Ordinals<'_> {
+    fn len(&self) -> usize {
+        match self {
+            Self::U8(ordinals) => ordinals.len(),
+            Self::U16(ordinals) => ordinals.len(),
+            Self::U32(ordinals) => ordinals.len(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, index: usize) -> u32 {
+        match self {
+            Self::U8(ordinals) => ordinals[index].into(),
+            Self::U16(ordinals) => ordinals[index].into(),
+            Self::U32(ordinals) => ordinals[index],
+        }
+    }
 }
 
 /// The values of a range of rows.
@@ -30,11 +54,7 @@ impl Entries<'_> {
     /// Calls `visit` with each ordinal of each row `first_row + i` for which bit `i` of `mask` is set.
     pub(crate) fn visit_selected(&self, first_row: u32, mask: &[u64], mut visit: impl FnMut(u32)) {
         let visit_entry = |index: usize| {
-            let ordinal = match self.ordinals {
-                Ordinals::U8(ordinals) => ordinals[index].into(),
-                Ordinals::U16(ordinals) => ordinals[index].into(),
-                Ordinals::U32(ordinals) => ordinals[index],
-            };
+            let ordinal = self.ordinals.get(index);
             if ordinal != 0 {
                 visit(ordinal);
             }
@@ -50,7 +70,7 @@ impl Entries<'_> {
 }
 
 /// Returns the indexes of the set bits of `mask`, in ascending order.
-fn iterate_set_bits(mask: &[u64]) -> impl Iterator<Item = usize> {
+pub(crate) fn iterate_set_bits(mask: &[u64]) -> impl Iterator<Item = usize> {
     mask.iter().enumerate().flat_map(|(word_index, &word)| {
         let remainders = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
         remainders.take_while(|&word| word != 0).map(move |word| word_index * 64 + word.trailing_zeros() as usize)
@@ -87,8 +107,13 @@ impl<'a> Column<'a> {
         }
         self.section.prefetch(self.layout.offsets_start);
         self.section.prefetch(self.layout.rows_start.wrapping_sub(1));
-        let start = self.layout.ordinals_start.wrapping_add(rows.start as usize * self.layout.ordinal_width);
-        for offset in (0..rows.len() * self.layout.ordinal_width + 63).step_by(64).take(4) {
+        let (start, width) = if self.uses_buckets(rows) {
+            (self.layout.bitmaps_start, 1)
+        } else {
+            (self.layout.ordinals_start, self.layout.ordinal_width)
+        };
+        let start = start.wrapping_add(rows.start as usize * width);
+        for offset in (0..rows.len() * width + 63).step_by(64).take(4) {
             self.section.prefetch(start.wrapping_add(offset));
         }
     }
@@ -137,27 +162,42 @@ impl<'a> Column<'a> {
         find_partition_point(1..self.descriptor.value_count + 1, |ordinal| Ok(self.read_value(ordinal)? < value))
     }
 
-    /// Sets bit `i` of `mask` if row `rows.start + i` has an ordinal in `ranges`. `mask` has just enough words.
-    pub(crate) fn mark_rows(
-        &self,
-        ranges: &[Range<u32>],
-        rows: &Range<u32>,
-        mask: &mut [u64],
-    ) -> Result<(), Corruption> {
+    /// Sets bit `i` of the zeroed `mask` if row `rows.start + i` has one of `values`. `mask` has just enough words.
+    pub(crate) fn mark_rows(&self, values: &ValueSet, rows: &Range<u32>, mask: &mut [u64]) -> Result<(), Corruption> {
+        let search_count = if let ValueSet::Points(points) = values { points.len() } else { 1 };
+        let value_count = self.descriptor.value_count as usize;
+        // Reading the values of a few rows is cheaper than searching a large dictionary.
+        if rows.len() * 2 < value_count.min(search_count * value_count.max(1).ilog2() as usize) {
+            let entries = self.read_entries(rows)?;
+            for index in 0..entries.ordinals.len() {
+                let ordinal = entries.ordinals.get(index);
+                let bit = entries.rows.map_or(index, |entry_rows| (entry_rows[index] - rows.start) as usize);
+                mask[bit / 64] |= u64::from(ordinal != 0 && values.contains(self.read_value(ordinal)?)) << (bit % 64);
+            }
+            return Ok(());
+        }
+        let ranges = self.find_ordinals(values)?;
         if self.uses_bitmaps(rows) {
-            for ordinal in ranges.iter().cloned().flatten() {
+            for ordinal in ranges.into_iter().flatten() {
                 let offset = self.layout.get_bitmap_offset(ordinal) + rows.start as usize / 64 * size_of::<u64>();
                 mark_bitmap(self.section.read_slice(offset, mask.len() + 1)?, rows, mask);
             }
+        } else if self.uses_buckets(rows) && ranges.len() <= MAX_BUCKET_RANGES {
+            let buckets = self.section.read(self.layout.bitmaps_start + rows.start as usize, rows.len())?;
+            let ordinals = self.read_ordinals(rows)?;
+            ranges.iter().for_each(|range| mark_buckets(buckets, self.layout.bucket_shift, &ordinals, range, mask));
         } else if !ranges.is_empty() {
-            mark_rows(&self.read_entries(rows)?, ranges, rows.start, mask);
+            mark_rows(&self.read_entries(rows)?, &ranges, rows.start, mask);
         }
         Ok(())
     }
 
-    /// The ordinals of fewer rows lie in as few cache lines, and their location does not depend on the dictionary.
+    fn uses_buckets(&self, rows: &Range<u32>) -> bool {
+        self.layout.bucket_shift > 0 && rows.len() >= MIN_SUMMARIZED_ROWS
+    }
+
     fn uses_bitmaps(&self, rows: &Range<u32>) -> bool {
-        self.layout.bitmap_word_count > 0 && rows.len() >= 256
+        self.layout.bitmap_word_count > 0 && rows.len() >= MIN_SUMMARIZED_ROWS
     }
 
     /// Returns the values of `rows`, which lie within the section's rows.

@@ -99,8 +99,7 @@ impl ColumnsReader {
         match node {
             Node::Condition { column, values } => {
                 let Some(column) = self.find_column(*column)? else { return Ok(()) };
-                let ranges = column.find_ordinals(values)?;
-                column.mark_rows(&ranges, rows, mask)?;
+                column.mark_rows(values, rows, mask)?;
             }
             Node::Not(node) => {
                 self.evaluate_node(node, rows, mask)?;

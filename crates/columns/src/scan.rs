@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use crate::column::{Entries, Ordinals};
+use crate::column::{Entries, Ordinals, iterate_set_bits};
 
-/// Up to this many ranges, one vectorized pass per range is faster than a binary search per row.
+/// Up to this many ranges, one vectorized pass per range is faster than a lookup per row.
 const MAX_VECTORIZED_RANGES: usize = 8;
+/// The words of the mask for which the rows in undecided buckets are collected before their ordinals are read.
+const BUCKET_BATCH_WORDS: usize = 64;
 
 /// Sets bit `row - first_row` of `mask` for each row of `entries` that has an ordinal in `ranges`.
 pub(crate) fn mark_rows(entries: &Entries<'_>, ranges: &[Range<u32>], first_row: u32, mask: &mut [u64]) {
@@ -28,6 +30,23 @@ pub(crate) fn mark_bitmap(words: &[u64], rows: &Range<u32>, mask: &mut [u64]) {
     }
 }
 
+/// Sets bit `i` of `mask` if ordinal `i` is in `range`. `buckets` are the ordinals without their lowest `shift` bits.
+pub(crate) fn mark_buckets(buckets: &[u8], shift: u32, ordinals: &Ordinals<'_>, range: &Range<u32>, mask: &mut [u64]) {
+    let (first, last) = ((range.start >> shift) as u8, ((range.end - 1) >> shift) as u8);
+    let batches = buckets.chunks(BUCKET_BATCH_WORDS * 64).zip(mask.chunks_mut(BUCKET_BATCH_WORDS));
+    for (batch_index, (buckets, mask)) in batches.enumerate() {
+        if last - first >= 2 {
+            mark_dense(buckets, |bucket| (first < bucket) & (bucket < last), mask);
+        }
+        let mut undecided = [0; BUCKET_BATCH_WORDS];
+        mark_dense(buckets, |bucket| (bucket == first) | (bucket == last), &mut undecided);
+        for bit in iterate_set_bits(&undecided[..mask.len()]) {
+            let ordinal = ordinals.get(batch_index * BUCKET_BATCH_WORDS * 64 + bit);
+            mask[bit / 64] |= u64::from(ordinal.wrapping_sub(range.start) < range.end - range.start) << (bit % 64);
+        }
+    }
+}
+
 fn mark_typed_rows<T: Copy + Ord + Into<u32> + TryFrom<u32>>(
     rows: Option<&[u32]>,
     ordinals: &[T],
@@ -39,28 +58,57 @@ fn mark_typed_rows<T: Copy + Ord + Into<u32> + TryFrom<u32>>(
         for range in ranges {
             // Every ordinal of the column fits `T`, but the exclusive end may not.
             if let (Ok(first), Ok(last)) = (T::try_from(range.start), T::try_from(range.end - 1)) {
-                mark_dense_range(ordinals, first, last, mask);
+                mark_dense(ordinals, |ordinal| (first <= ordinal) & (ordinal <= last), mask);
             }
         }
         return;
     }
-    for (index, &ordinal) in ordinals.iter().enumerate() {
-        let ordinal = ordinal.into();
-        let range = ranges.get(ranges.partition_point(|range| range.end <= ordinal));
-        let bit = rows.map_or(index, |rows| (rows[index] - first_row) as usize);
-        mask[bit / 64] |= u64::from(range.is_some_and(|range| range.start <= ordinal)) << (bit % 64);
+    let end = ranges.last().map_or(0, |last| last.end as usize);
+    if let [range] = ranges {
+        let length = range.end - range.start;
+        mark_entries(rows, ordinals, |ordinal| ordinal.wrapping_sub(range.start) < length, first_row, mask);
+    } else if ranges.iter().map(ExactSizeIterator::len).sum::<usize>() + end / 64 < ordinals.len() * 8 {
+        let mut selected = vec![0u64; end / 64 + 1];
+        ranges.iter().cloned().flatten().for_each(|ordinal| selected[ordinal as usize / 64] |= 1 << (ordinal % 64));
+        let is_selected = |ordinal: u32| {
+            let bit = end.min(ordinal as usize);
+            selected[bit / 64] >> (bit % 64) & 1 != 0
+        };
+        mark_entries(rows, ordinals, is_selected, first_row, mask);
+    } else {
+        let find_range = |ordinal| ranges.get(ranges.partition_point(|range| range.end <= ordinal));
+        let is_selected = |ordinal| find_range(ordinal).is_some_and(|range| range.start <= ordinal);
+        mark_entries(rows, ordinals, is_selected, first_row, mask);
     }
 }
 
-fn mark_dense_range<T: Copy + Ord>(ordinals: &[T], first: T, last: T, mask: &mut [u64]) {
-    let is_in_range = |ordinal: T| (first <= ordinal) & (ordinal <= last);
+fn mark_entries<T: Copy + Into<u32>>(
+    rows: Option<&[u32]>,
+    ordinals: &[T],
+    is_selected: impl Fn(u32) -> bool,
+    first_row: u32,
+    mask: &mut [u64],
+) {
+    let is_selected = |ordinal: T| is_selected(ordinal.into());
+    let Some(rows) = rows else { return mark_dense(ordinals, is_selected, mask) };
+    for (rows, ordinals) in rows.chunks(64).zip(ordinals.chunks(64)) {
+        let mut selected = [0];
+        mark_dense(ordinals, is_selected, &mut selected);
+        for bit in iterate_set_bits(&selected).map(|index| (rows[index] - first_row) as usize) {
+            mask[bit / 64] |= 1 << (bit % 64);
+        }
+    }
+}
+
+#[inline]
+fn mark_dense<T: Copy>(ordinals: &[T], is_selected: impl Fn(T) -> bool, mask: &mut [u64]) {
     let (blocks, tail) = ordinals.as_chunks::<64>();
     for (word, block) in mask.iter_mut().zip(blocks) {
-        let flags: [u8; 64] = std::array::from_fn(|index| u8::from(is_in_range(block[index])));
+        let flags: [u8; 64] = std::array::from_fn(|index| u8::from(is_selected(block[index])));
         *word |= pack_flags(&flags);
     }
     if !tail.is_empty() {
-        mask[blocks.len()] |= tail.iter().rev().fold(0, |word, &ordinal| word << 1 | u64::from(is_in_range(ordinal)));
+        mask[blocks.len()] |= tail.iter().rev().fold(0, |word, &ordinal| word << 1 | u64::from(is_selected(ordinal)));
     }
 }
 

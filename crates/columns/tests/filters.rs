@@ -256,6 +256,23 @@ fn long_columns_of_few_values_agree_with_json() {
 }
 
 #[test]
+fn long_columns_of_many_values_agree_with_json() {
+    let create_row = |number: u64| match number % 50 {
+        0 => json!({}),
+        _ => json!({"a": number * 7919 % 3001, "list": [number % 700, number % 13]}),
+    };
+    let rows: Vec<_> = (0..9000).map(create_row).collect();
+    for key in ["a", "list"] {
+        let mut filters = list_comparisons(key, &[0, 15, 16, 17, 650, 3000].map(|operand| json!(operand)));
+        filters.extend([3, 20, 2000].map(|count| {
+            let predicate = Predicate::In((0..count).map(|number| Scalar::Integer(number * 5)).collect());
+            Filter::Condition { key: key.into(), predicate }
+        }));
+        check_filters(&rows, &filters);
+    }
+}
+
+#[test]
 fn no_damaged_byte_causes_a_panic() {
     let rows: Vec<_> = (0..20).map(|number| json!({"a": number % 3, "b": [number, "x"]})).collect();
     let filter = Filter::Or(["a", "b"].iter().flat_map(|key| list_comparisons(key, &[json!(1)])).collect());

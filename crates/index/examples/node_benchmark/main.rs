@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use raftsearch_blockfile::BlockFile;
 use raftsearch_index::{Backlog, CombinedIndex, Index, IndexOptions, IndexReader, Query, View};
+use raftsearch_model::json::decode_filter;
 use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation};
 use raftsearch_runtime::Runtime;
 use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
@@ -67,6 +68,9 @@ struct Arguments {
     /// Joins the text of this many searches in each query.
     #[arg(long, default_value_t = 1)]
     joined_searches: u64,
+    /// Replaces the filter of every search by this JSON.
+    #[arg(long)]
+    filter: Option<String>,
     /// Searches every shard directly, however many there are.
     #[arg(long)]
     no_combined_index: bool,
@@ -237,9 +241,11 @@ impl Benchmark {
         first_search: u64,
     ) -> anyhow::Result<()> {
         let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
+        let filter = self.arguments.filter.as_deref().map(decode_filter).transpose()?;
         let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
         for index in first_search..first_search + self.arguments.searches {
             let mut query = self.workload.generate_query(index, self.arguments.joined_searches, self.arguments.limit);
+            query.filter = filter.clone().or(query.filter);
             query.keyword.take_if(|_| kind == SearchKind::Vector);
             query.vector.take_if(|_| kind == SearchKind::Keyword);
             let mut search_time = 0.0;

@@ -21,7 +21,7 @@ const PROBE_COST: usize = 40;
 
 /// The distinct terms of one pattern in one source.
 pub(super) enum Expansion<'a> {
-    /// The entries in the tenant's dictionaries, in ascending order of partition.
+    /// The entries in the dictionary of the tenant's partition.
     Segment(&'a Segment, &'a Partition, Vec<TermEntry>),
     /// The term hashes.
     Memtable(&'a Memtable, Vec<u64>),
