@@ -12,6 +12,8 @@ use raftsearch_runtime::DiskSpace;
 const CORES_PER_BUILD: usize = 4;
 /// A large build leaves the capacity divided by this to the log, to seals and to checkpoints.
 const RESERVE_DIVISOR: u64 = 32;
+/// They need no more than this, however large a file system is, most of which may hold other data.
+const MAX_RESERVE_BYTES: u64 = 1536 << 20;
 
 /// Why a large build has to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +34,8 @@ impl BuildLimiter {
     /// Admits a build that writes about `byte_count` bytes, until the result is dropped.
     pub(super) fn admit_build(&self, byte_count: u64, space: DiskSpace, core_count: usize) -> Result<Permit, Refusal> {
         let (build_count, reserved_bytes) = &mut *self.running.lock();
-        let fits = *reserved_bytes + byte_count + space.total_bytes / RESERVE_DIVISOR <= space.available_bytes;
+        let reserve = (space.total_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+        let fits = *reserved_bytes + byte_count + reserve <= space.available_bytes;
         if !fits || *build_count >= (core_count / CORES_PER_BUILD).max(1) {
             return Err(if *build_count == 0 { Refusal::NoSpace } else { Refusal::Busy });
         }
@@ -72,5 +75,11 @@ mod tests {
         assert_eq!(admit(1).err(), Some(Refusal::Busy));
         drop(first);
         assert!(admit(70).is_ok());
+    }
+
+    #[test]
+    fn admits_a_build_on_a_large_file_system_that_is_nearly_full() {
+        let space = DiskSpace { available_bytes: 4 << 30, total_bytes: 1 << 40 };
+        assert!(BuildLimiter::default().admit_build(1 << 30, space, 8).is_ok());
     }
 }
