@@ -49,7 +49,13 @@ spec:
       labels: { app: raftsearch }
     spec:
       enableServiceLinks: false
-      securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch }
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -85,7 +91,10 @@ spec:
             httpGet: { path: /ready, port: https }
           resources:
             requests: { cpu: "2", memory: 8Gi }
-          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true }
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+            readOnlyRootFilesystem: true
           volumeMounts:
             - { name: data, mountPath: /var/lib/raftsearch }
             - { name: credentials, mountPath: /etc/raftsearch/credentials, readOnly: true }

@@ -49,6 +49,7 @@ struct Gauges {
     leaders: metrics::Gauge,
     leaderless_replicas: metrics::Gauge,
     halted_replicas: metrics::Gauge,
+    uncommitted_entries: metrics::Gauge,
     unapplied_bytes: metrics::Gauge,
     is_disk_slow: metrics::Gauge,
     batch_interval: metrics::Gauge,
@@ -61,6 +62,7 @@ impl Maintenance {
             leaders: metrics::gauge!("raftsearch_raft_leaders"),
             leaderless_replicas: metrics::gauge!("raftsearch_raft_leaderless_replicas"),
             halted_replicas: metrics::gauge!("raftsearch_raft_halted_replicas"),
+            uncommitted_entries: metrics::gauge!("raftsearch_raft_uncommitted_entries"),
             unapplied_bytes: metrics::gauge!("raftsearch_raft_unapplied_bytes"),
             is_disk_slow: metrics::gauge!("raftsearch_raft_slow_disk"),
             batch_interval: metrics::gauge!("raftsearch_raft_batch_interval_seconds"),
@@ -154,6 +156,9 @@ impl Driver {
         gauges.leaders.set(count_groups(Group::is_leader));
         gauges.leaderless_replicas.set(count_groups(|group| group.handle.get_leader().is_none()));
         gauges.halted_replicas.set(count_groups(|group| group.handle.is_halted()));
+        let handles = self.groups.values().map(|group| &group.handle);
+        let lags = handles.map(|handle| handle.get_last_term_and_index().1.saturating_sub(handle.get_commit_index()));
+        gauges.uncommitted_entries.set(lags.sum::<u64>() as f64);
         gauges.unapplied_bytes.set(self.context.shared.unapplied_bytes.load(Relaxed) as f64);
         gauges.is_disk_slow.set(u8::from(self.maintenance.disk.is_slow()));
     }

@@ -1,16 +1,13 @@
 //! Routes of collection aliases.
 
-use axum::extract::State;
-use raftsearch_model::Action;
 use raftsearch_model::json::{self, AliasJson, AliasListJson, SuccessJson};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::authorization::{Caller, INSPECTION};
+use super::access::{ClusterAdmin, ClusterMonitor};
 use crate::body::RequestBody;
 use crate::extract::PathParameters;
 use crate::response::{ApiResult, JsonBody};
-use crate::state::SharedState;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -22,8 +19,7 @@ pub(super) struct AliasPath {
 /// Lists all aliases.
 #[utoipa::path(get, path = "/v1/aliases", tag = "aliases",
     responses((status = 200, description = "The aliases.", body = AliasListJson)))]
-pub(super) async fn list_aliases(State(state): SharedState, caller: Caller) -> ApiResult {
-    caller.authorize_cluster(INSPECTION)?;
+pub(super) async fn list_aliases(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
     Ok(JsonBody::encode(&AliasListJson { aliases: state.node.list_aliases().await? }))
 }
 
@@ -31,12 +27,10 @@ pub(super) async fn list_aliases(State(state): SharedState, caller: Caller) -> A
 #[utoipa::path(put, path = "/v1/aliases/{alias}", tag = "aliases", params(AliasPath), request_body = AliasJson,
     responses((status = 200, description = "Every node resolves the alias to the collection.", body = SuccessJson)))]
 pub(super) async fn set_alias(
-    State(state): SharedState,
-    caller: Caller,
+    ClusterAdmin(state): ClusterAdmin,
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
     mut body: RequestBody,
 ) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
     let AliasJson { collection } = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     state.node.set_alias(&alias, &collection).await?;
     Ok(JsonBody::encode_success())
@@ -46,11 +40,9 @@ pub(super) async fn set_alias(
 #[utoipa::path(delete, path = "/v1/aliases/{alias}", tag = "aliases", params(AliasPath),
     responses((status = 200, description = "No node resolves the alias any more.", body = SuccessJson)))]
 pub(super) async fn remove_alias(
-    State(state): SharedState,
-    caller: Caller,
+    ClusterAdmin(state): ClusterAdmin,
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
 ) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
     state.node.remove_alias(&alias).await?;
     Ok(JsonBody::encode_success())
 }

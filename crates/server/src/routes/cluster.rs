@@ -1,29 +1,24 @@
 //! Routes of the cluster's membership.
 
-use axum::extract::State;
-
 use raftsearch_model::json::{self, ClusterJson, SuccessJson};
-use raftsearch_model::{Action, ClusterHealth, RecoveryReport, RecoveryRequest, StopSafety};
+use raftsearch_model::{ClusterHealth, RecoveryReport, RecoveryRequest, StopSafety};
 
-use crate::authorization::{Caller, INSPECTION};
+use super::access::{ClusterAdmin, ClusterMonitor};
 use crate::body::RequestBody;
 use crate::extract::PathParameters;
 use crate::response::{ApiResult, JsonBody};
-use crate::state::SharedState;
 
 /// Lists the nodes with their zones and states.
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster",
     responses((status = 200, description = "The nodes.", body = ClusterJson)))]
-pub(super) async fn get_cluster(State(state): SharedState, caller: Caller) -> ApiResult {
-    caller.authorize_cluster(INSPECTION)?;
+pub(super) async fn get_cluster(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
     Ok(JsonBody::encode(&ClusterJson { nodes: state.node.get_nodes().await? }))
 }
 
 /// Returns the cluster's status with its reasons. The HTTP status is 200 whatever the cluster's is.
 #[utoipa::path(get, path = "/v1/cluster/health", tag = "cluster",
     responses((status = 200, description = "The status.", body = ClusterHealth)))]
-pub(super) async fn get_cluster_health(State(state): SharedState, caller: Caller) -> ApiResult {
-    caller.authorize_cluster(INSPECTION)?;
+pub(super) async fn get_cluster_health(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
     Ok(JsonBody::encode(&state.node.get_health().await?))
 }
 
@@ -32,11 +27,9 @@ pub(super) async fn get_cluster_health(State(state): SharedState, caller: Caller
     params(("id" = u64, Path, description = "The node's id.")),
     responses((status = 200, description = "The answer, with the groups that need the node.", body = StopSafety)))]
 pub(super) async fn get_stop_safety(
-    State(state): SharedState,
-    caller: Caller,
+    ClusterMonitor(state): ClusterMonitor,
     PathParameters(id): PathParameters<u64>,
 ) -> ApiResult {
-    caller.authorize_cluster(INSPECTION)?;
     Ok(JsonBody::encode(&state.node.get_stop_safety(id).await?))
 }
 
@@ -45,11 +38,9 @@ pub(super) async fn get_stop_safety(
     params(("id" = u64, Path, description = "The node's id.")),
     responses((status = 200, description = "The node is draining.", body = SuccessJson)))]
 pub(super) async fn drain_node(
-    State(state): SharedState,
-    caller: Caller,
+    ClusterAdmin(state): ClusterAdmin,
     PathParameters(id): PathParameters<u64>,
 ) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
     state.node.drain_node(id).await?;
     Ok(JsonBody::encode_success())
 }
@@ -57,8 +48,7 @@ pub(super) async fn drain_node(
 /// Recovers the shards and the metadata group that have lost their majority for good, or whose replicas have diverged.
 #[utoipa::path(post, path = "/v1/cluster/recovery", tag = "cluster", request_body = RecoveryRequest,
     responses((status = 200, description = "The affected groups, and what each may lose.", body = RecoveryReport)))]
-pub(super) async fn force_recovery(State(state): SharedState, caller: Caller, mut body: RequestBody) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
+pub(super) async fn force_recovery(ClusterAdmin(state): ClusterAdmin, mut body: RequestBody) -> ApiResult {
     let request: RecoveryRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     Ok(JsonBody::encode(&state.node.force_recovery(&request).await?))
 }

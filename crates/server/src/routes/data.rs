@@ -12,10 +12,9 @@ use raftsearch_model::{Action, Error, Result};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::access::ReadCall;
 use super::collections::CollectionPath;
-use super::search::EmptyQuery;
 use crate::authorization::{Caller, INSPECTION};
-use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
@@ -61,14 +60,7 @@ impl DeletionQuery {
 #[utoipa::path(post, path = "/v1/collections/{collection}/mget", tag = "documents",
     params(CollectionPath), request_body = MultiGetRequestJson,
     responses((status = 200, description = "The documents.", body = MultiGetResponseJson)))]
-pub(super) async fn get_documents(
-    State(state): SharedState,
-    caller: Caller,
-    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    _: QueryParameters<EmptyQuery>,
-    mut body: RequestBody,
-) -> ApiResult<Bytes> {
-    caller.authorize_collection(&[Action::Search], &collection)?;
+pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult<Bytes> {
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_tenant(&key.tenant))?;
     let documents = state.node.get_documents(&collection, keys, timeout).await?.into_iter();
@@ -83,16 +75,9 @@ pub(super) async fn get_documents(
 #[utoipa::path(post, path = "/v1/collections/{collection}/count", tag = "search",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The count.", body = CountJson)))]
-pub(super) async fn count_documents(
-    State(state): SharedState,
-    caller: Caller,
-    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    _: QueryParameters<EmptyQuery>,
-    mut body: RequestBody,
-) -> ApiResult {
-    caller.authorize_collection(&[Action::Search], &collection)?;
-    let request = caller.restrict_search(body.parse(&state.bodies, json::decode_count_request).await?)?;
-    Ok(JsonBody::encode(&CountJson::from(state.node.search(&collection, request).await?)))
+pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
+    let request = call.parse_search(json::decode_count_request).await?;
+    Ok(JsonBody::encode(&CountJson::from(call.state.node.search(&call.collection, request).await?)))
 }
 
 /// Returns a page of documents in order of id. Each page is linearizable by default, and a cursor never expires.
@@ -102,17 +87,11 @@ pub(super) async fn count_documents(
 #[utoipa::path(post, path = "/v1/collections/{collection}/scroll", tag = "search",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The page.", body = ScrollPageJson)))]
-pub(super) async fn scroll_documents(
-    State(state): SharedState,
-    caller: Caller,
-    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    _: QueryParameters<EmptyQuery>,
-    mut body: RequestBody,
-) -> ApiResult<Bytes> {
-    caller.authorize_collection(&[Action::Search], &collection)?;
-    let request = caller.restrict_search(body.parse(&state.bodies, json::decode_scroll_request).await?)?;
+pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult<Bytes> {
+    let request = call.parse_search(json::decode_scroll_request).await?;
     let limit = request.limit;
-    state.bodies.reserve_response(json::encode_scroll_page(&state.node.search(&collection, request).await?, limit))
+    let response = call.state.node.search(&call.collection, request).await?;
+    call.state.bodies.reserve_response(json::encode_scroll_page(&response, limit))
 }
 
 /// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.
@@ -122,17 +101,10 @@ pub(super) async fn scroll_documents(
 #[utoipa::path(post, path = "/v1/collections/{collection}/delete_by_query", tag = "documents",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "No matching document is left.", body = DeletionJson)))]
-pub(super) async fn delete_by_query(
-    State(state): SharedState,
-    caller: Caller,
-    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    _: QueryParameters<EmptyQuery>,
-    mut body: RequestBody,
-) -> ApiResult {
-    caller.authorize_collection(&[Action::Search], &collection)?;
-    caller.authorize_collection(&[Action::Write], &collection)?;
-    let selection = caller.restrict_search(body.parse(&state.bodies, json::decode_deletion_request).await?)?;
-    Ok(JsonBody::encode(&DeletionJson::from(state.node.delete_by_query(&collection, selection).await?)))
+pub(super) async fn delete_by_query(mut call: ReadCall) -> ApiResult {
+    call.caller.authorize_collection(&[Action::Write], &call.collection)?;
+    let selection = call.parse_search(json::decode_deletion_request).await?;
+    Ok(JsonBody::encode(&DeletionJson::from(call.state.node.delete_by_query(&call.collection, selection).await?)))
 }
 
 /// Lists the tenants that have documents, with their sizes. It is linearizable.

@@ -1,22 +1,19 @@
 //! Routes of API keys.
 
-use axum::extract::State;
+use raftsearch_model::Error;
 use raftsearch_model::json::{self, KeyJson, KeyListJson, KeyRequestJson, SuccessJson};
-use raftsearch_model::{Action, Error};
 
+use super::access::ClusterAdmin;
 use crate::authentication::generate_key;
-use crate::authorization::Caller;
 use crate::body::RequestBody;
 use crate::config::Security;
 use crate::extract::PathParameters;
 use crate::response::{ApiResult, JsonBody};
-use crate::state::SharedState;
 
 /// Creates an API key. Only this response has its secret.
 #[utoipa::path(post, path = "/v1/keys", tag = "keys", request_body = KeyRequestJson,
     responses((status = 200, description = "The key works on every node.", body = KeyJson)))]
-pub(super) async fn create_key(State(state): SharedState, caller: Caller, mut body: RequestBody) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
+pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, mut body: RequestBody) -> ApiResult {
     if !matches!(state.config.security, Security::Credentials { .. }) {
         return Err(Error::invalid_request("the node runs without --credentials, so no key would be checked").into());
     }
@@ -28,8 +25,7 @@ pub(super) async fn create_key(State(state): SharedState, caller: Caller, mut bo
 /// Lists all API keys, without their secrets.
 #[utoipa::path(get, path = "/v1/keys", tag = "keys",
     responses((status = 200, description = "The keys.", body = KeyListJson)))]
-pub(super) async fn list_keys(State(state): SharedState, caller: Caller) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
+pub(super) async fn list_keys(ClusterAdmin(state): ClusterAdmin) -> ApiResult {
     let keys = state.node.list_keys().await?.iter().map(|key| KeyJson::new(key, None)).collect();
     Ok(JsonBody::encode(&KeyListJson { keys }))
 }
@@ -37,13 +33,11 @@ pub(super) async fn list_keys(State(state): SharedState, caller: Caller) -> ApiR
 /// Revokes an API key.
 #[utoipa::path(delete, path = "/v1/keys/{id}", tag = "keys",
     params(("id" = String, Path, description = "The key's id.")),
-    responses((status = 200, description = "The revocation is committed.", body = SuccessJson)))]
+    responses((status = 200, description = "No node accepts the key any more.", body = SuccessJson)))]
 pub(super) async fn revoke_key(
-    State(state): SharedState,
-    caller: Caller,
+    ClusterAdmin(state): ClusterAdmin,
     PathParameters(id): PathParameters<String>,
 ) -> ApiResult {
-    caller.authorize_cluster(&[Action::Admin])?;
     state.node.revoke_key(&id).await?;
     Ok(JsonBody::encode_success())
 }

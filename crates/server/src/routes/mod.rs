@@ -1,5 +1,6 @@
 //! The routing table and the OpenAPI document.
 
+mod access;
 mod aliases;
 mod cluster;
 mod collections;

@@ -8,7 +8,7 @@ use axum::response::IntoResponse;
 use raftsearch_model::json::{self, SuccessJson};
 use raftsearch_model::{Error, ErrorCode};
 
-use crate::authorization::{Caller, INSPECTION};
+use super::access::ClusterMonitor;
 use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::SharedState;
 
@@ -32,8 +32,7 @@ pub(super) async fn get_readiness(State(state): SharedState) -> ApiResult {
 /// Returns the node's metrics in the Prometheus text format.
 #[utoipa::path(get, path = "/metrics", tag = "system",
     responses((status = 200, description = "The metrics.", body = String, content_type = "text/plain")))]
-pub(super) async fn get_metrics(State(state): SharedState, caller: Caller) -> Result<impl IntoResponse, ApiError> {
-    caller.authorize_cluster(INSPECTION)?;
+pub(super) async fn get_metrics(ClusterMonitor(state): ClusterMonitor) -> Result<impl IntoResponse, ApiError> {
     let text = tokio::task::spawn_blocking(move || state.recorder.render()).await.unwrap_or_default();
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }

@@ -1,0 +1,69 @@
+//! Extractors that authorize the requests of several routes, before any body is read.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use raftsearch_model::{Action, Result, SearchRequest};
+
+use super::collections::CollectionPath;
+use super::search::EmptyQuery;
+use crate::authorization::{Caller, INSPECTION};
+use crate::body::RequestBody;
+use crate::extract::{PathParameters, QueryParameters};
+use crate::response::ApiError;
+use crate::state::ServerState;
+
+/// The server's state, for a caller who may change the whole cluster.
+pub(super) struct ClusterAdmin(pub Arc<ServerState>);
+
+/// The server's state, for a caller who may inspect the whole cluster.
+pub(super) struct ClusterMonitor(pub Arc<ServerState>);
+
+/// A request with a body, from a caller who may search the collection in its path.
+pub(super) struct ReadCall {
+    pub state: Arc<ServerState>,
+    pub caller: Caller,
+    pub collection: String,
+    pub body: RequestBody,
+}
+
+impl FromRequestParts<Arc<ServerState>> for ClusterAdmin {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> Result<Self, ApiError> {
+        Caller::from_request_parts(parts, state).await?.authorize_cluster(&[Action::Admin])?;
+        Ok(Self(state.clone()))
+    }
+}
+
+impl FromRequestParts<Arc<ServerState>> for ClusterMonitor {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> Result<Self, ApiError> {
+        Caller::from_request_parts(parts, state).await?.authorize_cluster(INSPECTION)?;
+        Ok(Self(state.clone()))
+    }
+}
+
+impl FromRequest<Arc<ServerState>> for ReadCall {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &Arc<ServerState>) -> Result<Self, ApiError> {
+        let (mut parts, body) = request.into_parts();
+        let caller = Caller::from_request_parts(&mut parts, state).await?;
+        let PathParameters(CollectionPath { collection }) =
+            PathParameters::from_request_parts(&mut parts, state).await?;
+        QueryParameters::<EmptyQuery>::from_request_parts(&mut parts, state).await?;
+        caller.authorize_collection(&[Action::Search], &collection)?;
+        let body = RequestBody::from_request(Request::from_parts(parts, body), state).await?;
+        Ok(Self { state: state.clone(), caller, collection, body })
+    }
+}
+
+impl ReadCall {
+    /// Parses the body with `decode`, and restricts it to what the caller may see.
+    pub async fn parse_search(&mut self, decode: fn(&[u8]) -> Result<SearchRequest>) -> Result<SearchRequest> {
+        self.caller.restrict_search(self.body.parse(&self.state.bodies, decode).await?)
+    }
+}
