@@ -26,6 +26,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const TYPICAL_LINE_BYTES: usize = 650;
 const TYPICAL_COMPONENT_BYTES: usize = 13;
 const IMPORT_TENANT: &str = "imported";
+/// Keeps an import to one of the driver's threads.
+static IMPORT_GENERATOR: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 /// Returns the put of the document that is loaded at `position`.
 pub(crate) fn generate_load_operation(corpus: &Corpus, position: u64) -> Operation {
@@ -43,6 +45,8 @@ fn generate_import_operation(corpus: &Corpus, position: u64) -> Operation {
 struct Source {
     name: &'static str,
     generate_operation: fn(&Corpus, u64) -> Operation,
+    /// Whether the driver measures other requests meanwhile, which generating a batch must not delay.
+    is_paced: bool,
 }
 
 impl Driver {
@@ -54,7 +58,7 @@ impl Driver {
 
     /// Loads this instance's documents and waits until every replica has applied them.
     pub async fn load_corpus(self: &Arc<Self>, recorder: &Arc<Recorder>) -> Result<()> {
-        let source = Source { name: "load", generate_operation: generate_load_operation };
+        let source = Source { name: "load", generate_operation: generate_load_operation, is_paced: false };
         self.send_batches(source, self.get_load_positions(), recorder).await?;
         self.wait_until_replicated(false).await
     }
@@ -62,7 +66,7 @@ impl Driver {
     /// Loads `count` documents into a tenant that is not searched.
     pub async fn import_documents(self: &Arc<Self>, count: u64, recorder: &Arc<Recorder>) -> Result<()> {
         let start = self.imported_count.fetch_add(count, Relaxed);
-        let source = Source { name: "import", generate_operation: generate_import_operation };
+        let source = Source { name: "import", generate_operation: generate_import_operation, is_paced: true };
         self.send_batches(source, start..start + count, recorder).await
     }
 
@@ -91,9 +95,14 @@ impl Driver {
     async fn send_batch(self: Arc<Self>, source: Source, positions: Range<u64>, recorder: Arc<Recorder>) -> Result<()> {
         let count = positions.end - positions.start;
         let mut body = Vec::with_capacity(count as usize * self.estimate_line_bytes());
+        let turn = if source.is_paced { Some(IMPORT_GENERATOR.lock().await) } else { None };
         for position in positions.clone() {
             encode_bulk_line(&(source.generate_operation)(&self.corpus, position), &mut body);
+            if turn.is_some() {
+                tokio::task::yield_now().await;
+            }
         }
+        drop(turn);
         let path = format!("{}/bulk?timeout_ms={}", self.collection_path, SERVER_TIMEOUT.as_millis());
         let request = Request {
             body: body.into(),

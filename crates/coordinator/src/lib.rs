@@ -8,6 +8,7 @@
 //! - Routes, leader hints and node health only decide whom to ask. No answer depends on their being right.
 
 mod attempts;
+mod bulk;
 mod cover;
 mod deletion;
 mod export;

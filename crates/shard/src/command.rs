@@ -38,8 +38,30 @@ pub struct AttemptId {
 pub struct Idempotency {
     /// The header's value.
     pub key: String,
-    /// Whether the key's scope is the shard. Otherwise it is the document of the first operation.
-    pub is_bulk: bool,
+    /// What the key stands for.
+    pub scope: IdempotencyScope,
+}
+
+/// The operations that an [`Idempotency`] key stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdempotencyScope {
+    /// The write to the document of the first operation.
+    Document,
+    /// All lines of a bulk request for this shard.
+    Shard,
+    /// The same key as [`IdempotencyScope::Shard`], in an entry that has only the first lines. The output of either
+    /// entry is that of whichever was applied first.
+    FirstPart {
+        /// The [`compute_fingerprint`] of all lines.
+        fingerprint: u64,
+    },
+    /// Lines that follow a [`IdempotencyScope::FirstPart`].
+    LaterPart {
+        /// The [`compute_fingerprint`] of all lines.
+        fingerprint: u64,
+        /// The number of lines before these.
+        offset: u64,
+    },
 }
 
 /// A change to a shard.
@@ -65,22 +87,33 @@ pub enum Command {
 impl Command {
     /// Returns the log entry, which the leader passes through [`Stamper::stamp_time`].
     pub fn encode(&self) -> Bytes {
-        let (attempt, idempotency, operations) = match self {
-            Self::Write { attempt, idempotency, operations } => (attempt, idempotency, operations),
-            Self::Drop => return encode_header(DROP_KIND, &[], 0).into(),
-            Self::Compact => return encode_header(COMPACT_KIND, &[], 0).into(),
-            Self::Purge => return encode_header(PURGE_KIND, &[], 0).into(),
-        };
-        let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.key.compute_hash()).collect();
-        key_hashes.sort_unstable();
-        let body = (attempt, idempotency, operations);
-        let body_bytes = postcard::experimental::serialized_size(&body).expect("a write has a known length");
-        let mut entry = encode_header(WRITE_KIND, &key_hashes, body_bytes);
-        let body_start = entry.len();
-        entry.resize(body_start + body_bytes, 0);
-        postcard::to_slice(&body, &mut entry[body_start..]).expect("the entry has room for the body");
-        entry.into()
+        match self {
+            Self::Write { attempt, idempotency, operations } => {
+                encode_write(*attempt, idempotency.as_ref(), operations)
+            }
+            Self::Drop => encode_header(DROP_KIND, &[], 0).into(),
+            Self::Compact => encode_header(COMPACT_KIND, &[], 0).into(),
+            Self::Purge => encode_header(PURGE_KIND, &[], 0).into(),
+        }
     }
+}
+
+/// Returns the log entry of a [`Command::Write`].
+pub fn encode_write(attempt: AttemptId, idempotency: Option<&Idempotency>, operations: &[Operation]) -> Bytes {
+    let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.key.compute_hash()).collect();
+    key_hashes.sort_unstable();
+    let body = (attempt, idempotency, operations);
+    let body_bytes = postcard::experimental::serialized_size(&body).expect("a write has a known length");
+    let mut entry = encode_header(WRITE_KIND, &key_hashes, body_bytes);
+    let body_start = entry.len();
+    entry.resize(body_start + body_bytes, 0);
+    postcard::to_slice(&body, &mut entry[body_start..]).expect("the entry has room for the body");
+    entry.into()
+}
+
+/// Returns the hash by which a shard tells a retry of `operations` from another write with the same key.
+pub fn compute_fingerprint(operations: &[Operation]) -> u64 {
+    xxh3_64(&postcard::to_stdvec(operations).expect("operations have a known length"))
 }
 
 fn encode_header(kind: u8, key_hashes: &[u64], body_bytes: usize) -> Vec<u8> {
@@ -178,10 +211,14 @@ impl<'a> Entry<'a> {
 
 impl EncodedWrite<'_> {
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
-        let ((attempt, idempotency), operations) = postcard::take_from_bytes::<(_, Option<_>)>(self.body)?;
+        let ((attempt, idempotency), operations) = postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
+        let add_fingerprint = |idempotency: Idempotency| match idempotency.scope {
+            IdempotencyScope::FirstPart { fingerprint } => (idempotency, fingerprint),
+            _ => (idempotency, xxh3_64(operations)),
+        };
         Ok(DecodedWrite {
             attempt,
-            idempotency: idempotency.map(|idempotency| (idempotency, xxh3_64(operations))),
+            idempotency: idempotency.map(add_fingerprint),
             operations: postcard::from_bytes(operations)?,
         })
     }

@@ -18,7 +18,9 @@ mod output;
 mod state_machine;
 mod versioned;
 
-pub use command::{AttemptId, Command, Idempotency, Stamper, may_write_key};
+pub use command::{
+    AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,
+};
 pub use descriptor::ShardDescriptor;
 pub use output::decode_output;
 pub use raftsearch_index::verify_file;

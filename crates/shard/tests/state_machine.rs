@@ -14,8 +14,8 @@ use raftsearch_model::{
 use raftsearch_multiraft::{Checkpoint, StateMachine};
 use raftsearch_runtime::Runtime;
 use raftsearch_shard::{
-    AttemptId, Command, Idempotency, ShardDescriptor, ShardReader, ShardStateMachine, Stamper, decode_output,
-    may_write_key, verify_file,
+    AttemptId, Command, Idempotency, IdempotencyScope, ShardDescriptor, ShardReader, ShardStateMachine, Stamper,
+    decode_output, may_write_key, verify_file,
 };
 use raftsearch_simulation::{Host, Simulation};
 use rand::Rng;
@@ -110,7 +110,8 @@ impl<'a> Replica<'a> {
 type Summary = Result<(WriteEffect, LogIndex), ErrorCode>;
 
 fn create_write(sequence: u64, floor: u64, key: Option<&str>, operations: Vec<Operation>) -> Command {
-    let idempotency = key.map(|key| Idempotency { key: key.into(), is_bulk: operations.len() > 1 });
+    let scope = if operations.len() > 1 { IdempotencyScope::Shard } else { IdempotencyScope::Document };
+    let idempotency = key.map(|key| Idempotency { key: key.into(), scope });
     Command::Write { attempt: AttemptId { node: 1, session: 77, sequence, floor }, idempotency, operations }
 }
 

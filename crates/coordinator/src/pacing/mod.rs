@@ -56,6 +56,11 @@ impl Throttle {
         self.state.lock().budget.record_latency(latency, now);
     }
 
+    /// Returns whether the whole budget is enough for a request of `weight`.
+    pub(crate) fn has_room(&self, weight: usize) -> bool {
+        self.state.lock().update_credit(self.runtime.now()).is_none_or(|concurrency| concurrency >= weight as f64)
+    }
+
     /// Waits behind earlier requests until the budget allows another one. Returns `None` at `deadline`.
     /// `weight` is the request's cost, where a search has 1.
     pub async fn wait_for_turn(&self, weight: usize, deadline: Instant) -> Option<Turn<'_>> {

@@ -15,8 +15,8 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Idempotency;
 use crate::command::Stamp;
+use crate::{Idempotency, IdempotencyScope};
 pub(crate) use chunk::{Chunk, FILE_PREFIX};
 
 /// How long a key is remembered. The promise is 10 minutes.
@@ -31,8 +31,14 @@ pub(crate) type ScopedKey = [u8; 16];
 
 /// Returns the hash of `idempotency` for a write whose first operation is on `document`.
 pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&DocumentKey>) -> ScopedKey {
-    let scope = document.filter(|_| !idempotency.is_bulk);
-    xxh3_128(&postcard::to_stdvec(&(&idempotency.key, scope)).expect("strings have a known length")).to_le_bytes()
+    let Idempotency { key, scope } = idempotency;
+    let no_document = None::<&DocumentKey>;
+    let bytes = match scope {
+        IdempotencyScope::Document => postcard::to_stdvec(&(key, document)),
+        IdempotencyScope::Shard | IdempotencyScope::FirstPart { .. } => postcard::to_stdvec(&(key, no_document)),
+        IdempotencyScope::LaterPart { .. } => postcard::to_stdvec(&(key, no_document, scope)),
+    };
+    xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()
 }
 
 /// The first write under a key.

@@ -3,6 +3,7 @@
 //! Besides its own assertions, each one ends with convergence, equal digests and a check of its whole history.
 
 mod access;
+mod bulk;
 mod durability;
 mod harness;
 mod membership;

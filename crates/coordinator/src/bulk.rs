@@ -1,0 +1,122 @@
+//! Bulk writes, which yield to searches.
+//!
+//! The lines of one shard are one log entry, unless the throttle's budget is smaller than that entry. They are then
+//! committed in parts, one after another, because applying a large entry takes a core of each replica for too long.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::{Operation, Result, ShardId, WriteResult};
+use raftsearch_runtime::Instant;
+use raftsearch_shard::{Idempotency, IdempotencyScope, compute_fingerprint};
+
+use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+/// A bulk write up to this size is an application's edit and not a load.
+const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
+/// These two decide where the parts begin. Changing them would make a retry across an upgrade apply lines twice.
+const MIN_PART_OPERATIONS: usize = 32;
+const MAX_PART_COUNT: usize = 32;
+/// A request with less time may not have enough for one commit after another.
+const MIN_SPLITTING_TIME: Duration = Duration::from_secs(2);
+
+/// What the writes of one request to all shards share.
+struct BulkWrite<'a> {
+    coordinator: &'a Coordinator,
+    routes: &'a CollectionRoutes,
+    idempotency_key: Option<&'a str>,
+    is_throttled: bool,
+    start: Instant,
+    deadline: Instant,
+}
+
+impl Coordinator {
+    /// Commits `operations`, those of each shard in order, and returns their results in order. An operation that is
+    /// already an error keeps it.
+    pub async fn write_bulk(
+        &self,
+        routes: &CollectionRoutes,
+        operations: Vec<Result<Operation>>,
+        idempotency_key: Option<&str>,
+        deadline: Instant,
+    ) -> Vec<Result<WriteResult>> {
+        let (is_throttled, start) = (operations.len() > MAX_UNTHROTTLED_OPERATIONS, self.runtime.now());
+        let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
+        let mut results = Vec::with_capacity(operations.len());
+        let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<Operation>)>::new();
+        for (line, operation) in operations.into_iter().enumerate() {
+            match operation {
+                Ok(operation) => {
+                    let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
+                    batch.0.push(line);
+                    batch.1.push(operation);
+                }
+                Err(error) => results.push((line, Err(error))),
+            }
+        }
+        let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
+            let mut shard_results = Vec::new();
+            if let Err(error) = write.commit_batch(shard, operations, &mut shard_results).await {
+                shard_results.resize(lines.len(), Err(error));
+            }
+            lines.into_iter().zip(shard_results)
+        });
+        results.extend(join_all(writes).await.into_iter().flatten());
+        results.sort_unstable_by_key(|&(line, _)| line);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+}
+
+impl BulkWrite<'_> {
+    /// Appends the result of each operation to `results`, or returns the error of all that have none yet.
+    ///
+    /// Attempts with one idempotency key may differ in whether they split. The output of the key's first entry shows
+    /// what the first attempt did, and every attempt continues from there.
+    async fn commit_batch(
+        &self,
+        shard: ShardId,
+        operations: Vec<Operation>,
+        results: &mut Vec<Result<WriteResult>>,
+    ) -> Result<()> {
+        let Self { coordinator, routes, deadline, .. } = *self;
+        let total_count = operations.len();
+        let part_size = total_count.div_ceil(MAX_PART_COUNT).max(MIN_PART_OPERATIONS);
+        let is_split = deadline - self.start >= MIN_SPLITTING_TIME && !coordinator.bulk_throttle.has_room(total_count);
+        let mut fingerprint = None;
+        while results.len() < total_count {
+            let offset = results.len();
+            let end = if is_split || offset > 0 { total_count.min(offset + part_size) } else { total_count };
+            let idempotency = self.idempotency_key.map(|key| {
+                let mut get_fingerprint = || *fingerprint.get_or_insert_with(|| compute_fingerprint(&operations));
+                let scope = match offset {
+                    0 if end == total_count => IdempotencyScope::Shard,
+                    0 => IdempotencyScope::FirstPart { fingerprint: get_fingerprint() },
+                    _ => IdempotencyScope::LaterPart { fingerprint: get_fingerprint(), offset: offset as u64 },
+                };
+                Idempotency { key: key.to_owned(), scope }
+            });
+            let _turn = if self.is_throttled {
+                let latest_start = self.draw_latest_start(offset, end, total_count);
+                coordinator.bulk_throttle.wait_for_turn(end - offset, latest_start).await
+            } else {
+                None
+            };
+            let part = &operations[offset..end];
+            let part_results = coordinator.write_shard(routes, shard, part, idempotency, true, deadline).await?;
+            let count = part_results.len();
+            if count != part.len() && (offset > 0 || (count != total_count && count != part_size.min(total_count))) {
+                return Err(routes.describe_write_failure(shard, LeaderFailure::Unknown));
+            }
+            results.extend(part_results);
+        }
+        Ok(())
+    }
+
+    /// The throttle delays entries but never fails them: they start by themselves, spread over half of the time.
+    fn draw_latest_start(&self, offset: usize, end: usize, total_count: usize) -> Instant {
+        let fraction = self.coordinator.runtime.random.generate_u64() as f64 / u64::MAX as f64;
+        let progress = (offset as f64 + (end - offset) as f64 * fraction) / total_count as f64;
+        self.start + (self.deadline - self.start).mul_f64(progress / 2.0)
+    }
+}

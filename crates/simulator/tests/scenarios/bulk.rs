@@ -1,0 +1,107 @@
+//! Bulk writes that are split into parts because searches are running.
+//!
+//! The history checker expects one entry per shard and request, so these writes go to a collection of their own.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select;
+use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, Operation, SearchRequest, WriteOptions};
+use raftsearch_simulator::Member;
+
+use crate::harness::*;
+
+const COLLECTION: &str = "bulk";
+const LINE_COUNT: usize = 100;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns a node that will serve searches, and one that will not.
+async fn create_collection(harness: &Harness<'_>) -> [Rc<Member>; 2] {
+    let [_, busy, idle] = harness.list_roles().await;
+    let request = CollectionRequest { shards: Some(1), ..CollectionRequest::new(2) };
+    idle.call(TIMEOUT, |node| async move { node.create_collection(COLLECTION, request).await }).await.unwrap().unwrap();
+    [busy, idle]
+}
+
+async fn list_tickets(member: &Member) -> Vec<usize> {
+    let request = create_search(Consistency::Linearizable);
+    let response = member.call(TIMEOUT, |node| async move { node.search(COLLECTION, request).await }).await;
+    list_ids(&response.unwrap().unwrap().hits)
+}
+
+/// Returns each line's version or error. A line fails if it is applied twice.
+async fn insert_tickets(member: &Member, first_id: usize, status: &str) -> Vec<Result<u64, ErrorCode>> {
+    let create_insert = |id| Operation { if_version: Some(0), ..create_put(id, status) };
+    let operations = (first_id..first_id + LINE_COUNT).map(create_insert).collect();
+    let options = WriteOptions { idempotency_key: Some(first_id.to_string()), timeout: Duration::from_secs(5) };
+    let results = member
+        .call(TIMEOUT, |node| async move { node.write_bulk(COLLECTION, operations, options).await })
+        .await
+        .unwrap()
+        .unwrap();
+    results.into_iter().map(|result| result.map(|result| result.token.index).map_err(|error| error.code)).collect()
+}
+
+/// Runs `action` while `member` serves enough searches to throttle its bulk writes.
+async fn run_beside_searches<T>(harness: &Harness<'_>, member: &Member, action: impl Future<Output = T>) -> T {
+    let searches = async {
+        loop {
+            harness.search(member, SearchRequest { limit: 1, ..create_search(Consistency::Local) }).await;
+            harness.sleep_millis(10).await;
+        }
+    };
+    let action = async {
+        harness.sleep_millis(1500).await;
+        action.await
+    };
+    select(Box::pin(searches), Box::pin(action)).await.factor_first().0
+}
+
+fn count_entries(results: &[Result<u64, ErrorCode>]) -> usize {
+    results.iter().flatten().collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn retry_returns_the_first_results_whichever_attempt_is_split() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [busy, idle] = create_collection(harness).await;
+        let split = run_beside_searches(harness, &busy, insert_tickets(&busy, 0, "open")).await;
+        assert!(
+            count_entries(&split) == 4 && split.iter().all(Result::is_ok) && split.iter().flatten().is_sorted(),
+            "{split:?}"
+        );
+        assert_eq!(insert_tickets(&idle, 0, "open").await, split);
+
+        let whole = insert_tickets(&idle, LINE_COUNT, "open").await;
+        assert_eq!(count_entries(&whole), 1);
+        assert_eq!(run_beside_searches(harness, &busy, insert_tickets(&busy, LINE_COUNT, "open")).await, whole);
+
+        let conflicts = [Err(ErrorCode::IdempotencyConflict); LINE_COUNT];
+        assert_eq!(insert_tickets(&idle, 0, "closed").await, conflicts);
+        assert_eq!(run_beside_searches(harness, &busy, insert_tickets(&busy, 0, "closed")).await, conflicts);
+        assert_eq!(list_tickets(&idle).await, Vec::from_iter(0..2 * LINE_COUNT));
+    });
+}
+
+#[test]
+fn retry_completes_a_split_write_that_lost_its_majority() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [busy, idle] = create_collection(harness).await;
+        let isolate_after_first_part = async {
+            while list_tickets(&idle).await.is_empty() {}
+            harness.cluster.isolate_member(&busy);
+        };
+        let write = async { futures::join!(insert_tickets(&busy, 0, "open"), isolate_after_first_part).0 };
+        let first = run_beside_searches(harness, &busy, write).await;
+        let applied_count = first.iter().take_while(|result| result.is_ok()).count();
+        assert!(applied_count < LINE_COUNT && first[applied_count..].iter().all(Result::is_err), "{first:?}");
+
+        harness.cluster.simulation.get_network().heal();
+        harness.converge().await;
+        let second = insert_tickets(&idle, 0, "open").await;
+        assert!(second.iter().all(Result::is_ok) && second.starts_with(&first[..applied_count]), "{second:?}");
+        assert_eq!(count_entries(&second), 4);
+        assert_eq!(list_tickets(&idle).await, Vec::from_iter(0..LINE_COUNT));
+    });
+}
