@@ -32,6 +32,7 @@ EVENT_SECOND = 5
 JOINED_NODE_COUNT = 9
 REPAIR_SECOND = 11
 OVERLOAD_END_SECOND = 15
+LARGEST_TENANT_SHARE = 0.1
 WRITES_PER_SEARCH = 6 / 25
 SNAPSHOT_METRIC = "raftsearch_raft_snapshots_installed_total"
 
@@ -149,6 +150,8 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
     failover = [*invisible, limit_growth(SYNC_METRIC, 1.5), limit_growth(FRAME_METRIC, 1.5), rebalanced]
     silent_failover = [*failover, limit_write_stall(500)]
     slow_disk = [*silent_failover, Target("leaders on the slow disk", 0, count_slow_node_leaders)]
+    # At its usual rate the tenant is reported apart too, so every second describes the same other tenants.
+    usual_flood = f"flood:{LARGEST_TENANT_SHARE * LOAD_FRACTION * capacity}"
     extra_writes = 9 * WRITES_PER_SEARCH * LOAD_FRACTION * capacity
 
     def list_events(fault: str, repair: str, nodes: range = range(1, 2)) -> str:
@@ -184,7 +187,9 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
         "overload": Scenario(
             node_count, 22, f"{start}:rate:{3 * capacity},{end}:rate:{LOAD_FRACTION * capacity}", overload_targets
         ),
-        "flood": Scenario(node_count, 20, f"{start}:flood:{2 * capacity},{end}:flood:0", isolated),
+        "flood": Scenario(
+            node_count, 20, f"0:{usual_flood},{start}:flood:{2 * capacity},{end}:{usual_flood}", isolated
+        ),
         "import": Scenario(node_count, 20, f"{start}:import:{document_count}", isolated),
     }
 

@@ -118,6 +118,10 @@ pub(crate) struct RequestBody {
 }
 
 impl RequestBody {
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Parses the body with `decode`, and frees its bytes.
     pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
         let bytes = std::mem::take(&mut self.bytes);

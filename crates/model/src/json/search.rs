@@ -188,6 +188,13 @@ pub fn decode_search_request(body: &[u8]) -> Result<SearchRequest> {
     decode::<SearchRequestJson>(body)?.into_request(SearchRequest::default())
 }
 
+/// Returns the `tenant` of a search without decoding the rest, if it is the first field and has no escape.
+pub fn peek_search_tenant(body: &[u8]) -> Option<&str> {
+    let tokens = [&b"{"[..], b"\"tenant\"", b":"];
+    let value = tokens.into_iter().try_fold(body, |rest, token| rest.trim_ascii_start().strip_prefix(token))?;
+    Deserialize::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok()
+}
+
 impl SearchRequestJson<'_> {
     pub(super) fn into_request(self, defaults: SearchRequest) -> Result<SearchRequest> {
         let limit = self.limit.unwrap_or(defaults.limit);

@@ -5,6 +5,9 @@
 use std::time::Duration;
 
 use raftsearch_runtime::Instant;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Access;
 
 /// The requests in progress that one tenant may always have, so that a client that waits for its responses on this many
 /// connections is not refused.
@@ -26,6 +29,8 @@ const EPOCH: Duration = Duration::from_millis(50);
 const FLOOD_REQUEST_COUNT: u32 = 32;
 /// With this many it needs no share of the arrivals, because each of its requests is costly.
 const COSTLY_FLOOD_REQUEST_COUNT: u32 = 256;
+/// The requests that may wait for the throttle while a flood is being refused.
+const SHORT_QUEUE_LENGTH: u32 = 8;
 /// How long a tenant stays throttled after its flood.
 const FLOOD_TIME: Duration = Duration::from_millis(250);
 /// The recent arrivals from other tenants without which a flood harms nobody.
@@ -40,6 +45,18 @@ pub(super) enum Class {
     Flood,
 }
 
+/// The reads or the writes of one tenant. They are counted apart, so that writes which wait for an election do not get
+/// the tenant's searches throttled. The two differ in the lowest bit.
+#[derive(Clone, Copy)]
+pub(super) struct Flow(usize);
+
+impl Flow {
+    pub fn new(collection: &str, tenant: &str, access: Access) -> Self {
+        let hash = xxh3_64_with_seed(tenant.as_bytes(), xxh3_64(collection.as_bytes()));
+        Self(hash as usize % TENANT_BUCKET_COUNT * 2 + usize::from(matches!(access, Access::Write)))
+    }
+}
+
 /// Counts events, and halves the count after each [`EPOCH`].
 #[derive(Clone, Copy, Default)]
 struct RecentCount {
@@ -52,24 +69,26 @@ impl RecentCount {
         self.count.checked_shr(epoch.wrapping_sub(self.epoch)).unwrap_or(0)
     }
 
-    /// Returns the new count.
-    fn record_event(&mut self, epoch: u32) -> u32 {
+    fn record_event(&mut self, epoch: u32) {
         *self = Self { epoch, count: self.get_count(epoch) + 1 };
-        self.count
     }
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tenant {
+struct FlowState {
     request_count: u32,
     arrivals: RecentCount,
     flood_end: Instant,
+    /// Until when the tenant's queue is short.
+    overflow_end: Instant,
 }
 
 pub(super) struct Ledger {
-    tenants: Vec<Tenant>,
+    flows: Vec<FlowState>,
     /// The requests in progress of each [`Class`].
     request_counts: [u32; 2],
+    /// The requests of [`Class::Flood`] that wait for the throttle.
+    waiter_count: u32,
     /// The latest time that a caller has given.
     now: Instant,
     arrivals: RecentCount,
@@ -84,8 +103,9 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new() -> Self {
         Self {
-            tenants: vec![Tenant::default(); TENANT_BUCKET_COUNT],
+            flows: vec![FlowState::default(); 2 * TENANT_BUCKET_COUNT],
             request_counts: [0; 2],
+            waiter_count: 0,
             now: Instant::default(),
             arrivals: RecentCount::default(),
             admissions: RecentCount::default(),
@@ -95,58 +115,100 @@ impl Ledger {
     }
 
     /// Counts a request as in progress, or refuses it. Both results give its class.
-    pub fn begin_request(&mut self, tenant_hash: u64, now: Instant) -> Result<Class, Class> {
-        self.now = self.now.max(now);
-        let (index, epoch) = (get_bucket(tenant_hash), (self.now.as_nanos() / EPOCH.as_nanos() as u64) as u32);
-        let class = self.classify_request(index, epoch);
-        let tenant_count = self.tenants[index].request_count;
-        let is_admitted = match class {
-            Class::Normal => self.check_limit(tenant_count, epoch),
-            Class::Flood => tenant_count < TENANT_LIMIT,
-        };
-        if !is_admitted || self.request_counts[class as usize] >= MAX_LIMIT {
-            return Err(class);
+    pub fn begin_request(&mut self, flow: Flow, now: Instant) -> Result<Class, Class> {
+        let (class, index) = (self.check_request(flow, now)?, flow.0);
+        self.record_arrival(index);
+        // What a burst admits says nothing of what the node completes.
+        if class == Class::Normal && self.excess.is_none_or(|(_, last)| last < self.now) {
+            self.admissions.record_event(self.get_epoch());
         }
-        self.tenants[index].request_count += 1;
+        self.flows[index].request_count += 1;
         self.request_counts[class as usize] += 1;
+        self.waiter_count += u32::from(class == Class::Flood);
         Ok(class)
     }
 
-    pub fn end_request(&mut self, tenant_hash: u64, class: Class) {
-        self.tenants[get_bucket(tenant_hash)].request_count -= 1;
+    /// Returns what [`Ledger::begin_request`] would, and counts the request only if it is refused.
+    pub fn check_request(&mut self, flow: Flow, now: Instant) -> Result<Class, Class> {
+        self.now = self.now.max(now);
+        let index = flow.0;
+        let class = self.classify_request(index);
+        let is_admitted = match class {
+            Class::Normal => self.check_limit(self.flows[index].request_count),
+            Class::Flood => self.check_flood_limit(index),
+        };
+        if is_admitted && self.request_counts[class as usize] < MAX_LIMIT {
+            return Ok(class);
+        }
+        self.record_arrival(index);
+        Err(class)
+    }
+
+    /// Records that a request of [`Class::Flood`] no longer waits for the throttle.
+    pub fn end_wait(&mut self) {
+        self.waiter_count -= 1;
+    }
+
+    pub fn end_request(&mut self, flow: Flow, class: Class) {
+        self.flows[flow.0].request_count -= 1;
         self.request_counts[class as usize] -= 1;
     }
 
     /// Lowers the limit, because a search that one replica refuses has wasted the work of all others. The refusal of a
     /// busy tenant says nothing of the rest.
-    pub fn record_replica_refusal(&mut self, tenant_hash: u64, now: Instant) {
+    pub fn record_replica_refusal(&mut self, flow: Flow, now: Instant) {
         let request_count = self.request_counts[Class::Normal as usize];
-        let is_busy_tenant = self.tenants[get_bucket(tenant_hash)].request_count * 8 > request_count;
+        let is_busy_tenant = self.flows[flow.0].request_count * 8 > request_count;
         if !is_busy_tenant && self.reduced_limit.is_none_or(|(_, time)| now - time >= EPOCH) {
             self.reduced_limit = Some(((request_count * 3 / 4).max(MIN_REDUCED_LIMIT), now));
         }
     }
 
-    fn classify_request(&mut self, index: usize, epoch: u32) -> Class {
-        let tenant = &mut self.tenants[index];
-        let (arrival_count, own_arrival_count) =
-            (self.arrivals.record_event(epoch), tenant.arrivals.record_event(epoch));
+    fn get_epoch(&self) -> u32 {
+        (self.now.as_nanos() / EPOCH.as_nanos() as u64) as u32
+    }
+
+    fn record_arrival(&mut self, index: usize) {
+        let epoch = self.get_epoch();
+        self.arrivals.record_event(epoch);
+        self.flows[index].arrivals.record_event(epoch);
+    }
+
+    fn classify_request(&mut self, index: usize) -> Class {
+        let (epoch, now) = (self.get_epoch(), self.now);
+        let sibling_arrival_count = self.flows[index ^ 1].arrivals.get_count(epoch);
+        let flow = &mut self.flows[index];
+        let (arrival_count, own_arrival_count) = (self.arrivals.get_count(epoch), flow.arrivals.get_count(epoch));
         let has_many_arrivals = own_arrival_count * 3 > arrival_count;
         let min_request_count = if has_many_arrivals { FLOOD_REQUEST_COUNT } else { COSTLY_FLOOD_REQUEST_COUNT };
-        if tenant.request_count >= min_request_count
-            && tenant.request_count * 2 > self.request_counts[Class::Normal as usize]
-            && arrival_count >= own_arrival_count + MIN_OTHER_ARRIVALS
+        let fills_node = flow.request_count >= min_request_count
+            && flow.request_count * 2 > self.request_counts[Class::Normal as usize];
+        let is_overflowing = has_many_arrivals && now < flow.overflow_end;
+        if (fills_node || is_overflowing)
+            && arrival_count >= own_arrival_count + sibling_arrival_count + MIN_OTHER_ARRIVALS
         {
-            tenant.flood_end = self.now + FLOOD_TIME;
+            flow.flood_end = now + FLOOD_TIME;
         }
-        if self.now < tenant.flood_end { Class::Flood } else { Class::Normal }
+        if now < flow.flood_end { Class::Flood } else { Class::Normal }
+    }
+
+    /// Returns whether a request of [`Class::Flood`] is admitted. A long queue suits only clients that wait for their
+    /// responses, so a tenant that has overflowed it gets a short one.
+    fn check_flood_limit(&mut self, index: usize) -> bool {
+        let flow = &mut self.flows[index];
+        let is_refused = flow.request_count >= TENANT_LIMIT
+            || (self.now < flow.overflow_end && self.waiter_count.min(flow.request_count) >= SHORT_QUEUE_LENGTH);
+        if is_refused {
+            flow.overflow_end = self.now + RECOVERY_TIME;
+        }
+        !is_refused
     }
 
     /// Returns whether a request of [`Class::Normal`] is admitted.
-    fn check_limit(&mut self, tenant_count: u32, epoch: u32) -> bool {
+    fn check_limit(&mut self, tenant_count: u32) -> bool {
         let load = self.request_counts[Class::Normal as usize] + tenant_count / TENANT_WEIGHT_DIVISOR;
         // By Little's law, requests that number the recent admissions take under two epochs, so a fast node gets more.
-        let limit = DEFAULT_LIMIT.max(self.admissions.get_count(epoch));
+        let limit = DEFAULT_LIMIT.max(self.admissions.get_count(self.get_epoch()));
         if let Some((reduced_limit, time)) = self.reduced_limit {
             // The limit grows slowly near the value that was too high, and is back after about a second.
             let reduced_limit = f64::from(reduced_limit) * (1.0 + (self.now - time).as_secs_f64().powi(3) * 4.0);
@@ -157,12 +219,7 @@ impl Ledger {
                 return false;
             }
         }
-        if load >= limit {
-            // What a burst admits says nothing of what the node completes.
-            return self.extend_excess() <= BURST_TIME;
-        }
-        self.admissions.record_event(epoch);
-        true
+        load < limit || self.extend_excess() <= BURST_TIME
     }
 
     /// Records that a request met the limit, and returns how long the excess has lasted.
@@ -174,15 +231,15 @@ impl Ledger {
     }
 }
 
-fn get_bucket(tenant_hash: u64) -> usize {
-    tenant_hash as usize % TENANT_BUCKET_COUNT
-}
-
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
 
     use super::*;
+
+    fn get_flow(tenant: u64) -> Flow {
+        Flow(tenant as usize * 2)
+    }
 
     fn get_time(milliseconds: u64) -> Instant {
         Instant::default() + Duration::from_millis(milliseconds)
@@ -192,7 +249,7 @@ mod tests {
     /// are admitted, and leaves them in progress.
     fn offer_requests(ledger: &mut Ledger, times: Range<u64>, get_tenant: fn(u64) -> u64) -> [u32; 2] {
         let mut counts = [0; 2];
-        let classes = times.filter_map(|time| ledger.begin_request(get_tenant(time), get_time(time)).ok());
+        let classes = times.filter_map(|time| ledger.begin_request(get_flow(get_tenant(time)), get_time(time)).ok());
         classes.for_each(|class| counts[class as usize] += 1);
         counts
     }
@@ -201,8 +258,17 @@ mod tests {
     fn only_tenant_is_never_throttled_and_is_refused_after_a_lasting_excess() {
         let mut ledger = Ledger::new();
         assert_eq!(offer_requests(&mut ledger, 0..2000, |_| 0), [TENANT_LIMIT + 501, 0]);
-        (0..502).for_each(|_| ledger.end_request(0, Class::Normal));
+        (0..502).for_each(|_| ledger.end_request(get_flow(0), Class::Normal));
         assert_eq!(offer_requests(&mut ledger, 2000..2010, |_| 0), [1, 0]);
+    }
+
+    #[test]
+    fn own_writes_do_not_get_the_searches_of_a_tenant_throttled() {
+        let mut ledger = Ledger::new();
+        for time in 0..500 {
+            let flow = Flow::new("tickets", "", if time % 4 == 0 { Access::Write } else { Access::Read });
+            assert_eq!(ledger.begin_request(flow, get_time(time)), Ok(Class::Normal));
+        }
     }
 
     #[test]
@@ -210,8 +276,12 @@ mod tests {
         let mut ledger = Ledger::new();
         let counts = offer_requests(&mut ledger, 0..2000, |time| if time % 4 == 0 { time + 1 } else { 0 });
         assert_eq!(counts, [500 + FLOOD_REQUEST_COUNT, TENANT_LIMIT - FLOOD_REQUEST_COUNT]);
-        (0..counts[1]).for_each(|_| ledger.end_request(0, Class::Flood));
-        assert_eq!(offer_requests(&mut ledger, 2300..2301, |_| 0), [1, 0]);
+        (0..counts[1]).for_each(|_| {
+            ledger.end_wait();
+            ledger.end_request(get_flow(0), Class::Flood);
+        });
+        assert_eq!(offer_requests(&mut ledger, 2000..2050, |_| 0), [0, SHORT_QUEUE_LENGTH]);
+        assert_eq!(offer_requests(&mut ledger, 2900..2901, |_| 0), [1, 0]);
     }
 
     #[test]
@@ -220,9 +290,9 @@ mod tests {
         for time in 0..3000 {
             let tenant = if time % 10 == 0 { 0 } else { time };
             let is_filling = tenant == 0 && time / 10 >= u64::from(COSTLY_FLOOD_REQUEST_COUNT);
-            assert_eq!(ledger.begin_request(tenant, get_time(time)).unwrap() == Class::Flood, is_filling);
+            assert_eq!(ledger.begin_request(get_flow(tenant), get_time(time)).unwrap() == Class::Flood, is_filling);
             if tenant != 0 {
-                ledger.end_request(tenant, Class::Normal);
+                ledger.end_request(get_flow(tenant), Class::Normal);
             }
         }
     }
@@ -231,9 +301,10 @@ mod tests {
     fn each_burst_is_admitted_up_to_the_hard_limit() {
         let mut ledger = Ledger::new();
         for time in [0, 1000] {
-            let admitted_count = (0..20_000).filter(|_| ledger.begin_request(0, get_time(time)).is_ok()).count();
+            let admitted_count =
+                (0..20_000).filter(|_| ledger.begin_request(get_flow(0), get_time(time)).is_ok()).count();
             assert_eq!(admitted_count, MAX_LIMIT as usize);
-            (0..admitted_count).for_each(|_| ledger.end_request(0, Class::Normal));
+            (0..admitted_count).for_each(|_| ledger.end_request(get_flow(0), Class::Normal));
         }
     }
 
@@ -241,9 +312,9 @@ mod tests {
     fn fast_node_may_have_more_requests_in_progress() {
         let mut ledger = Ledger::new();
         for number in 0..80_000 {
-            ledger.begin_request(0, get_time(number / 40)).unwrap();
+            ledger.begin_request(get_flow(0), get_time(number / 40)).unwrap();
             if number % 20 != 0 || number > 20_000 {
-                ledger.end_request(0, Class::Normal);
+                ledger.end_request(get_flow(0), Class::Normal);
             }
         }
     }
@@ -252,9 +323,9 @@ mod tests {
     fn refusal_of_a_quiet_tenant_by_a_replica_lowers_the_limit_for_a_time() {
         let mut ledger = Ledger::new();
         offer_requests(&mut ledger, 0..100, |time| if time < 20 { 0 } else { time });
-        ledger.record_replica_refusal(0, get_time(100));
+        ledger.record_replica_refusal(get_flow(0), get_time(100));
         assert_eq!(offer_requests(&mut ledger, 100..101, |time| time), [1, 0]);
-        ledger.record_replica_refusal(50, get_time(101));
+        ledger.record_replica_refusal(get_flow(50), get_time(101));
         assert_eq!(offer_requests(&mut ledger, 101..200, |time| time), [0, 0]);
         assert_eq!(offer_requests(&mut ledger, 1100..1200, |time| time), [100, 0]);
     }

@@ -8,9 +8,9 @@ use raftsearch_coordinator::{Throttle, Turn};
 use raftsearch_model::{Error, ErrorCode, Result};
 use raftsearch_runtime::{Instant, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::ledger::{Class, Ledger};
+use self::ledger::{Class, Flow, Ledger};
+use crate::Access;
 
 const MAX_BULK_REQUESTS: usize = 64;
 
@@ -28,11 +28,11 @@ pub(crate) struct Admission {
 /// A request in progress, until this is dropped.
 pub(crate) struct Permit<'a> {
     admission: &'a Admission,
-    tenant_hash: u64,
+    flow: Flow,
     class: Class,
     /// When the request stopped waiting for admission.
     start: Instant,
-    _turn: Option<Turn<'a>>,
+    turn: Option<Turn<'a>>,
 }
 
 impl Admission {
@@ -49,17 +49,30 @@ impl Admission {
         }
     }
 
+    /// Refuses a request that [`Admission::admit_request`] would refuse at once.
+    pub fn check_request(&self, collection: &str, tenant: &str, access: Access) -> Result<()> {
+        let (flow, now) = (Flow::new(collection, tenant, access), self.runtime.now());
+        let class = self.ledger.lock().check_request(flow, now);
+        class.map(drop).map_err(|class| self.refuse_request(class))
+    }
+
     /// Admits a search, a read or a single write. Only a flooding tenant's request waits, for a part of its time.
-    pub async fn admit_request(&self, collection: &str, tenant: &str, deadline: Instant) -> Result<Permit<'_>> {
-        let tenant_hash = xxh3_64_with_seed(tenant.as_bytes(), xxh3_64(collection.as_bytes()));
-        let start = self.runtime.now();
-        let class = self.ledger.lock().begin_request(tenant_hash, start);
+    pub async fn admit_request(
+        &self,
+        collection: &str,
+        tenant: &str,
+        access: Access,
+        deadline: Instant,
+    ) -> Result<Permit<'_>> {
+        let (flow, start) = (Flow::new(collection, tenant, access), self.runtime.now());
+        let class = self.ledger.lock().begin_request(flow, start);
         let class = class.map_err(|class| self.refuse_request(class))?;
-        let mut permit = Permit { admission: self, tenant_hash, class, start, _turn: None };
+        let mut permit = Permit { admission: self, flow, class, start, turn: None };
         if class == Class::Flood {
             self.throttled_requests.increment(1);
             let turn = Box::pin(self.flood_throttle.wait_for_turn(1, start + (deadline - start) * 3 / 4)).await;
-            permit._turn = Some(turn.ok_or_else(|| self.refuse_request(class))?);
+            permit.turn = Some(turn.ok_or_else(|| self.refuse_request(class))?);
+            self.ledger.lock().end_wait();
             permit.start = self.runtime.now();
         }
         Ok(permit)
@@ -96,7 +109,7 @@ impl Permit<'_> {
                 }
             }
             Some(error) if error.code == ErrorCode::Overloaded => {
-                self.admission.ledger.lock().record_replica_refusal(self.tenant_hash, now);
+                self.admission.ledger.lock().record_replica_refusal(self.flow, now);
             }
             Some(_) => {}
         }
@@ -105,6 +118,10 @@ impl Permit<'_> {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.admission.ledger.lock().end_request(self.tenant_hash, self.class);
+        let mut ledger = self.admission.ledger.lock();
+        if self.class == Class::Flood && self.turn.is_none() {
+            ledger.end_wait();
+        }
+        ledger.end_request(self.flow, self.class);
     }
 }

@@ -21,8 +21,7 @@ impl Node {
         timeout: Duration,
     ) -> Result<Vec<Option<Document>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit =
-            member.admission.admit_request(collection, keys.first().map_or("", |key| &key.tenant), deadline).await?;
+        let _permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
         let keys = &keys;
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
@@ -41,7 +40,7 @@ impl Node {
     ) -> Result<Vec<(String, u64)>> {
         check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = member.admission.admit_request(collection, "", deadline).await?;
+        let _permit = context.admit_request(collection, "").await?;
         let list = |entry: Arc<CollectionEntry>| async move {
             if !entry.routes.settings.multi_tenant {
                 return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));

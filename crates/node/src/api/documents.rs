@@ -13,10 +13,16 @@ use crate::catalog::CollectionEntry;
 type Entry = std::sync::Arc<CollectionEntry>;
 
 impl Node {
+    /// Fails if a search, a read or a single write of `tenant` would now be refused as overloaded, so that the caller
+    /// need not parse it.
+    pub fn check_admission(&self, collection: &str, tenant: &str, access: Access) -> Result<()> {
+        self.0.member.get().map_or(Ok(()), |member| member.admission.check_request(collection, tenant, access))
+    }
+
     /// Commits one write.
     pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let _permit = member.admission.admit_request(collection, &operation.key.tenant, deadline).await?;
+        let _permit = context.admit_request(collection, &operation.key.tenant).await?;
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
             entry.routes.settings.check_operation(operation)?;
@@ -52,7 +58,7 @@ impl Node {
     /// Reads a document linearizably.
     pub async fn get_document(&self, collection: &str, key: DocumentKey, timeout: Duration) -> Result<Document> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = member.admission.admit_request(collection, &key.tenant, deadline).await?;
+        let _permit = context.admit_request(collection, &key.tenant).await?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
@@ -64,7 +70,7 @@ impl Node {
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let permit = member.admission.admit_request(collection, &request.tenant, deadline).await?;
+        let permit = context.admit_request(collection, &request.tenant).await?;
         let request = &request;
         let search = |entry: Entry| async move {
             entry.routes.settings.check_search(request)?;

@@ -15,6 +15,7 @@ use raftsearch_model::{Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
 use crate::Node;
+use crate::admission::Permit;
 use crate::catalog::CollectionEntry;
 use crate::member::Member;
 
@@ -23,10 +24,12 @@ const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request that has an answer already waits for newer metadata.
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Decides how a request fails while the node cannot know the metadata.
+/// The kind of a request. It decides what the request is counted with, and how it fails without metadata.
 #[derive(Clone, Copy)]
-enum Access {
+pub enum Access {
+    /// It changes nothing.
     Read,
+    /// It changes documents or metadata.
     Write,
 }
 
@@ -60,7 +63,11 @@ impl Node {
     }
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    async fn admit_request(&self, collection: &str, tenant: &str) -> Result<Permit<'a>> {
+        self.member.admission.admit_request(collection, tenant, self.access, self.deadline).await
+    }
+
     /// Brings the catalog up to date, or fails.
     async fn sync_catalog(&self) -> Result<()> {
         let is_synced = self.member.sync_catalog(self.deadline).await;

@@ -8,7 +8,10 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
-use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
+use raftsearch_model::{
+    Action, Change, Content, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult,
+};
+use raftsearch_node::Access;
 use raftsearch_runtime::Pool;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -96,6 +99,17 @@ impl FromRequestParts<Arc<ServerState>> for WriteTarget {
 }
 
 impl WriteTarget {
+    async fn write_content(
+        self,
+        state: &ServerState,
+        mut body: RequestBody,
+        create_change: fn(Content) -> Change,
+    ) -> ApiResult {
+        state.node.check_admission(&self.collection, &self.key.tenant, Access::Write)?;
+        let content = body.parse(&state.bodies, json::decode_content).await?;
+        self.write(state, create_change(content)).await
+    }
+
     async fn write(self, state: &ServerState, change: Change) -> ApiResult {
         let operation = Operation { key: self.key, change, if_version: self.if_version };
         let result = state.node.write(&self.collection, operation, self.options).await?;
@@ -107,9 +121,8 @@ impl WriteTarget {
 #[utoipa::path(put, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
-pub(super) async fn put_document(State(state): SharedState, target: WriteTarget, mut body: RequestBody) -> ApiResult {
-    let content = body.parse(&state.bodies, json::decode_content).await?;
-    target.write(&state, Change::Put(content)).await
+pub(super) async fn put_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
+    target.write_content(&state, body, Change::Put).await
 }
 
 /// Merges metadata into a document, and replaces its text and vector where they are given.
@@ -118,9 +131,8 @@ pub(super) async fn put_document(State(state): SharedState, target: WriteTarget,
 #[utoipa::path(patch, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
-pub(super) async fn patch_document(State(state): SharedState, target: WriteTarget, mut body: RequestBody) -> ApiResult {
-    let content = body.parse(&state.bodies, json::decode_content).await?;
-    target.write(&state, Change::Patch(content)).await
+pub(super) async fn patch_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
+    target.write_content(&state, body, Change::Patch).await
 }
 
 /// Deletes a document. The result is `deleted` or `not_found`.

@@ -8,6 +8,7 @@ use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
 use raftsearch_model::{Action, Consistency, SearchRequest};
+use raftsearch_node::Access;
 use serde::Deserialize;
 
 use super::collections::CollectionPath;
@@ -65,6 +66,10 @@ async fn run_search(
 ) -> Result<Response, ApiError> {
     let start = Instant::now();
     caller.authorize_collection(&[Action::Search], collection)?;
+    if let Some(tenant) = json::peek_search_tenant(body.get_bytes()) {
+        caller.authorize_tenant(tenant)?;
+        state.node.check_admission(collection, tenant, Access::Read)?;
+    }
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
     let result = state.node.search(collection, request).await;
