@@ -195,5 +195,5 @@ pub(super) fn multiply_centroids<const COUNT: usize>(
             *product = _mm256_add_epi32(*product, _mm256_madd_epi16(sum, _mm256_set1_epi16(1)));
         }
     }
-    products.map(cast)
+    bytemuck::pod_read_unaligned(bytemuck::bytes_of(&products))
 }

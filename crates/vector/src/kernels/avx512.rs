@@ -196,5 +196,9 @@ pub(super) fn multiply_centroids<const COUNT: usize>(
             }
         }
     }
-    std::array::from_fn(|index| cast(_mm512_add_epi32(sums[index][0], _mm512_srai_epi32::<4>(sums[index][1]))))
+    let mut products = [Products::default(); COUNT];
+    for (products, [low, high]) in products.iter_mut().zip(sums) {
+        *products = cast(_mm512_add_epi32(low, _mm512_srai_epi32::<4>(high)));
+    }
+    products
 }

@@ -1,6 +1,6 @@
 //! The output buffer of the kernels.
 
-use super::BLOCK_ROWS;
+use super::{BLOCK_ROWS, map_lanes};
 
 /// Scores and positions of rows, in two arrays of equal length.
 #[derive(Debug, Default, PartialEq)]
@@ -42,7 +42,7 @@ impl Candidates {
     #[inline(always)]
     pub fn push_block(&mut self, scores: [f32; BLOCK_ROWS]) {
         let start = self.len() as u32;
-        self.positions.extend_from_slice(&std::array::from_fn::<_, BLOCK_ROWS, _>(|lane| start + lane as u32));
+        self.positions.extend_from_slice(&map_lanes(|lane| start + lane as u32));
         self.scores.extend_from_slice(&scores);
     }
 
@@ -51,14 +51,8 @@ impl Candidates {
         self.positions.truncate(length);
     }
 
-    /// Appends the candidates of `input` whose index passes `is_selected`, without a branch.
-    #[inline(always)]
-    pub fn extend_where(&mut self, input: &Self, is_selected: impl Fn(usize) -> bool) {
-        let mut appender = self.create_appender(input.len());
-        for (index, (&score, &position)) in input.scores.iter().zip(&input.positions).enumerate() {
-            // SAFETY: the appender has room for all of `input`.
-            unsafe { appender.append_lanes([score], [position], usize::from(is_selected(index))) };
-        }
+    pub fn split_mut(&mut self) -> (&mut [f32], &[u32]) {
+        (&mut self.scores, &self.positions)
     }
 
     /// Returns an appender for up to `count` more candidates.

@@ -68,6 +68,17 @@ impl CodeWidth {
     }
 }
 
+/// Returns `compute_lane` of each lane of a block. Unlike `array::from_fn`, it is always inlined, and thus compiled for
+/// the caller's instruction set.
+#[inline(always)]
+pub(crate) fn map_lanes<T: Copy + Default>(compute_lane: impl Fn(usize) -> T) -> [T; BLOCK_ROWS] {
+    let mut lanes = [T::default(); BLOCK_ROWS];
+    for (lane, value) in lanes.iter_mut().enumerate() {
+        *value = compute_lane(lane);
+    }
+    lanes
+}
+
 /// Returns the number of lines of one block of centroids.
 #[inline(always)]
 pub(crate) fn count_centroid_lines(padded_dimensions: usize) -> usize {

@@ -35,7 +35,8 @@ pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
         }
         sums
     };
-    scan.visit_scores(sum_entries, |first_position, scores| {
+    scan.visit_scores(sum_entries, |index, scores| {
+        let first_position = scan.first_position + (index * BLOCK_ROWS) as u32;
         for (position, score) in (first_position..).zip(scores).filter(|&(_, score)| score >= scan.threshold) {
             candidates.push(score, position);
         }

@@ -3,12 +3,13 @@
 //! A block has one column of [`BLOCK_ROWS`] bytes for each 8 dimensions, with one sign in each bit. Two columns with
 //! the rows' scales follow, and optionally two with their biases. Both are the upper halves of `f32` values. A byte
 //! shuffle looks up the product of the query with 4 signs of 16 rows or more at once.
-
-use std::array;
+//!
+//! A 2-bit code is twice the sign plus another sign, its low bit. Low bits have blocks of their own, with the scales of
+//! the 2-bit codes.
 
 use raftsearch_blockfile::prefetch;
 
-use super::{BLOCK_ROWS, LINE_BYTES, SLICE_DIMENSIONS};
+use super::{BLOCK_ROWS, LINE_BYTES, SLICE_DIMENSIONS, map_lanes};
 
 /// One byte of each row of a block, or one entry for each value of 4 signs.
 pub(crate) type LaneBytes = [u8; BLOCK_ROWS];
@@ -37,11 +38,13 @@ pub(crate) fn truncate_float(value: f32) -> u16 {
     (value.to_bits() >> 16) as u16
 }
 
-/// The scan of one list. A row's score is (sum of entries × `sum_weight` + `scale_weight`) × scale + `constant` + bias.
+/// The scan of one list, of at most [`super::MAX_SCAN_BLOCKS`] blocks. A row's score is (sum of entries × `sum_weight` + `scale_weight`) × scale + `constant` + bias.
 #[derive(Clone, Copy)]
 pub(crate) struct SignScan<'a> {
     pub tables: &'a [SignTables],
     pub blocks: &'a [LaneBytes],
+    /// As long as `blocks`, or empty to scan only the signs.
+    pub low_blocks: &'a [LaneBytes],
     pub has_biases: bool,
     pub sum_weight: f32,
     pub scale_weight: f32,
@@ -53,18 +56,21 @@ pub(crate) struct SignScan<'a> {
 }
 
 impl SignScan<'_> {
-    /// Calls `visit` with the position of the first row and the scores of each block. `sum_entries` returns the sum of
+    /// Calls `visit` with the index and the scores of each block. `sum_entries` returns the sum of
     /// the table entries of each row.
     #[inline(always)]
     pub(super) fn visit_scores(
         &self,
         sum_entries: impl Fn(&[SignSlice], &[SignTables]) -> [i32; BLOCK_ROWS],
-        mut visit: impl FnMut(u32, [f32; BLOCK_ROWS]),
+        mut visit: impl FnMut(usize, [f32; BLOCK_ROWS]),
     ) {
         // The constant length lets the compiler keep the tables of one slice in registers.
-        match (self.tables, self.has_biases) {
-            (&[tables], false) => self.visit_scores_with(&[tables], false, &sum_entries, &mut visit),
-            _ => self.visit_scores_with(self.tables, self.has_biases, &sum_entries, &mut visit),
+        match (self.tables, self.has_biases, self.low_blocks.is_empty()) {
+            (&[tables], false, true) => self.visit_scores_with(&[tables], false, false, &sum_entries, &mut visit),
+            (&[tables], false, false) => self.visit_scores_with(&[tables], false, true, &sum_entries, &mut visit),
+            (tables, has_biases, is_empty) => {
+                self.visit_scores_with(tables, has_biases, !is_empty, &sum_entries, &mut visit)
+            }
         }
     }
 
@@ -73,35 +79,49 @@ impl SignScan<'_> {
         &self,
         tables: &[SignTables],
         has_biases: bool,
+        has_low_bits: bool,
         sum_entries: &impl Fn(&[SignSlice], &[SignTables]) -> [i32; BLOCK_ROWS],
-        visit: &mut impl FnMut(u32, [f32; BLOCK_ROWS]),
+        visit: &mut impl FnMut(usize, [f32; BLOCK_ROWS]),
     ) {
-        let Self { sum_weight, scale_weight, constant, first_position: mut position, .. } = *self;
+        let Self { sum_weight, scale_weight, constant, .. } = *self;
         let block_columns = count_sign_block_columns(tables.len() * SLICE_DIMENSIONS, has_biases);
-        let mut later_bytes = self.blocks.as_flattened().get(LIST_PREFETCH_BYTES..).unwrap_or_default();
-        let mut blocks = self.blocks;
-        while let Some((block, later_blocks)) = blocks.split_at_checked(block_columns) {
-            if !later_bytes.is_empty() {
-                let (bytes, rest) = later_bytes.split_at(later_bytes.len().min(size_of_val(block)));
-                bytes.iter().step_by(LINE_BYTES).for_each(|byte| prefetch(byte));
-                later_bytes = rest;
+        let sign_columns = tables.len() * SLICE_DIMENSIONS / 8;
+        let (mut blocks, mut low_blocks, mut index) = (self.blocks, self.low_blocks, 0);
+        while !blocks.is_empty() {
+            let mut block = take_block(&mut blocks, block_columns);
+            let mut sums = sum_entries(block[..sign_columns].as_chunks().0, tables);
+            if has_low_bits {
+                block = take_block(&mut low_blocks, block_columns);
+                let low_sums = sum_entries(block[..sign_columns].as_chunks().0, tables);
+                sums = map_lanes(|lane| 2 * sums[lane] + low_sums[lane]);
             }
-            let (signs, floats) = block.split_at(tables.len() * SLICE_DIMENSIONS / 8);
-            let (sums, scales) = (sum_entries(signs.as_chunks().0, tables), read_floats(floats));
+            let floats = &block[sign_columns..];
+            let scales = read_floats(floats);
             let mut scores: [f32; BLOCK_ROWS] =
-                array::from_fn(|lane| (sums[lane] as f32 * sum_weight + scale_weight) * scales[lane] + constant);
+                map_lanes(|lane| (sums[lane] as f32 * sum_weight + scale_weight) * scales[lane] + constant);
             if has_biases {
                 let biases = read_floats(&floats[FLOAT_COLUMNS..]);
-                scores = array::from_fn(|lane| scores[lane] + biases[lane]);
+                scores = map_lanes(|lane| scores[lane] + biases[lane]);
             }
-            visit(position, scores);
-            (blocks, position) = (later_blocks, position + BLOCK_ROWS as u32);
+            visit(index, scores);
+            index += 1;
         }
     }
+}
+
+/// Removes the first block from `blocks`, and prefetches the bytes at [`LIST_PREFETCH_BYTES`] from it.
+#[inline(always)]
+fn take_block<'a>(blocks: &mut &'a [LaneBytes], column_count: usize) -> &'a [LaneBytes] {
+    if size_of_val(*blocks) > LIST_PREFETCH_BYTES {
+        let later_bytes = blocks.as_flattened()[LIST_PREFETCH_BYTES..].as_ptr();
+        (0..(column_count * BLOCK_ROWS).div_ceil(LINE_BYTES))
+            .for_each(|line| prefetch(later_bytes.wrapping_add(line * LINE_BYTES)));
+    }
+    blocks.split_off(..column_count).expect("a list has whole blocks")
 }
 
 #[inline(always)]
 fn read_floats(columns: &[LaneBytes]) -> [f32; BLOCK_ROWS] {
     let halves: [u16; BLOCK_ROWS] = bytemuck::cast([columns[0], columns[1]]);
-    array::from_fn(|lane| f32::from_bits(u32::from(halves[lane]) << 16))
+    map_lanes(|lane| f32::from_bits(u32::from(halves[lane]) << 16))
 }

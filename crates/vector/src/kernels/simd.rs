@@ -3,12 +3,13 @@
 //! Each loop first computes masks, and only then appends the selected lanes. That shortens the dependency chain of
 //! each iteration, and most blocks have nothing to append.
 
-use std::array;
 use std::mem::MaybeUninit;
 
 use super::candidates::Appender;
 use super::signs::SignSlice;
-use super::{BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, SignScan, SignTables, scalar};
+use super::{
+    BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, SignScan, SignTables, map_lanes, scalar,
+};
 
 pub(super) type Products = [i32; BLOCK_ROWS];
 pub(super) type Scores = [f32; BLOCK_ROWS];
@@ -30,6 +31,50 @@ pub(super) trait BlockOperations {
     unsafe fn append_masked(appender: &mut Appender<'_>, mask: u16, scores: &Scores, positions: &Positions);
 }
 
+/// The scores of the blocks of one scan, and the rows that have reached its threshold.
+#[repr(C, align(64))]
+struct BlockScores {
+    scores: [MaybeUninit<Scores>; MAX_SCAN_BLOCKS],
+    masks: [MaybeUninit<u16>; MAX_SCAN_BLOCKS],
+}
+
+/// Calls `scan`, which stores the scores and the mask of blocks and returns one bit for each of those whose mask is
+/// not 0, and then appends the rows in these masks to `candidates`.
+///
+/// # Safety
+/// The CPU supports the instruction set of `T`, and `scan` returns no bit of a block that it has not stored.
+#[inline(always)]
+unsafe fn collect_candidates<T: BlockOperations>(
+    first_position: u32,
+    candidates: &mut Candidates,
+    scan: impl FnOnce(&mut BlockScores) -> u64,
+) {
+    let mut blocks = const { BlockScores { scores: [MaybeUninit::uninit(); _], masks: [MaybeUninit::uninit(); _] } };
+    let mut selected_blocks = scan(&mut blocks);
+    let mut appender = candidates.create_appender(selected_blocks.count_ones() as usize * BLOCK_ROWS);
+    while selected_blocks != 0 {
+        let index = selected_blocks.trailing_zeros() as usize;
+        selected_blocks &= selected_blocks - 1;
+        let block_position = first_position + (index * BLOCK_ROWS) as u32;
+        let positions = map_lanes(|lane| block_position.wrapping_add(LANE_INDEXES[lane]));
+        // SAFETY: a selected block is initialized, and the appender has room for all of its rows.
+        unsafe {
+            let (mask, scores) = (blocks.masks[index].assume_init(), blocks.scores[index].assume_init_ref());
+            T::append_masked(&mut appender, mask, scores, &positions);
+        }
+    }
+}
+
+impl BlockScores {
+    /// Stores the block at `index`, and returns its bit if `mask` is not 0.
+    #[inline(always)]
+    fn store_block(&mut self, index: usize, scores: Scores, mask: u16) -> u64 {
+        self.scores[index].write(scores);
+        self.masks[index].write(mask);
+        u64::from(mask != 0) << index
+    }
+}
+
 /// `multiply` returns the dot product of each row of a block with `query`, which is derived from `scan.query`.
 ///
 /// # Safety
@@ -41,38 +86,31 @@ pub(super) unsafe fn scan_codes<T: BlockOperations, const BITS: usize, Q: Copy>(
     multiply: impl Fn(&[Line], &[Q]) -> Products,
     candidates: &mut Candidates,
 ) {
-    #[repr(align(64))]
-    struct AlignedScores([MaybeUninit<Scores>; MAX_SCAN_BLOCKS]);
-    let mut block_scores = AlignedScores([MaybeUninit::uninit(); MAX_SCAN_BLOCKS]);
-    let mut masks = [0; MAX_SCAN_BLOCKS];
-    let mut selected_blocks = 0u64;
     let (formula, threshold) = (scan.formula, scan.threshold);
-    scan.visit_blocks::<BITS, Q>(
-        query,
-        #[inline(always)]
-        |query, block| {
-            // SAFETY: guaranteed by the caller.
-            let scores = unsafe { T::compute_scores(multiply(block.codes, query), block.norms, &formula) };
-            // SAFETY: as above.
-            let mask = block.mask & unsafe { T::compare_scores(&scores, threshold) };
-            block_scores.0[block.index].write(scores);
-            masks[block.index] = mask;
-            selected_blocks |= u64::from(mask != 0) << block.index;
-        },
-    );
-    let mut appender = candidates.create_appender(scan.masks.len() * BLOCK_ROWS);
-    while selected_blocks != 0 {
-        let index = selected_blocks.trailing_zeros() as usize;
-        selected_blocks &= selected_blocks - 1;
-        let first_position = scan.first_position + (index * BLOCK_ROWS) as u32;
-        let positions = array::from_fn(|lane| first_position.wrapping_add(LANE_INDEXES[lane]));
-        // SAFETY: the scores of a selected block are initialized, and the appender has room for every row.
-        unsafe { T::append_masked(&mut appender, masks[index], block_scores.0[index].assume_init_ref(), &positions) };
+    // SAFETY: the caller guarantees the instruction set, and every bit comes from `store_block`.
+    unsafe {
+        collect_candidates::<T>(
+            scan.first_position,
+            candidates,
+            #[inline(always)]
+            |blocks| {
+                let mut selected_blocks = 0;
+                scan.visit_blocks::<BITS, Q>(
+                    query,
+                    #[inline(always)]
+                    |query, block| {
+                        let scores = T::compute_scores(multiply(block.codes, query), block.norms, &formula);
+                        selected_blocks |=
+                            blocks.store_block(block.index, scores, block.mask & T::compare_scores(&scores, threshold));
+                    },
+                );
+                selected_blocks
+            },
+        )
     }
 }
 
-/// `sum_entries` returns the sum of the table entries of each row of a block. Many blocks have a candidate, so this
-/// loop appends at once.
+/// `sum_entries` returns the sum of the table entries of each row of a block.
 ///
 /// # Safety
 /// The CPU supports the instruction set of `T`.
@@ -82,17 +120,26 @@ pub(super) unsafe fn scan_signs<T: BlockOperations>(
     sum_entries: impl Fn(&[SignSlice], &[SignTables]) -> Products,
     candidates: &mut Candidates,
 ) {
-    // Every block has at least 2 columns.
-    let (mut appender, threshold) = (candidates.create_appender(scan.blocks.len() / 2 * BLOCK_ROWS), scan.threshold);
-    scan.visit_scores(
-        sum_entries,
-        #[inline(always)]
-        |first_position, scores| {
-            let positions = array::from_fn(|lane| first_position.wrapping_add(LANE_INDEXES[lane]));
-            // SAFETY: guaranteed by the caller, and the appender has room for every row.
-            unsafe { T::append_masked(&mut appender, T::compare_scores(&scores, threshold), &scores, &positions) };
-        },
-    );
+    let threshold = scan.threshold;
+    // SAFETY: the caller guarantees the instruction set, and every bit comes from `store_block`.
+    unsafe {
+        collect_candidates::<T>(
+            scan.first_position,
+            candidates,
+            #[inline(always)]
+            |blocks| {
+                let mut selected_blocks = 0;
+                scan.visit_scores(
+                    sum_entries,
+                    #[inline(always)]
+                    |index, scores| {
+                        selected_blocks |= blocks.store_block(index, scores, T::compare_scores(&scores, threshold));
+                    },
+                );
+                selected_blocks
+            },
+        )
+    }
 }
 
 /// # Safety
@@ -114,6 +161,9 @@ pub(super) unsafe fn select_candidates<T: BlockOperations>(
             // SAFETY: guaranteed by the caller.
             let mask = unsafe { T::compare_scores(scores, minimum) & !T::compare_scores(scores, limit) };
             masks = masks << BLOCK_ROWS | u64::from(mask);
+        }
+        if masks == 0 {
+            continue;
         }
         for (scores, positions) in scores.iter().zip(positions) {
             // SAFETY: the appender has room for all of `input`.

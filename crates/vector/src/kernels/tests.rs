@@ -99,23 +99,27 @@ fn scan_signs_equals_the_reference() {
         bytemuck::cast_slice_mut::<_, u8>(&mut tables).iter_mut().for_each(|entry| *entry %= 16);
         let column_count = 40 * count_sign_block_columns(slice_count * SLICE_DIMENSIONS, has_biases);
         let blocks: &Vec<LaneBytes> = &(0..column_count).map(|_| random.random()).collect();
-        let scan = SignScan {
-            tables: &tables,
-            blocks,
-            has_biases,
-            sum_weight: 0.01,
-            scale_weight: -0.7,
-            constant: 0.1,
-            threshold: 0.2,
-            first_position: 48,
-        };
-        let mut expected = Candidates::default();
-        SCALAR.scan_signs(&scan, &mut expected);
-        assert!((100..600).contains(&expected.len()), "{} candidates", expected.len());
-        for instruction_set in InstructionSet::iterate_supported() {
-            let mut actual = Candidates::default();
-            instruction_set.scan_signs(&scan, &mut actual);
-            assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices");
+        let other_blocks: Vec<LaneBytes> = (0..column_count).map(|_| random.random()).collect();
+        for low_blocks in [&[][..], &other_blocks] {
+            let scan = SignScan {
+                tables: &tables,
+                blocks,
+                low_blocks,
+                has_biases,
+                sum_weight: 0.01,
+                scale_weight: -0.7,
+                constant: 0.1,
+                threshold: 0.2,
+                first_position: 48,
+            };
+            let mut expected = Candidates::default();
+            SCALAR.scan_signs(&scan, &mut expected);
+            assert!((100..600).contains(&expected.len()), "{} candidates", expected.len());
+            for instruction_set in InstructionSet::iterate_supported() {
+                let mut actual = Candidates::default();
+                instruction_set.scan_signs(&scan, &mut actual);
+                assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices");
+            }
         }
     }
 }

@@ -4,13 +4,16 @@ use bytemuck::{Zeroable, cast_slice};
 
 use super::centroids::CentroidCodes;
 use super::clustering::{Assignment, ByteRows, MAX_CLUSTER_COUNT, cluster_rows};
-use super::{ListCounts, ListHeaders, MAX_LIST_BLOCKS};
+use super::{ListCounts, ListHeaders, MAX_LIST_BLOCKS, MAX_LOW_BIT_DIMENSIONS};
 use crate::kernels::{BLOCK_ROWS, InstructionSet, LINE_BYTES, LaneBytes, count_sign_block_columns, truncate_float};
-use crate::space::{compute_squared_norm, sum_magnitudes};
+use crate::space::{compute_dot_product, compute_squared_norm};
 
 /// Shorter lists let a search scan fewer rows, but it scores every centroid, and each list ends in a partial block.
 const MIN_MEAN_LIST_ROWS: usize = 112;
 const MAX_MEAN_LIST_ROWS: usize = MAX_LIST_BLOCKS * BLOCK_ROWS / 2;
+
+/// Truncating a scale divides it by this on average.
+const TRUNCATION_FACTOR: f32 = 1.003;
 
 /// Clusters `rows` and appends their lists to `output`, whose length is a multiple of the cache line size.
 pub(crate) fn build_lists(
@@ -43,9 +46,11 @@ pub(crate) fn build_lists(
         centroids: CentroidCodes::new(rows.length, lists.len()),
         headers: vec![ListHeaders::zeroed(); lists.len().div_ceil(BLOCK_ROWS)],
         rows: Vec::new(),
-        blocks: Vec::new(),
+        blocks: vec![Vec::new(); 1 + usize::from(rows.length <= MAX_LOW_BIT_DIMENSIONS)],
         centroid: vec![0.0; rows.length],
         offset: vec![0.0; rows.length],
+        code: vec![0.0; rows.length],
+        signs: vec![0; rows.length],
     };
     for (list, members) in lists.iter().enumerate() {
         instruction_set.vectorize(
@@ -56,7 +61,7 @@ pub(crate) fn build_lists(
     output.extend_from_slice(encoder.centroids.lines.as_flattened());
     output.extend_from_slice(cast_slice(&encoder.headers));
     output.extend_from_slice(cast_slice(&encoder.rows));
-    output.extend_from_slice(encoder.blocks.as_flattened());
+    encoder.blocks.iter().for_each(|blocks| output.extend_from_slice(blocks.as_flattened()));
     output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
     ListCounts { list_count: lists.len() as u32, block_count: encoder.rows.len() as u32 }
 }
@@ -67,16 +72,19 @@ struct ListEncoder<'a> {
     centroids: CentroidCodes,
     headers: Vec<ListHeaders>,
     rows: Vec<[u32; BLOCK_ROWS]>,
-    blocks: Vec<LaneBytes>,
+    /// The blocks of the signs, and those of the low bits if they are stored.
+    blocks: Vec<Vec<LaneBytes>>,
     /// Scratch space.
     centroid: Vec<f32>,
     offset: Vec<f32>,
+    code: Vec<f32>,
+    signs: Vec<u8>,
 }
 
 impl ListEncoder<'_> {
     #[inline(always)]
     fn encode_list(&mut self, list: usize, members: &[Assignment]) {
-        let Self { source, centroid, offset, .. } = self;
+        let Self { source, centroid, offset, code, signs, .. } = self;
         members.iter().for_each(|member| source.prefetch_row(member.index as usize));
         centroid.fill(0.0);
         for member in members {
@@ -86,27 +94,41 @@ impl ListEncoder<'_> {
         let step = self.centroids.quantize_centroid(list, centroid);
         let (mut eighth_power_sum, mut bias_sum) = (0.0, 0.0);
         for members in members.chunks(BLOCK_ROWS) {
-            let (mut rows, mut scales) = ([0; BLOCK_ROWS], [truncate_float(f32::NAN); BLOCK_ROWS]);
-            let (mut biases, start) = ([0; BLOCK_ROWS], self.blocks.len());
-            self.blocks.resize(start + count_sign_block_columns(source.length, self.has_biases), [0; BLOCK_ROWS]);
-            let (sign_columns, float_columns) = self.blocks[start..].split_at_mut(source.length / 8);
+            let (mut rows, mut biases) = ([0; BLOCK_ROWS], [0; BLOCK_ROWS]);
+            let mut scales = [[truncate_float(f32::NAN); BLOCK_ROWS]; 2];
+            let start = self.blocks[0].len();
+            let end = start + count_sign_block_columns(source.length, self.has_biases);
+            self.blocks.iter_mut().for_each(|blocks| blocks.resize(end, [0; BLOCK_ROWS]));
             for (lane, index) in members.iter().map(|member| member.index as usize).enumerate() {
                 offset.iter_mut().zip(&*centroid).for_each(|(offset, centroid)| *offset = -centroid);
                 source.add_residual(index, offset);
-                for (column, components) in sign_columns.iter_mut().zip(offset.as_chunks::<8>().0) {
-                    column[lane] = pack_signs(components);
+                let squared_norm = compute_squared_norm(offset);
+                let deviation = (squared_norm / source.length as f64).sqrt() as f32;
+                code.fill(0.0);
+                for (blocks, scales) in self.blocks.iter_mut().zip(&mut scales) {
+                    // The first pass takes the signs. The second compares with one standard deviation of that sign.
+                    for ((code, sign), &component) in code.iter_mut().zip(&mut *signs).zip(&*offset) {
+                        *sign = u8::from(component > *code * deviation);
+                        *code = 2.0 * (*code + f32::from(*sign)) - 1.0;
+                    }
+                    for (column, signs) in blocks[start..].iter_mut().zip(signs.as_chunks().0) {
+                        column[lane] = pack_signs(*signs);
+                    }
+                    // With this scale, the estimated product of an offset with itself is exact.
+                    let product = compute_dot_product(offset, code);
+                    let scale = if product > 0.0 { (squared_norm / product) as f32 } else { 0.0 };
+                    scales[lane] = truncate_float(scale * TRUNCATION_FACTOR);
                 }
-                // With this scale, the estimated product of an offset with itself is exact.
-                let (squared_norm, magnitude_sum) = (compute_squared_norm(offset), sum_magnitudes(offset));
-                let scale = if magnitude_sum > 0.0 { (squared_norm / magnitude_sum) as f32 } else { 0.0 };
+                // Truncation only raises a bias.
                 let bias = if self.has_biases { -0.5 * source.norms[index] * source.norms[index] } else { 0.0 };
-                // Truncation raises a bias, and would lower a scale by this factor on average.
-                (rows[lane], scales[lane], biases[lane]) =
-                    (source.rows[index], truncate_float(scale * 1.003), truncate_float(bias));
+                (rows[lane], biases[lane]) = (source.rows[index], truncate_float(bias));
                 eighth_power_sum += (squared_norm * squared_norm) * (squared_norm * squared_norm);
                 bias_sum += f64::from(bias);
             }
-            float_columns.copy_from_slice(&cast_slice(&[scales, biases])[..float_columns.len()]);
+            for (blocks, scales) in self.blocks.iter_mut().zip(scales) {
+                let float_columns = &mut blocks[start + source.length / 8..];
+                float_columns.copy_from_slice(&cast_slice(&[scales, biases])[..float_columns.len()]);
+            }
             self.rows.push(rows);
         }
         let (headers, lane) = (&mut self.headers[list / BLOCK_ROWS], list % BLOCK_ROWS);
@@ -117,9 +139,8 @@ impl ListEncoder<'_> {
     }
 }
 
-/// Returns a byte whose bit `i` tells whether component `i` is positive.
+/// Returns a byte whose bit `i` is `signs[i]`, which is 0 or 1.
 #[inline(always)]
-fn pack_signs(components: &[f32; 8]) -> u8 {
-    let flags = u64::from_le_bytes(components.map(|component| u8::from(component > 0.0)));
-    (flags.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+fn pack_signs(signs: [u8; 8]) -> u8 {
+    (u64::from_le_bytes(signs).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
 }

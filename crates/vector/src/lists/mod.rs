@@ -4,8 +4,8 @@
 //! centroids   for each BLOCK_ROWS lists: the 4-bit codes of their centroids
 //! headers     for each BLOCK_ROWS lists: one ListHeaders
 //! rows        for each block: the row of each lane, counted from the tenant's first row
-//! blocks      for each block: the signs of the offsets, their scales, and optionally the biases;
-//!             padding to a cache line
+//! blocks      for each block: the signs of the offsets, their scales, and optionally the biases
+//! low blocks  up to MAX_LOW_BIT_DIMENSIONS, the same for the low bits; padding to a cache line
 //! ```
 //!
 //! An offset is a row's rotated residual minus the centroid of its list. A list has whole blocks, and a lane without a
@@ -31,6 +31,9 @@ pub(crate) const MIN_LISTED_VECTORS: usize = 4096;
 /// The most blocks of one list.
 pub(crate) const MAX_LIST_BLOCKS: usize = 32;
 
+/// Above this many dimensions, so few rows pass by their signs that low bits are not stored.
+const MAX_LOW_BIT_DIMENSIONS: usize = 128;
+
 /// The properties of [`BLOCK_ROWS`] consecutive lists.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -54,14 +57,16 @@ pub(crate) struct ListCounts {
 }
 
 impl ListCounts {
-    /// Returns the offsets of the headers, the rows, the blocks and the end.
-    pub fn compute_offsets(self, padded_dimensions: usize, has_biases: bool) -> [usize; 4] {
+    /// Returns the offsets of the headers, the rows, the blocks, the low blocks, their end and the padded end.
+    pub fn compute_offsets(self, padded_dimensions: usize, has_biases: bool) -> [usize; 6] {
         let (header_count, block_count) = ((self.list_count as usize).div_ceil(BLOCK_ROWS), self.block_count as usize);
         let headers = header_count * count_centroid_lines(padded_dimensions) * LINE_BYTES;
         let rows = headers + header_count * size_of::<ListHeaders>();
         let blocks = rows + block_count * size_of::<[u32; BLOCK_ROWS]>();
         let block_bytes = count_sign_block_columns(padded_dimensions, has_biases) * size_of::<LaneBytes>();
-        [headers, rows, blocks, (blocks + block_count * block_bytes).next_multiple_of(LINE_BYTES)]
+        let low_blocks = blocks + block_count * block_bytes;
+        let end = low_blocks + if padded_dimensions <= MAX_LOW_BIT_DIMENSIONS { block_count * block_bytes } else { 0 };
+        [headers, rows, blocks, low_blocks, end, end.next_multiple_of(LINE_BYTES)]
     }
 }
 
@@ -74,7 +79,20 @@ pub(crate) struct Lists<'a> {
     pub centroids: &'a [Line],
     pub headers: &'a [ListHeaders],
     pub rows: &'a [u32],
+    block_columns: usize,
+    blocks: &'a [LaneBytes],
+    low_blocks: &'a [LaneBytes],
+}
+
+/// One list, with the fields of its [`ListHeaders`].
+pub(crate) struct List<'a> {
+    pub step: f32,
+    pub radius: f32,
+    pub bias: f32,
+    pub rows: &'a [u32],
     pub blocks: &'a [LaneBytes],
+    /// Empty if low bits are not stored.
+    pub low_blocks: &'a [LaneBytes],
 }
 
 impl<'a> Lists<'a> {
@@ -87,7 +105,7 @@ impl<'a> Lists<'a> {
         has_biases: bool,
         audit: &'a AuditState,
     ) -> Result<Self, Corruption> {
-        let [headers, rows, blocks, end] = counts.compute_offsets(padded_dimensions, has_biases);
+        let [headers, rows, blocks, low_blocks, end, _] = counts.compute_offsets(padded_dimensions, has_biases);
         let words: &[u32] = section.read_slice(offset, end / size_of::<u32>())?;
         let get_words = |start: usize, end: usize| &words[start / size_of::<u32>()..end / size_of::<u32>()];
         Ok(Self {
@@ -97,14 +115,27 @@ impl<'a> Lists<'a> {
             centroids: bytemuck::cast_slice(get_words(0, headers)),
             headers: bytemuck::cast_slice(get_words(headers, rows)),
             rows: get_words(rows, blocks),
-            blocks: bytemuck::cast_slice(get_words(blocks, end)),
+            block_columns: count_sign_block_columns(padded_dimensions, has_biases),
+            blocks: bytemuck::cast_slice(get_words(blocks, low_blocks)),
+            low_blocks: bytemuck::cast_slice(get_words(low_blocks, end)),
         })
     }
 
-    /// Returns the index of the first block of `list` and that after its last.
+    /// Returns the list at `index`, without any blocks that a damaged header adds.
     #[inline(always)]
-    pub fn get_block_range(&self, list: usize) -> (usize, usize) {
-        let get_end = |list: usize| self.headers[list / BLOCK_ROWS].end_blocks[list % BLOCK_ROWS] as usize;
-        (list.checked_sub(1).map_or(0, get_end), get_end(list))
+    pub fn get_list(&self, index: usize) -> List<'a> {
+        let get_end = |index: usize| self.headers[index / BLOCK_ROWS].end_blocks[index % BLOCK_ROWS] as usize;
+        let start = index.checked_sub(1).map_or(0, get_end);
+        let end = get_end(index).min(start + MAX_LIST_BLOCKS).min(self.rows.len() / BLOCK_ROWS);
+        let (start, headers, lane) = (start.min(end), &self.headers[index / BLOCK_ROWS], index % BLOCK_ROWS);
+        let columns = start * self.block_columns..end * self.block_columns;
+        List {
+            step: headers.steps[lane],
+            radius: headers.radii[lane],
+            bias: headers.biases[lane],
+            rows: &self.rows[start * BLOCK_ROWS..end * BLOCK_ROWS],
+            blocks: &self.blocks[columns.clone()],
+            low_blocks: self.low_blocks.get(columns).unwrap_or_default(),
+        }
     }
 }

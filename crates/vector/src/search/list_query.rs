@@ -3,25 +3,28 @@
 //! With s as in [`super::query`], a centroid c and an offset o, a row's score is s·c + s·o + bias + constant. Only s·o
 //! is estimated, with an error proportional to |s| × |o|.
 
-use std::array;
-
 use super::margins::Margins;
 use super::query::{UNDERFLOW_ERROR, get_max_magnitude, quantize_slices};
 use crate::encoding::{get_code_model, round_to_byte};
 use crate::kernels::{
     BLOCK_ROWS, Candidates, CodeWidth, InstructionSet, MAX_CENTROID_QUERY_MAGNITUDE, QuerySlice, SLICE_DIMENSIONS,
-    SignTables, count_centroid_lines,
+    SignTables, count_centroid_lines, map_lanes,
 };
-use crate::lists::{CENTROID_ERROR, CENTROID_MEAN, Lists};
+use crate::lists::{CENTROID_ERROR, CENTROID_MEAN, List, Lists};
 use crate::space::{compute_squared_norm, sum_magnitudes};
 
-/// The margin of an estimate, in standard deviations. The error is orthogonal to the offset, so for the best rows the
-/// margin is about a tenth larger.
-pub(super) const SIGN_MARGINS: Margins = Margins { strict: 2.0, relaxed: 1.35 };
+/// The margins of an estimate from 1 and from 2 bits, in standard deviations. The error is orthogonal to the offset, so
+/// for the best rows a margin is about a tenth larger.
+pub(super) const SIGN_MARGINS: [Margins; 2] =
+    [Margins { strict: 1.9, relaxed: 1.2 }, Margins { strict: 2.2, relaxed: 1.6 }];
 
-/// The additional margin of a list whose offsets are all the quantization error of its centroid. Its rows have one
-/// common error, so they would all be missed together.
-const COMMON_ERROR_MARGIN: f32 = 2.5;
+/// The low bits of a list are read if an unrelated row needs an estimate of fewer than this many standard deviations
+/// to pass by its signs. That is 1.4% of the rows, whose refinement would cost as much.
+const MIN_SIGN_GAP: f32 = 2.2;
+
+/// The additional error, like [`crate::encoding::CodeModel::error`], that a list allows for if its offsets are all the
+/// quantization error of its centroid. Its rows then have one common error, and would all be missed together.
+const COMMON_ERROR: f32 = 2.0;
 
 /// A list's priority is the score of an offset that has the list's radius and this cosine similarity with the query.
 const TYPICAL_SIMILARITY: f32 = 0.5;
@@ -40,8 +43,7 @@ pub(super) struct ListQuery {
     pub entry_step: f32,
     magnitude_sum: f32,
     norm: f32,
-    /// The standard deviation of that product's error.
-    deviation: f32,
+    root_length: f32,
     constant: f32,
 }
 
@@ -71,7 +73,7 @@ impl ListQuery {
                 tables[index % 2][index / 2] = entries.map(|entry| round_to_byte(entry) as u8);
             }
         }
-        let (norm, model) = (compute_squared_norm(difference).sqrt() as f32, get_code_model(CodeWidth::OneBit));
+
         Self {
             slices,
             step,
@@ -79,8 +81,8 @@ impl ListQuery {
             tables,
             entry_step,
             magnitude_sum: sum_magnitudes(difference) as f32,
-            norm,
-            deviation: model.error * 2.0 * model.gain * norm,
+            norm: compute_squared_norm(difference).sqrt() as f32,
+            root_length: (difference.len() as f32).sqrt(),
             constant: constant + UNDERFLOW_ERROR,
         }
     }
@@ -99,11 +101,11 @@ impl ListQuery {
         let block_lines = count_centroid_lines(self.slices.len() * SLICE_DIMENSIONS);
         for (codes, headers) in lists.centroids.chunks_exact(block_lines).zip(lists.headers) {
             let [products] = instruction_set.multiply_centroids(codes, [&self.slices]);
-            let scores: [f32; BLOCK_ROWS] = array::from_fn(|lane| {
+            let scores: [f32; BLOCK_ROWS] = map_lanes(|lane| {
                 (products[lane] as f32 - self.product_offset) * self.step * headers.steps[lane] + self.constant
             });
             centroid_scores.extend_from_slice(&scores);
-            priorities.push_block(array::from_fn(|lane| {
+            priorities.push_block(map_lanes(|lane| {
                 scores[lane] + headers.biases[lane] + radius_weight * headers.radii[lane]
             }));
         }
@@ -111,11 +113,21 @@ impl ListQuery {
         centroid_scores.truncate(end);
     }
 
-    /// Returns the weight of a row's scale in its upper bound with `margin`, for a list with this centroid `step` and `radius`.
+    /// Returns how many bits of each dimension to read in `list`, whose centroid's score is `gap` below the threshold.
     #[inline(always)]
-    pub fn compute_scale_weight(&self, margin: f32, step: f32, radius: f32) -> f32 {
-        let error_ratio = CENTROID_ERROR * step / radius;
-        let common_share = (error_ratio * error_ratio * (self.slices.len() * SLICE_DIMENSIONS) as f32).min(1.0);
-        (margin + COMMON_ERROR_MARGIN * common_share) * self.deviation - self.magnitude_sum
+    pub fn choose_width(&self, list: &List<'_>, gap: f32, sign_margin: f32) -> CodeWidth {
+        let error = get_code_model(CodeWidth::OneBit).error;
+        let min_gap = sign_margin * error + MIN_SIGN_GAP * (1.0 + error * error).sqrt();
+        let is_near = (gap - list.bias) * self.root_length < min_gap * self.norm * list.radius;
+        if is_near && !list.low_blocks.is_empty() { CodeWidth::TwoBits } else { CodeWidth::OneBit }
+    }
+
+    /// Returns the weight of a row's scale in its upper bound with `margin`.
+    #[inline(always)]
+    pub fn compute_scale_weight(&self, list: &List<'_>, width: CodeWidth, margin: f32) -> f32 {
+        let error_ratio = CENTROID_ERROR * list.step * self.root_length / list.radius;
+        let common_error = COMMON_ERROR * (error_ratio * error_ratio).min(1.0);
+        let model = get_code_model(width);
+        2.0 * ((margin * model.error + common_error) * model.gain * self.norm - model.mean * self.magnitude_sum)
     }
 }

@@ -1,181 +1,146 @@
-//! The first stage for large tenants: the scan over the most promising lists of all sources.
+//! The first stage for large tenants: chooses the most promising lists of all sources.
 //!
 //! Lists are scanned by descending priority, in rounds. The first rounds only collect candidates and refine the best
 //! few to raise the threshold. [`super::probe_depth`] decides when to stop.
 
-use std::ops::Range;
-
-use raftsearch_blockfile::prefetch;
-
 use super::byte_stage::ByteStage;
-use super::list_query::{ListQuery, SIGN_MARGINS};
+use super::list_query::SIGN_MARGINS;
+use super::list_scanner::{ListScanner, MAX_LIST_COUNT, Probe};
+use super::listed_range::ListedRange;
 use super::margins::PROMISED_RANKS;
-use super::prefetch_slice;
 use super::probe_depth::{compute_required_depth, compute_share};
-use super::row_mask::RowMask;
 use super::selection::{count_promising_candidates, find_cutoff};
-use super::source::{Source, SourceCorruption};
-use crate::kernels::{
-    BLOCK_ROWS, Candidates, InstructionSet, LIST_PREFETCH_BYTES, LaneBytes, SignScan, count_sign_block_columns,
-};
-use crate::lists::{Lists, MAX_LIST_BLOCKS};
-use crate::space::VectorSpace;
-
-const MAX_LIST_ROWS: usize = MAX_LIST_BLOCKS * BLOCK_ROWS;
+use super::source::SourceCorruption;
+use crate::kernels::{BLOCK_ROWS, Candidates, CodeWidth, InstructionSet};
+use crate::lists::AuditState;
 
 /// The depth before the first round, and the least and the greatest increase by a round.
 const START_DEPTH: f32 = -3.9;
 const MIN_DEPTH_STEP: f32 = 0.1;
 const MAX_DEPTH_STEP: f32 = 0.5;
 
-/// The number of candidates between the prefetch of a candidate's row number and its use.
-const ROW_PREFETCH_DISTANCE: usize = 24;
+/// Searching lists costs the first of these for each of their rows, plus the second times the square root of the share
+/// of hits among the matching rows. The unit is the time of reading one byte row.
+const MIN_ROW_COST: f32 = 0.015;
+const HIT_SHARE_COST: f32 = 1.2;
+
+/// The first threshold is derived from at least this many rows for each hit.
+const MIN_FIRST_ROWS_PER_HIT: usize = 24;
 
 /// An audit's hits replace those of its search if that has missed this many of the best rows.
 const MIN_CORRECTED_MISSES: usize = 2;
 
-/// The searched rows of one tenant in one segment.
-pub(super) struct ListedRange<'a> {
-    pub source: Source<'a>,
-    pub lists: Lists<'a>,
-    /// The row from which those of `lists` are counted.
-    pub first_row: u32,
-    pub rows: Range<u32>,
-    pub mask: RowMask<'a>,
-    /// Whether some rows of `lists` may not match.
-    pub is_filtered: bool,
-    /// The norm of each row from `first_row`. Empty if every norm is 1.
-    pub norms: &'a [f32],
-    /// The form of the query for the tenant's center.
-    pub form_index: u32,
-}
-
-/// A list that is being scanned or has been.
-struct Probe<'a> {
-    blocks: &'a [LaneBytes],
-    rows: &'a [u32],
-    range_index: u32,
-    scale_weight: f32,
-    centroid_score: f32,
-    depth: f32,
-}
-
 /// The lists of all ranges, in their order.
+#[derive(Default)]
 struct ScoredLists {
     /// The position of each is its index.
     priorities: Candidates,
     centroid_scores: Vec<f32>,
     /// The lists with at least this priority have been scanned.
     cutoff: f32,
+    /// The lists of the current round.
+    selected: Candidates,
 }
 
 /// Collects lists from all sources, so that they compete by priority.
 pub(super) struct ListStage<'a> {
     instruction_set: InstructionSet,
-    padded_dimensions: usize,
     limit: usize,
     /// The length of the ranking that the hits become part of.
     pub window: usize,
-    /// The least number of candidates with which the threshold is raised.
+    /// The number of candidates with which a round raises the threshold.
     promising_count: usize,
-    /// Each range, with the index of its query.
-    ranges: Vec<(ListedRange<'a>, usize)>,
-    queries: Vec<ListQuery>,
-    probes: Vec<Probe<'a>>,
-    /// Upper bounds of matching rows, at the position `probe index × MAX_LIST_ROWS + offset in the list`.
-    candidates: Candidates,
-    selected: Candidates,
-    /// The lanes of the scanned lists.
-    pub row_count: usize,
+    lists: ScoredLists,
+    scanner: ListScanner<'a>,
 }
 
 impl<'a> ListStage<'a> {
-    pub fn new(space: &VectorSpace, limit: usize) -> Self {
-        let (ranges, queries, probes, candidates, selected) = Default::default();
-        let VectorSpace { instruction_set, padded_dimensions, .. } = *space;
-        let promising_count = 2 * count_promising_candidates(limit);
+    pub fn new(instruction_set: InstructionSet, limit: usize) -> Self {
         Self {
             instruction_set,
-            padded_dimensions,
             limit,
             window: limit,
-            promising_count,
-            ranges,
-            queries,
-            probes,
-            candidates,
-            selected,
-            row_count: 0,
+            promising_count: count_promising_candidates(limit),
+            lists: ScoredLists { cutoff: f32::INFINITY, ..Default::default() },
+            scanner: ListScanner::new(instruction_set),
         }
+    }
+
+    /// Returns the number of lanes of the scanned lists.
+    pub fn get_row_count(&self) -> usize {
+        self.scanner.row_count
     }
 
     /// Adds `range`, whose form is 0 or the last one of `byte_stage`.
     #[inline(always)]
     pub fn push_range(&mut self, range: ListedRange<'a>, byte_stage: &ByteStage<'a>) {
-        if self.ranges.last().is_none_or(|(last, _)| last.form_index != range.form_index) {
-            self.queries.push(byte_stage.forms.create_list_query(range.form_index));
+        let ListScanner { ranges, queries, .. } = &mut self.scanner;
+        if ranges.last().is_none_or(|(last, _)| last.form_index != range.form_index) {
+            queries.push(byte_stage.forms.create_list_query(range.form_index));
         }
-        self.ranges.push((range, self.queries.len() - 1));
+        ranges.push((range, queries.len() - 1));
     }
 
     /// Scans lists until few of the best rows remain in others, and passes each row that may be among the best to
     /// `byte_stage`.
     pub fn scan_lists(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
+        self.push_sparse_ranges(byte_stage)?;
         // The largest segment is the last to be merged away.
-        let all_lists = self.ranges.iter().map(|(range, _)| &range.lists);
+        let all_lists = self.scanner.ranges.iter().map(|(range, _)| &range.lists);
         let Some(audit) = all_lists.max_by_key(|lists| lists.rows.len()).map(|lists| lists.audit) else {
             return Ok(());
         };
         let (extra_depth, is_audit) = audit.begin_search();
-        let mut lists = self.score_lists();
-        self.run_rounds(&mut lists, extra_depth, byte_stage)?;
-        if is_audit {
-            let (mut audit_stage, mut depths, row_count) = (byte_stage.clone(), Vec::new(), self.row_count);
-            self.run_round(&mut lists, usize::MAX, f32::INFINITY, &mut audit_stage)?;
-            self.refine_candidates(&mut audit_stage)?;
-            let promised_count = (PROMISED_RANKS * self.limit).div_ceil(self.window).min(self.limit);
-            audit_stage.list_depths(audit_stage.find_lower_bound(promised_count), &mut depths);
-            let missed_count = depths.iter().filter(|depth| depth.is_infinite()).count().min(promised_count);
-            audit.record_audit(missed_count, promised_count);
-            match missed_count >= MIN_CORRECTED_MISSES.min(promised_count) {
-                true => *byte_stage = audit_stage,
-                false => self.row_count = row_count,
-            }
+        self.score_lists();
+        self.run_rounds(extra_depth, byte_stage)?;
+        if is_audit { self.run_audit(audit, byte_stage) } else { Ok(()) }
+    }
+
+    /// Removes the ranges in which so few rows match that their byte rows cost less than the lists, and passes these
+    /// rows to `byte_stage`.
+    fn push_sparse_ranges(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
+        let ranges = &mut self.scanner.ranges;
+        let match_count: usize = ranges.iter().map(|(range, _)| range.match_count).sum();
+        let row_cost = MIN_ROW_COST + HIT_SHARE_COST * (self.limit as f32 / match_count.max(1) as f32).sqrt();
+        for (range, _) in ranges.extract_if(.., |(range, _)| range.match_share < row_cost) {
+            self.instruction_set.vectorize(
+                #[inline(always)]
+                || range.push_matching_rows(byte_stage),
+            )?;
         }
         Ok(())
     }
 
-    fn score_lists(&mut self) -> ScoredLists {
-        let list_count: usize = self.ranges.iter().map(|(range, _)| range.lists.list_count).sum();
-        assert!(list_count * MAX_LIST_ROWS <= u32::MAX as usize, "{list_count} lists exceed the limit of a search");
-        let (mut priorities, mut centroid_scores) =
-            (Candidates::default(), Vec::with_capacity(list_count + BLOCK_ROWS));
+    fn score_lists(&mut self) {
+        let ListScanner { ranges, queries, probes, .. } = &mut self.scanner;
+        let ScoredLists { priorities, centroid_scores, .. } = &mut self.lists;
+        let list_count: usize = ranges.iter().map(|(range, _)| range.lists.list_count).sum();
+        assert!(list_count <= MAX_LIST_COUNT, "a search has {list_count} lists, more than {MAX_LIST_COUNT}");
         priorities.reserve(list_count + BLOCK_ROWS);
-        self.probes.reserve(list_count / 2);
+        centroid_scores.reserve(list_count + BLOCK_ROWS);
+        probes.reserve(list_count / 2);
         self.instruction_set.vectorize(
             #[inline(always)]
             || {
-                for (range, query_index) in &self.ranges {
-                    let query = &self.queries[*query_index];
-                    query.score_centroids(self.instruction_set, &range.lists, &mut priorities, &mut centroid_scores);
+                for (range, query_index) in &*ranges {
+                    queries[*query_index].score_centroids(
+                        self.instruction_set,
+                        &range.lists,
+                        priorities,
+                        centroid_scores,
+                    );
                 }
             },
         );
-        ScoredLists { priorities, centroid_scores, cutoff: f32::INFINITY }
     }
 
-    /// Scans `lists` up to `extra_depth` beyond the required depth, and refines all candidates.
-    fn run_rounds(
-        &mut self,
-        lists: &mut ScoredLists,
-        extra_depth: f32,
-        byte_stage: &mut ByteStage<'a>,
-    ) -> Result<(), SourceCorruption> {
+    /// Scans lists up to `extra_depth` beyond the required depth, and refines all candidates.
+    fn run_rounds(&mut self, extra_depth: f32, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
         let (mut depth, mut required_depth, mut depths) = (START_DEPTH, f32::INFINITY, Vec::new());
-        while lists.cutoff > f32::NEG_INFINITY {
+        while self.lists.cutoff > f32::NEG_INFINITY {
             let next_depth = required_depth.clamp(depth + MIN_DEPTH_STEP, depth + MAX_DEPTH_STEP);
-            let count = (compute_share(next_depth) * (lists.priorities.len() + 1) as f32) as usize;
-            self.run_round(lists, count, (depth + next_depth) / 2.0, byte_stage)?;
+            let count = (compute_share(next_depth) * (self.lists.priorities.len() + 1) as f32) as usize;
+            self.run_round(count, (depth + next_depth) / 2.0, byte_stage)?;
             depth = next_depth;
             for is_final in [false, true] {
                 if byte_stage.get_threshold() > f32::NEG_INFINITY {
@@ -193,57 +158,71 @@ impl<'a> ListStage<'a> {
         self.refine_candidates(byte_stage)
     }
 
-    /// Scans those of the best `count` of `lists` that have not been scanned. Their rows get `depth`.
-    fn run_round(
-        &mut self,
-        lists: &mut ScoredLists,
-        count: usize,
-        depth: f32,
-        byte_stage: &mut ByteStage<'a>,
-    ) -> Result<(), SourceCorruption> {
-        let first_probe = self.probes.len();
-        if count <= first_probe && count < lists.priorities.len() {
+    /// Scans all remaining lists, and records in `audit` how many of the best rows they hold.
+    fn run_audit(&mut self, audit: &AuditState, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
+        let (mut audit_stage, mut depths, row_count) = (byte_stage.clone(), Vec::new(), self.scanner.row_count);
+        self.run_round(usize::MAX, f32::INFINITY, &mut audit_stage)?;
+        self.refine_candidates(&mut audit_stage)?;
+        let promised_count = (PROMISED_RANKS * self.limit).div_ceil(self.window).min(self.limit);
+        audit_stage.list_depths(audit_stage.find_lower_bound(promised_count), &mut depths);
+        let missed_count = depths.iter().filter(|depth| depth.is_infinite()).count().min(promised_count);
+        audit.record_audit(missed_count, promised_count);
+        match missed_count >= MIN_CORRECTED_MISSES.min(promised_count) {
+            true => *byte_stage = audit_stage,
+            false => self.scanner.row_count = row_count,
+        }
+        Ok(())
+    }
+
+    /// Scans those of the best `count` lists that have not been scanned. Their rows get `depth`.
+    fn run_round(&mut self, count: usize, depth: f32, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
+        let (first_probe, threshold) = (self.scanner.probes.len(), byte_stage.get_threshold());
+        if count <= first_probe && count < self.lists.priorities.len() {
             return Ok(());
         }
         self.instruction_set.vectorize(
             #[inline(always)]
             || {
-                let cutoff = match count < lists.priorities.len() {
-                    true => find_cutoff(lists.priorities.get_scores(), count, count / 16),
+                let ScoredLists { priorities, cutoff, selected, .. } = &mut self.lists;
+                let last_cutoff = *cutoff;
+                *cutoff = match count < priorities.len() {
+                    true => find_cutoff(priorities.get_scores(), count, count / 8),
                     false => f32::NEG_INFINITY,
                 };
-                self.push_probes(&lists.priorities, cutoff..lists.cutoff, &lists.centroid_scores, depth);
-                lists.cutoff = cutoff;
-                self.scan_probes(first_probe, byte_stage.get_threshold());
-                self.prune_candidates(self.promising_count, byte_stage)
+                selected.clear();
+                self.instruction_set.select_candidates(priorities, *cutoff, last_cutoff, selected);
+                self.push_probes(depth, threshold);
+                self.scanner.scan_probes(first_probe, threshold);
             },
-        )
+        );
+        // A threshold from few rows is too low to be worth their refinement.
+        if threshold == f32::NEG_INFINITY && self.scanner.get_candidate_count() < MIN_FIRST_ROWS_PER_HIT * self.limit {
+            return Ok(());
+        }
+        self.scanner.prune_candidates(self.promising_count, byte_stage)
     }
 
-    /// Appends a probe for each list whose priority is in `selection`.
+    /// Appends a probe for each selected list.
     #[inline(always)]
-    fn push_probes(&mut self, priorities: &Candidates, selection: Range<f32>, centroid_scores: &[f32], depth: f32) {
-        self.selected.clear();
-        self.instruction_set.select_candidates(priorities, selection.start, selection.end, &mut self.selected);
-        let margin = SIGN_MARGINS.interpolate(self.window);
-        let (mut positions, mut first_list) = (self.selected.get_positions(), 0);
-        for ((ListedRange { lists, .. }, query_index), range_index) in self.ranges.iter().zip(0..) {
-            let query = &self.queries[*query_index];
-            let block_columns = count_sign_block_columns(self.padded_dimensions, lists.has_biases);
+    fn push_probes(&mut self, depth: f32, threshold: f32) {
+        let ListScanner { ranges, queries, probes, .. } = &mut self.scanner;
+        let margins = SIGN_MARGINS.map(|margins| margins.interpolate(self.window));
+        let (mut positions, mut first_list) = (self.lists.selected.get_positions(), 0);
+        for ((ListedRange { lists, .. }, query_index), range_index) in ranges.iter().zip(0..) {
+            let query = &queries[*query_index];
             while let Some((&position, later_positions)) = positions.split_first()
                 && (position as usize) < first_list + lists.list_count
             {
-                let list = position as usize - first_list;
-                let (headers, lane) = (&lists.headers[list / BLOCK_ROWS], list % BLOCK_ROWS);
-                let (start, end) = lists.get_block_range(list);
-                let end = end.min(start + MAX_LIST_BLOCKS).min(lists.rows.len() / BLOCK_ROWS);
-                let start = start.min(end);
-                self.probes.push(Probe {
-                    blocks: &lists.blocks[start * block_columns..end * block_columns],
-                    rows: &lists.rows[start * BLOCK_ROWS..end * BLOCK_ROWS],
+                let (list, centroid_score) =
+                    (lists.get_list(position as usize - first_list), self.lists.centroid_scores[position as usize]);
+                let width = query.choose_width(&list, threshold - centroid_score, margins[0]);
+                probes.push(Probe {
+                    blocks: list.blocks,
+                    low_blocks: if width == CodeWidth::TwoBits { list.low_blocks } else { &[] },
+                    rows: list.rows,
                     range_index,
-                    scale_weight: query.compute_scale_weight(margin, headers.steps[lane], headers.radii[lane]),
-                    centroid_score: centroid_scores[position as usize],
+                    scale_weight: query.compute_scale_weight(&list, width, margins[width as usize - 1]),
+                    centroid_score,
                     depth,
                 });
                 positions = later_positions;
@@ -252,109 +231,13 @@ impl<'a> ListStage<'a> {
         }
     }
 
-    /// Scans the probes from `first_probe`, and appends the matching rows that reach `threshold` to the candidates.
-    #[inline(always)]
-    fn scan_probes(&mut self, first_probe: usize, threshold: f32) {
-        let get_start = |probe: &Probe<'a>| {
-            let bytes = probe.blocks.as_flattened();
-            &bytes[..bytes.len().min(LIST_PREFETCH_BYTES)]
-        };
-        let (mut later_probes, mut prefetched_bytes) = (self.probes[first_probe..].iter(), 0);
-        self.selected.clear();
-        for (index, probe) in self.probes.iter().enumerate().skip(first_probe) {
-            while prefetched_bytes < 2 * LIST_PREFETCH_BYTES
-                && let Some(bytes) = later_probes.next().map(get_start)
-            {
-                prefetch_slice(bytes);
-                prefetch(bytes.as_ptr_range().end.wrapping_sub(1));
-                prefetched_bytes += bytes.len();
-            }
-            prefetched_bytes -= get_start(probe).len();
-            let (range, query_index) = &self.ranges[probe.range_index as usize];
-            let query = &self.queries[*query_index];
-            let scan = SignScan {
-                tables: &query.tables,
-                blocks: probe.blocks,
-                has_biases: range.lists.has_biases,
-                sum_weight: query.entry_step,
-                scale_weight: probe.scale_weight,
-                constant: probe.centroid_score,
-                threshold,
-                first_position: (index * MAX_LIST_ROWS) as u32,
-            };
-            let output = if range.is_filtered { &mut self.selected } else { &mut self.candidates };
-            self.instruction_set.scan_signs(&scan, output);
-            self.row_count += probe.rows.len();
-        }
-        let positions = self.selected.get_positions();
-        self.candidates.extend_where(&self.selected, |index| {
-            let (probe, offset) = read_row_offset(&self.probes, positions, index);
-            let range = &self.ranges[probe.range_index as usize].0;
-            range.mask.contains_row(range.first_row.wrapping_add(offset), &range.rows)
-        });
-    }
-
-    /// Raises the threshold with the best `count` candidates, and removes them and all below it.
-    #[inline(always)]
-    fn prune_candidates(&mut self, count: usize, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let cutoff = find_cutoff(self.candidates.get_scores(), count, count / 2);
-        self.selected.clear();
-        self.instruction_set.select_candidates(&self.candidates, cutoff, f32::INFINITY, &mut self.selected);
-        let positions = self.selected.get_positions();
-        for index in 0..positions.len() {
-            let (probe, offset) = read_row_offset(&self.probes, positions, index);
-            let range = &self.ranges[probe.range_index as usize].0;
-            // Only damaged lists have other rows.
-            if offset < range.rows.end - range.first_row {
-                let norm = range.norms.get(offset as usize).unwrap_or(&1.0);
-                byte_stage.push_listed_row(
-                    &range.source,
-                    range.first_row + offset,
-                    norm,
-                    range.form_index,
-                    probe.depth,
-                )?;
-            }
-        }
-        byte_stage.raise_threshold();
-        self.selected.clear();
-        self.instruction_set.select_candidates(
-            &self.candidates,
-            byte_stage.get_threshold(),
-            cutoff,
-            &mut self.selected,
-        );
-        std::mem::swap(&mut self.candidates, &mut self.selected);
-        Ok(())
-    }
-
     /// Passes all candidates to `byte_stage`, the best first, except those that its rising threshold removes.
     fn refine_candidates(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
         let mut count = self.promising_count;
-        while self.candidates.len() > 0 {
+        while self.scanner.get_candidate_count() > 0 {
             count = count.saturating_mul(4);
-            self.instruction_set.vectorize(
-                #[inline(always)]
-                || self.prune_candidates(count, byte_stage),
-            )?;
+            self.scanner.prune_candidates(count, byte_stage)?;
         }
         Ok(())
     }
-}
-
-/// Returns the probe and the row offset of the candidate at `index` of `positions`, and prefetches a later row offset.
-#[inline(always)]
-fn read_row_offset<'a, 'b>(probes: &'b [Probe<'a>], positions: &[u32], index: usize) -> (&'b Probe<'a>, u32) {
-    let locate = |position: u32| {
-        let probe = &probes[position as usize / MAX_LIST_ROWS];
-        (probe, &probe.rows[position as usize % MAX_LIST_ROWS])
-    };
-    if index == 0 {
-        positions.iter().take(ROW_PREFETCH_DISTANCE).for_each(|&position| prefetch(locate(position).1));
-    }
-    if let Some(&position) = positions.get(index + ROW_PREFETCH_DISTANCE) {
-        prefetch(locate(position).1);
-    }
-    let (probe, offset) = locate(positions[index]);
-    (probe, *offset)
 }

@@ -5,6 +5,7 @@ pub(super) const PROMISED_RANKS: usize = 10;
 
 /// The ends of the range of a margin. The best rows of a long ranking are far from its threshold, and lie in the first
 /// lists, so they are found with a smaller margin.
+#[derive(Clone, Copy)]
 pub(super) struct Margins {
     /// For a ranking of up to [`PROMISED_RANKS`] rows.
     pub strict: f32,

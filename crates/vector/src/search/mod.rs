@@ -5,7 +5,9 @@ mod byte_stage;
 mod code_stage;
 mod exact_stage;
 mod list_query;
+mod list_scanner;
 mod list_stage;
+mod listed_range;
 mod margins;
 mod probe_depth;
 mod query;
@@ -19,7 +21,8 @@ use block_run::BlockRun;
 use byte_stage::{ByteStage, RowReference};
 use code_stage::CodeStage;
 use exact_stage::ExactStage;
-use list_stage::{ListStage, ListedRange};
+use list_stage::ListStage;
+use listed_range::ListedRange;
 use query::QueryForms;
 use raftsearch_blockfile::prefetch;
 use raftsearch_model::Metric;
@@ -37,9 +40,6 @@ const BATCH_BYTES: usize = 16 << 10;
 
 /// Starting the scan of a run costs as much as reading this many byte rows.
 const RUN_COST_IN_ROWS: usize = 3;
-
-/// If fewer than one in this many rows of a tenant match, their byte rows cost less than its lists.
-const MAX_LISTED_ROWS_PER_MATCH: usize = 24;
 
 /// A memtable is scanned by codes if its mask has more words than this, with this many matching rows in each.
 const MIN_SCANNED_MEMTABLE_WORDS: usize = 4;
@@ -74,15 +74,6 @@ pub struct SearchCounters {
     pub vector_count: usize,
 }
 
-/// How the rows of one partition are scanned.
-#[derive(Clone, Copy)]
-struct PartitionScan {
-    kind: PartitionKind,
-    /// The form of the query for the partition's center.
-    form_index: u32,
-    has_codes: bool,
-}
-
 /// Finds the best rows of any number of sources under one threshold. All sources belong to the search's space.
 pub struct VectorSearch<'a> {
     space: VectorSpace,
@@ -112,7 +103,7 @@ impl<'a> VectorSearch<'a> {
                     space,
                     limit,
                     sources: Vec::with_capacity(64),
-                    list_stage: ListStage::new(&space, limit),
+                    list_stage: ListStage::new(space.instruction_set, limit),
                     code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
                     exact_stage: ExactStage::new(space, query, limit),
@@ -168,8 +159,7 @@ impl<'a> VectorSearch<'a> {
                         self.add_listed_range(source, segment, range, partition_end, mask)?;
                     } else {
                         let form_index = self.add_form(source, segment, kind)?;
-                        let partition = PartitionScan { kind, form_index, has_codes: kind.has_scannable_codes() };
-                        self.add_range(source, range, partition, mask)?;
+                        self.add_range(source, range, kind, form_index, mask)?;
                     }
                 }
                 Ok(())
@@ -203,7 +193,7 @@ impl<'a> VectorSearch<'a> {
                 let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) });
                 self.space.instruction_set.vectorize(
                     #[inline(always)]
-                    || self.add_range(source, rows, PartitionScan { kind, form_index: 0, has_codes: true }, mask),
+                    || self.add_range(source, rows, kind, 0, mask),
                 )?;
             }
         }
@@ -243,7 +233,7 @@ impl<'a> VectorSearch<'a> {
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,
-            list_row_count: self.list_stage.row_count,
+            list_row_count: self.list_stage.get_row_count(),
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };
@@ -285,18 +275,17 @@ impl<'a> VectorSearch<'a> {
     ) -> Result<(), SourceCorruption> {
         let (first_row, kind, lists) = source.tag_error(segment.read_lists(rows.start))?;
         let form_index = self.add_form(source, segment, kind)?;
-        let is_dense =
-            mask.estimate_match_count(&rows) * MAX_LISTED_ROWS_PER_MATCH >= (partition_end - first_row) as usize;
-        let Some(byte_stage) = self.byte_stage.as_ref().filter(|_| is_dense) else {
-            return self.add_range(source, rows, PartitionScan { kind, form_index, has_codes: false }, mask);
+        let Some(byte_stage) = &self.byte_stage else {
+            return self.add_range(source, rows, PartitionKind::Exact, 0, mask);
         };
         let mut norms: &[f32] = &[];
         if kind.has_norms() {
             let blocks = first_row as usize / BLOCK_ROWS..(partition_end as usize).div_ceil(BLOCK_ROWS);
             norms = &source.read_norms(&blocks)?.as_flattened()[first_row as usize % BLOCK_ROWS..];
         }
-        let is_filtered = mask.words.is_some() || rows != (first_row..partition_end);
-        let range = ListedRange { source, lists, first_row, rows, mask, is_filtered, norms, form_index };
+        let match_count = mask.estimate_match_count(&rows);
+        let match_share = match_count as f32 / (partition_end - first_row) as f32;
+        let range = ListedRange { source, lists, first_row, rows, mask, match_count, match_share, norms, form_index };
         self.list_stage.push_range(range, byte_stage);
         Ok(())
     }
@@ -307,13 +296,14 @@ impl<'a> VectorSearch<'a> {
         &mut self,
         source: Source<'a>,
         rows: Range<u32>,
-        partition: PartitionScan,
+        kind: PartitionKind,
+        form_index: u32,
         mask: RowMask<'_>,
     ) -> Result<(), SourceCorruption> {
         let mut start = rows.start;
         while start < rows.end {
             let end = rows.end.min((start | (GROUP_ROWS as u32 - 1)).saturating_add(1));
-            self.add_run(source, start..end, partition, mask)?;
+            self.add_run(source, start..end, kind, form_index, mask)?;
             start = end;
         }
         Ok(())
@@ -325,7 +315,8 @@ impl<'a> VectorSearch<'a> {
         &mut self,
         source: Source<'a>,
         rows: Range<u32>,
-        PartitionScan { kind, form_index, has_codes }: PartitionScan,
+        kind: PartitionKind,
+        form_index: u32,
         mask: RowMask<'_>,
     ) -> Result<(), SourceCorruption> {
         let blocks = rows.start as usize / BLOCK_ROWS..(rows.end as usize).div_ceil(BLOCK_ROWS);
@@ -338,7 +329,7 @@ impl<'a> VectorSearch<'a> {
                 let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
                 let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
                 // Reading one byte row costs about as much as scanning one block.
-                if has_codes && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
+                if kind.has_scannable_codes() && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
                     self.code_stage.push_run(run);
                     return Ok(());
                 }

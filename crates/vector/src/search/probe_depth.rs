@@ -15,7 +15,7 @@ const CHEAP_DEPTH: f32 = -0.43;
 
 /// The mean includes this share of a row at the depth that is typical of vectors without structure. It decides if
 /// lists have few of the best rows.
-const PRIOR_WEIGHT: f32 = 0.25;
+const PRIOR_WEIGHT: f32 = 0.15;
 const PRIOR_DEPTH: f32 = -1.5;
 
 /// Returns the depth that a search for a ranking of `window` rows must reach, given the `depths` of those that it has found in lists.

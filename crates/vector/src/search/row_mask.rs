@@ -40,6 +40,29 @@ impl RowMask<'_> {
         rows.contains(&row) && self.words.is_none_or(|words| words[bit / 64] >> (bit % 64) & 1 == 1)
     }
 
+    /// Calls `visit` with each matching row among `rows`, until it fails. `rows` start at or after `first_row`.
+    #[inline(always)]
+    pub fn visit_rows<E>(&self, rows: &Range<u32>, mut visit: impl FnMut(u32) -> Result<(), E>) -> Result<(), E> {
+        let word_range =
+            (rows.start - self.first_row) as usize / 64..((rows.end - self.first_row) as usize).div_ceil(64);
+        for chunk_start in word_range.clone().step_by(64) {
+            let chunk = chunk_start..word_range.end.min(chunk_start + 64);
+            // Finding the occupied words first saves one unpredictable branch for each word.
+            let mut occupied_words = u64::MAX >> (64 - chunk.len());
+            if let Some(words) = self.words {
+                occupied_words =
+                    (0..).zip(&words[chunk]).fold(0, |bits, (bit, &word)| bits | u64::from(word != 0) << bit);
+            }
+            for word_index in iterate_set_bits(occupied_words).map(|bit| chunk_start + bit) {
+                let word_start = self.first_row as usize + 64 * word_index;
+                for bit in iterate_set_bits(self.read_clipped_word(word_start, rows)) {
+                    visit((word_start + bit) as u32)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns about how many of `rows` match, judged by a sample. `rows` start at or after `first_row`.
     #[inline(always)]
     pub fn estimate_match_count(&self, rows: &Range<u32>) -> usize {
