@@ -20,6 +20,7 @@ mod penalty;
 pub mod protocol;
 mod purge;
 mod read;
+mod read_indexes;
 mod routes;
 mod search;
 mod status;

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
-use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, LogIndex, Result, ShardId};
+use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::LeaderAction;
@@ -52,22 +52,5 @@ impl Coordinator {
             }
         }
         Ok(documents)
-    }
-
-    /// Returns, for each of `shards`, a log index that covers every write acknowledged before this call, or `None` if
-    /// the shard has no leader with a majority.
-    pub(crate) async fn get_read_indexes(
-        &self,
-        routes: &CollectionRoutes,
-        shards: &[ShardId],
-        deadline: Instant,
-    ) -> Result<Vec<Option<LogIndex>>> {
-        let calls =
-            shards.iter().map(|&shard| self.call_leader(routes.get_group(shard), LeaderAction::ReadIndex, deadline));
-        let results = join_all(calls).await.into_iter().map(|result| match result {
-            Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
-            result => Ok(result.ok().map(|reply| reply.index)),
-        });
-        results.collect()
     }
 }

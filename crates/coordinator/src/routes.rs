@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use crate::attempts::PendingWrites;
 use crate::cover::CoverCache;
 use crate::leader::GroupRoute;
+use crate::read_indexes::ReadIndexRounds;
 
 /// The nodes of one Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,6 +38,7 @@ pub struct CollectionRoutes {
     pub(crate) analyzer: Analyzer,
     pub(crate) shards: Vec<ShardRoute>,
     pub(crate) cover: CoverCache,
+    pub(crate) read_index_rounds: ReadIndexRounds,
 }
 
 impl CollectionRoutes {
@@ -46,7 +48,16 @@ impl CollectionRoutes {
         let shards = (first_group..first_group + u64::from(settings.shards))
             .map(|group| ShardRoute { group: GroupRoute::new(group), pending_writes: PendingWrites::default() })
             .collect();
-        Ok(Self { id, name, first_group, settings, analyzer, shards, cover: CoverCache::default() })
+        Ok(Self {
+            id,
+            name,
+            first_group,
+            settings,
+            analyzer,
+            shards,
+            cover: CoverCache::default(),
+            read_index_rounds: ReadIndexRounds::default(),
+        })
     }
 
     /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3.
