@@ -8,8 +8,9 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, Self, Unpack
 from urllib.parse import quote
 
+from ._encoding import encode_json
 from ._errors import ApiError, RaftsearchError, UnavailableError, parse_error
-from ._retries import Call, Cluster, Outcome, Request, encode_json
+from ._retries import Call, Cluster, Outcome, Request
 from ._types import (
     BulkError,
     BulkLine,

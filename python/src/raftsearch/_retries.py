@@ -5,15 +5,14 @@ perform these steps, so they share all other logic.
 """
 
 import itertools
-import json
 import random
 import time
 from collections.abc import Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import date
 from typing import Any, TypeAlias, TypeVar
 
 import httpx
+import orjson
 
 from ._errors import ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError, parse_error
 from ._types import Json, WriteResult
@@ -52,7 +51,7 @@ class Attempt:
         return http.build_request(
             request.method,
             self.url + request.path,
-            params={name: value for name, value in request.parameters.items() if value is not None},
+            params={name: value for name, value in request.parameters.items() if value is not None} or None,
             content=request.body,
             headers={} if request.idempotency_key is None else {"Idempotency-Key": request.idempotency_key},
             timeout=httpx.Timeout(request.timeout + _TRANSFER_TIMEOUT, connect=CONNECT_TIMEOUT),
@@ -63,21 +62,6 @@ T = TypeVar("T")
 Reply: TypeAlias = httpx.Response | httpx.RequestError | None
 Call: TypeAlias = Generator[Attempt | float, Reply, T]
 Outcome: TypeAlias = WriteResult | RaftsearchError
-
-
-def encode_json(value: object) -> bytes:
-    """Encode `value`, which may hold NumPy values, mappings and dates."""
-    return json.dumps(value, separators=(",", ":"), allow_nan=False, default=_convert_value).encode()
-
-
-def _convert_value(value: Any) -> object:
-    if hasattr(value, "tolist"):
-        return value.tolist()
-    if isinstance(value, date):
-        return value.isoformat()
-    if isinstance(value, Mapping):
-        return dict(value)
-    raise TypeError(f"{value!r:.64} of type {type(value).__name__} cannot be encoded as JSON")
 
 
 class _Backoff:
@@ -148,7 +132,7 @@ def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
     if not isinstance(reply, httpx.Response):
         return UnavailableError(f"no response from {url}: {reply!r}", not isinstance(reply, _NOT_SENT_ERRORS))
     try:
-        body: Json = reply.json()
+        body: Json = orjson.loads(reply.content)
         return body if reply.is_success else parse_error(body["error"])
     except (ValueError, KeyError, TypeError):
         return UnavailableError(f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}", True)

@@ -1,7 +1,7 @@
 """The arguments and results of calls."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field
 from typing import Any, Literal, Protocol, Required, TypeAlias, TypedDict, TypeVar
 
 from ._errors import ApiError, RaftsearchError
@@ -186,4 +186,5 @@ _Result = TypeVar("_Result", CollectionInfo, WriteResult, Document, Hit, SearchR
 
 def parse_result(result_type: type[_Result], body: Json) -> _Result:
     """Convert a response object, and ignore the fields that a newer server has added."""
-    return result_type(**{item.name: body[item.name] for item in fields(result_type) if item.name in body})
+    names = result_type.__dataclass_fields__
+    return result_type(**(body if body.keys() <= names.keys() else {name: body[name] for name in body.keys() & names}))
