@@ -4,7 +4,7 @@ import asyncio
 import multiprocessing
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
@@ -12,23 +12,32 @@ from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 
 import numpy as np
-import psutil
 import uvloop
 
-from peers.base import Client, Peer
+from peers.base import Client, Peer, sum_cpu_seconds
 from workload import Workload
 
-CONNECTIONS_PER_WORKER = 16
+CONNECTIONS_PER_WORKER = 24
 START_DELAY_SECONDS = 0.2
-RECALL_SEARCH_COUNT = 300
+SAMPLE_SEARCH_COUNT = 300
+
+
+@dataclass(frozen=True)
+class Mix:
+    """Searches of `kinds` in turn, with `write_ratio` writes per search."""
+
+    kinds: tuple[str, ...]
+    write_ratio: float = 0.0
+    max_concurrency: int = CONNECTIONS_PER_WORKER
+    """The most requests that one worker has in flight."""
 
 
 @dataclass(frozen=True)
 class Run:
     """One measurement. Without a `search_rate` it is a closed loop; with one, arrivals are Poisson."""
 
+    mix: Mix
     search_rate: float | None
-    write_ratio: float
     seconds: float
     first_index: int
     start: float
@@ -41,6 +50,9 @@ class Outcomes:
     searches: list[float] = field(default_factory=list)
     writes: list[float] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
+    end: float = 0.0
+    driver_seconds: float = 0.0
+    """For an embedded peer, the time from the end of each request to the start of the next, apart from sleeping."""
 
 
 class Worker:
@@ -52,57 +64,68 @@ class Worker:
     async def execute_run(self, run: Run) -> Outcomes:
         schedule = None
         if run.search_rate is not None:
-            rate = run.search_rate * (1 + run.write_ratio)
+            rate = run.search_rate * (1 + run.mix.write_ratio)
             gaps = np.random.default_rng(run.first_index).exponential(1 / rate, round(rate * run.seconds))
             schedule = (run.start + gaps.cumsum()).tolist()
         outcomes = Outcomes()
         await asyncio.sleep(run.start - time.monotonic())
-        await asyncio.gather(*(self._send_requests(run, schedule, outcomes) for _ in range(self._concurrency)))
+        concurrency = min(self._concurrency, run.mix.max_concurrency)
+        await asyncio.gather(*(self._send_requests(run, schedule, outcomes) for _ in range(concurrency)))
+        outcomes.end = time.monotonic()
         return outcomes
 
     async def _send_requests(self, run: Run, schedule: list[float] | None, outcomes: Outcomes) -> None:
-        write_fraction = run.write_ratio / (1 + run.write_ratio)
+        write_fraction = run.mix.write_ratio / (1 + run.mix.write_ratio)
         while True:
+            start = time.monotonic()
             with self._counter.get_lock():
                 number = self._counter.value
                 self._counter.value += 1
-            if number >= len(schedule) if schedule is not None else time.monotonic() > run.start + run.seconds:
+            if number >= len(schedule) if schedule is not None else start > run.start + run.seconds:
                 return
-            scheduled = time.monotonic() if schedule is None else schedule[number]
-            if (delay := scheduled - time.monotonic()) > 0:
-                await asyncio.sleep(delay)
-            # The event loop's timers may fire up to 1 ms early.
-            scheduled = min(scheduled, time.monotonic())
             index = run.first_index + number
             write_index = int(index * write_fraction)
+            request: Awaitable[object]
+            if int((index + 1) * write_fraction) > write_index:
+                request, latencies = self._client.write(self._workload.get_write(write_index)), outcomes.writes
+            else:
+                search = self._workload.get_search(index, run.mix.kinds[index % len(run.mix.kinds)])
+                request, latencies = self._client.search(search), outcomes.searches
+            now = time.monotonic()
+            outcomes.driver_seconds += now - start
+            scheduled = now if schedule is None else schedule[number]
+            if scheduled > now:
+                await asyncio.sleep(scheduled - now)
+                # The event loop's timers may fire up to 1 ms early.
+                scheduled = min(scheduled, time.monotonic())
             try:
-                if int((index + 1) * write_fraction) > write_index:
-                    await self._client.write(self._workload.get_write(write_index))
-                    outcomes.writes.append(time.monotonic() - scheduled)
-                else:
-                    await self._client.search(self._workload.get_search(index))
-                    outcomes.searches.append(time.monotonic() - scheduled)
+                await request
+                latencies.append(time.monotonic() - scheduled)
             except Exception as error:
                 outcomes.errors.append(repr(error))
 
+    async def measure_hit_count(self, kind: str) -> float:
+        searches = (self._workload.get_search(index, kind) for index in range(SAMPLE_SEARCH_COUNT))
+        return float(np.mean([await self._client.count_hits(search) for search in searches]))
+
     async def measure_recall(self) -> float:
         recalls = []
-        for search in map(self._workload.get_search, range(RECALL_SEARCH_COUNT)):
+        for search in map(self._workload.get_search, range(SAMPLE_SEARCH_COUNT)):
             if expected := self._workload.find_nearest_ids(search):
                 recalls.append(len(expected.intersection(await self._client.find_nearest_ids(search))) / len(expected))
         return float(np.mean(recalls))
 
 
 def serve_requests(peer: Peer, directory: Path, counter: "Synchronized[int]", connection: Connection) -> None:
-    """The main function of a worker process. It answers a `Run` with `Outcomes`, and `None` with the recall."""
+    """The main function of a worker process. It receives methods of `Worker` with their arguments."""
     workload = Workload(directory)
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
         client = runner.run(peer.connect(workload))
         worker = Worker(client, workload, counter, 1 if peer.is_embedded else CONNECTIONS_PER_WORKER)
-        connection.send((workload.get_search(0), workload.get_write(0)))
+        connection.send((workload.get_search(0, "phrase"), workload.get_write(0)))
         while True:
-            run = connection.recv()
-            connection.send(runner.run(worker.execute_run(run) if run else worker.measure_recall()))
+            method, *arguments = connection.recv()
+            connection.send(runner.run(method(worker, *arguments)))
 
 
 @dataclass(frozen=True)
@@ -115,38 +138,57 @@ class Point:
     search_p99_ms: float
     cpu_us_per_search: float
     error_count: int
+    driver_utilization: float
+    """The share of the workers' time that went to the driver. Near 1, the driver limits the throughput."""
 
 
 class Driver:
-    def __init__(self, connections: list[Connection], counter: "Synchronized[int]", process_ids: list[int]) -> None:
+    """Commands the workers. Without `server_ids`, the peer runs inside them."""
+
+    def __init__(
+        self, connections: list[Connection], counter: "Synchronized[int]", worker_ids: list[int], server_ids: list[int]
+    ) -> None:
         self._connections, self._counter = connections, counter
-        self._processes = [psutil.Process(process_id) for process_id in process_ids]
+        self._worker_ids, self._server_ids = worker_ids, server_ids
         self._next_index = 0
 
-    def _get_cpu_seconds(self) -> float:
-        return sum(times.user + times.system for times in map(psutil.Process.cpu_times, self._processes))
-
     def measure_recall(self) -> float:
-        self._connections[0].send(None)
+        self._connections[0].send((Worker.measure_recall,))
         return float(self._connections[0].recv())
 
-    def measure_point(self, search_rate: float | None, write_ratio: float, seconds: float) -> Point:
+    def measure_hit_count(self, kind: str) -> float:
+        """Returns the mean number of hits, which shows whether two systems got equivalent searches."""
+        self._connections[0].send((Worker.measure_hit_count, kind))
+        return float(self._connections[0].recv())
+
+    def measure_point(self, mix: Mix, search_rate: float | None, seconds: float) -> Point:
         self._counter.value = 0
-        run = Run(search_rate, write_ratio, seconds, self._next_index, time.monotonic() + START_DELAY_SECONDS)
-        cpu_before = self._get_cpu_seconds()
+        run = Run(mix, search_rate, seconds, self._next_index, time.monotonic() + START_DELAY_SECONDS)
+        worker_seconds, server_seconds = -sum_cpu_seconds(self._worker_ids), -sum_cpu_seconds(self._server_ids)
         for connection in self._connections:
-            connection.send(run)
+            connection.send((Worker.execute_run, run))
         outcomes: list[Outcomes] = [connection.recv() for connection in self._connections]
-        elapsed, cpu_seconds = time.monotonic() - run.start, self._get_cpu_seconds() - cpu_before
+        elapsed = max(outcome.end for outcome in outcomes) - run.start
+        worker_seconds += sum_cpu_seconds(self._worker_ids)
+        server_seconds += sum_cpu_seconds(self._server_ids)
+        if not self._server_ids:
+            driver_seconds = sum(outcome.driver_seconds for outcome in outcomes)
+            worker_seconds, server_seconds = driver_seconds, worker_seconds - driver_seconds
         self._next_index += self._counter.value
         searches = [latency for outcome in outcomes for latency in outcome.searches]
         errors = [error for outcome in outcomes for error in outcome.errors]
         if not searches:
             raise RuntimeError(f"no search succeeded: {errors[:1]}")
         p50, p99 = (np.percentile(searches, [50, 99]) * 1000).tolist()
-        point = Point(search_rate, len(searches) / elapsed, p50, p99, cpu_seconds * 1e6 / len(searches), len(errors))
-        print(point, *errors[:1], flush=True)
-        return point
+        rate, cpu_us = len(searches) / elapsed, server_seconds * 1e6 / len(searches)
+        utilization = worker_seconds / (elapsed * len(outcomes))
+        print(
+            f"  offered {search_rate or 0:6.0f}/s, served {rate:6.0f}/s, p50 {p50:6.1f} ms, p99 {p99:6.1f} ms,",
+            f"CPU {cpu_us:6.0f} µs, driver {utilization:.0%}, {len(errors)} errors",
+            *errors[:1],
+            flush=True,
+        )
+        return Point(search_rate, rate, p50, p99, cpu_us, len(errors), utilization)
 
 
 @contextmanager
@@ -161,7 +203,7 @@ def confine_process(cpus: list[int]) -> Iterator[None]:
 
 
 @contextmanager
-def start_driver(peer: Peer, workload: Workload, cpus: list[int], server_ids: list[int]) -> Iterator[Driver]:
+def start_driver(peer: Peer, workload: Workload, cpus: list[int]) -> Iterator[Driver]:
     """Runs one worker process for each of `cpus`."""
     context = multiprocessing.get_context("spawn")
     counter = context.Value("q", 0)
@@ -178,7 +220,7 @@ def start_driver(peer: Peer, workload: Workload, cpus: list[int], server_ids: li
         for connection in connections:
             connection.recv()
         worker_ids = [process.pid for process in processes if process.pid is not None]
-        yield Driver(connections, counter, worker_ids if peer.is_embedded else server_ids)
+        yield Driver(connections, counter, worker_ids, peer.process_ids)
     finally:
         for process in processes:
             process.kill()

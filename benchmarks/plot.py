@@ -83,20 +83,17 @@ def plot_timeline(report: Json, title: str, path: Path) -> None:
 
 
 def list_curve_points(result: Json) -> list[tuple[float, float]]:
-    """Returns the open-loop points of a `raftsearch bench` report, or of a result of `compare.py`."""
-    if "phases" not in result:
-        points = (point for point in result.get("mixed") or result["read_only"] if point["offered_rate"])
-        return [(point["searches_per_second"], point["search_p99_ms"]) for point in points]
+    """Returns the throughput and the p99 of each rate of a `raftsearch bench` report."""
     phases = [phase for phase in result["phases"] if phase["offered_rate"] and phase["name"] != "warmup"]
     summaries = (phase["summary"] for phase in sorted(phases, key=lambda phase: phase["offered_rate"]))
     return [(s["operations_per_second"], s["requests"]["search"]["succeeded"]["p99_ms"]) for s in summaries]
 
 
-def plot_curves(results: dict[str, Json], title: str, path: Path) -> None:
+def plot_curves(curves: dict[str, list[tuple[float, float]]], title: str, path: Path) -> None:
     figure = Figure((10, 4.5), layout="constrained")
     axes = figure.subplots()
-    for name, result in results.items():
-        axes.plot(*zip(*list_curve_points(result), strict=True), marker="o", label=name)
+    for name, points in curves.items():
+        axes.plot(*zip(*points, strict=True), marker="o", label=name)
     axes.axhline(25, color="gray", linestyle="--")
     axes.set(title=title, xlabel="searches/s", ylabel="search p99, ms", xscale="log", yscale="log")
     axes.grid(alpha=0.3, which="both")
@@ -113,7 +110,9 @@ def main() -> None:
     arguments = parser.parse_args()
     inputs = {path.stem: json.loads(path.read_text()) for path in arguments.inputs}
     if arguments.kind == "curves":
-        plot_curves(inputs, arguments.title, arguments.output)
+        plot_curves(
+            {name: list_curve_points(report) for name, report in inputs.items()}, arguments.title, arguments.output
+        )
     elif len(inputs) == 1:
         plot_timeline(inputs.popitem()[1], arguments.title, arguments.output)
     else:

@@ -1,7 +1,7 @@
 """The workload that `raftsearch bench export` writes, in the forms that the peers need."""
 
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -20,12 +20,18 @@ Json = dict[str, Any]
 LIMIT = 10
 RANK_WINDOW = 50
 RANK_CONSTANT = 60
+WRITE_COUNT = 250_000
+PREFIX_LENGTH = 3
+FACET_KEYS = ("status", "priority")
+OPTION_KINDS = ("phrase", "prefix", "facets", "sort", "fuzzy")
+"""The kinds of keyword search with one option. The only other kind is `hybrid`."""
 
 
 @dataclass(frozen=True)
 class Search:
-    """A hybrid search of one tenant."""
+    """A search of one tenant."""
 
+    kind: str
     tenant: str
     text: str
     vector: list[float]
@@ -38,21 +44,6 @@ class Workload:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-
-    def export(self, binary: Path, corpus_arguments: Sequence[str]) -> None:
-        """Generates the files unless they exist."""
-        arrow_path, json_path = self.directory / "documents.arrow", self.directory / "documents.jsonl"
-        if arrow_path.exists():
-            return
-        subprocess.run([binary, "bench", "export", self.directory, *corpus_arguments], check=True)
-        table = pyarrow.json.read_json(json_path)
-        vector_type = pyarrow.list_(pyarrow.float32(), len(table["vector"][0]))
-        columns = {"id": table["id"].cast(pyarrow.int64()), "tenant": table["tenant"], "text": table["text"]}
-        columns["vector"] = table["vector"].cast(vector_type)
-        columns |= {name: pyarrow.compute.struct_field(table["metadata"], name) for name in table["metadata"][0]}
-        table = pyarrow.table(columns).combine_chunks()
-        pyarrow.feather.write_feather(table, arrow_path, compression="uncompressed", chunksize=len(table))
-        json_path.unlink()
 
     @cached_property
     def documents(self) -> pyarrow.Table:
@@ -73,9 +64,18 @@ class Workload:
     def _write_lines(self) -> list[bytes]:
         return (self.directory / "writes.jsonl").read_bytes().splitlines()
 
-    def get_search(self, index: int) -> Search:
+    def get_search(self, index: int, kind: str = "hybrid") -> Search:
+        """A phrase is two adjacent words of a document, and a prefix is the start of the last word."""
         search = orjson.loads(self._search_lines[index % len(self._search_lines)])
-        return Search(search["tenant"], search["text"], search["vector"], "filter" in search)
+        tenant, text = search["tenant"], search["text"]
+        if kind == "phrase":
+            # Tuples of integers have the same hash in every process.
+            row = hash((index, 0)) % len(self.documents)
+            tenant, words = self.documents["tenant"][row].as_py(), self.documents["text"][row].as_py().split()
+            text = " ".join(words[index % (len(words) - 1) :][:2])
+        elif kind == "prefix":
+            text = text[: text.rfind(" ") + 1 + PREFIX_LENGTH]
+        return Search(kind, tenant, text, search["vector"], "filter" in search)
 
     def get_write(self, index: int) -> Json:
         """Returns a bulk line whose id is an integer."""
@@ -90,6 +90,24 @@ class Workload:
         rows = np.flatnonzero(mask.to_numpy())
         scores = self.vectors[rows] @ np.array(search.vector, dtype=np.float32)
         return set(self.documents["id"].take(rows[np.argsort(-scores)[:LIMIT]]).to_pylist())
+
+
+def export_workload(parent_directory: Path, binary: Path, name: str, document_count: int) -> Workload:
+    """Generates the files unless they exist."""
+    directory = parent_directory / f"{name}-{document_count}"
+    arrow_path, json_path = directory / "documents.arrow", directory / "documents.jsonl"
+    if not arrow_path.exists():
+        options = [f"--workload={name}", f"--documents={document_count}", f"--writes={WRITE_COUNT}"]
+        subprocess.run([binary, "bench", "export", directory, *options], check=True)
+        table = pyarrow.json.read_json(json_path)
+        vector_type = pyarrow.list_(pyarrow.float32(), len(table["vector"][0]))
+        columns = {"id": table["id"].cast(pyarrow.int64()), "tenant": table["tenant"], "text": table["text"]}
+        columns["vector"] = table["vector"].cast(vector_type)
+        columns |= {key: pyarrow.compute.struct_field(table["metadata"], key) for key in table["metadata"][0]}
+        table = pyarrow.table(columns).combine_chunks()
+        pyarrow.feather.write_feather(table, arrow_path, compression="uncompressed", chunksize=len(table))
+        json_path.unlink()
+    return Workload(directory)
 
 
 def flatten_put(write: Json) -> Json:

@@ -12,9 +12,10 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from dataclasses import dataclass
 from pathlib import Path
 
-import aiohttp
 import orjson
+import psutil
 
+from http_connection import ConnectionPool
 from workload import Json, Search, Workload
 
 NODE_COUNT = 3
@@ -31,14 +32,20 @@ class Settings:
     shard_count: int
     first_port: int
     installation: Path | None
+    has_options: bool
+    """Whether the indexes must also serve the searches of `workload.OPTION_KINDS`."""
 
 
 class Client(ABC):
     """A connection to a loaded peer, used by one worker process."""
 
     @abstractmethod
-    async def search(self, search: Search) -> list[Json]:
-        """Returns the first page of the hybrid search, with text and metadata."""
+    async def search(self, search: Search) -> bytes | list[Json]:
+        """Fetches the first page, with text and metadata. A server's response stays undecoded, to spare the driver."""
+
+    async def count_hits(self, search: Search) -> int:
+        """Returns the number of hits on the first page."""
+        return len(await self.search(search))
 
     async def find_nearest_ids(self, search: Search) -> list[int]:
         """Returns the first page of the vector ranking that `search` uses."""
@@ -56,13 +63,17 @@ class Peer(ABC):
     """Whether searches run inside the worker processes, which then run on the server CPUs."""
     has_vectors = True
     has_writes = True
+    has_options = False
+    warmup_seconds = 8.0
+    """How long each mix of requests runs before it is measured."""
 
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
+        self.process_ids: list[int] = []
 
-    def run_servers(self) -> AbstractContextManager[list[int]]:
-        """Runs the peer's processes while the context is open, and yields their ids."""
-        return nullcontext([])
+    def run_servers(self) -> AbstractContextManager[None]:
+        """Runs the peer's processes while the context is open, and sets `process_ids`."""
+        return nullcontext()
 
     @abstractmethod
     def load(self, workload: Workload) -> float:
@@ -91,15 +102,14 @@ class ServerPeer(Peer):
         """Returns whether all nodes serve. It may raise OSError until then."""
 
     @contextmanager
-    def run_servers(self) -> Iterator[list[int]]:
+    def run_servers(self) -> Iterator[None]:
         with ExitStack() as stack:
-            process_ids = []
             for node in range(NODE_COUNT):
                 directory = self.settings.directory / f"node-{node}"
                 directory.mkdir(parents=True, exist_ok=True)
-                process_ids.append(stack.enter_context(self.start_node(node, directory)))
+                self.process_ids.append(stack.enter_context(self.start_node(node, directory)))
             wait_until(self.is_cluster_ready, f"the nodes in {self.settings.directory}", 120)
-            yield process_ids
+            yield
 
     @contextmanager
     def run_process(
@@ -116,8 +126,9 @@ class ServerPeer(Peer):
         finally:
             process.terminate()
             with suppress(subprocess.TimeoutExpired):
-                process.wait(30)
+                process.wait(5)
             process.kill()
+            process.wait()
 
     def send(self, method: str, path: str, body: Json | bytes | None = None, node: int = 0) -> Json:
         data = orjson.dumps(body) if isinstance(body, dict) else body
@@ -128,26 +139,31 @@ class ServerPeer(Peer):
             result: Json = orjson.loads(response.read())
         return result
 
-    def send_batches(self, method: str, path: str, bodies: Iterable[bytes]) -> list[Json]:
+    @abstractmethod
+    def send_batch(self, index: int, body: bytes) -> None:
+        """Loads the batch number `index` through the node of that number."""
+
+    def send_batches(self, bodies: Iterable[bytes]) -> None:
         with ThreadPoolExecutor(LOAD_CONCURRENCY) as pool:
-            return list(pool.map(lambda node, body: self.send(method, path, body, node), itertools.count(), bodies))
+            list(pool.map(self.send_batch, itertools.count(), bodies))
 
 
 class HttpClient(Client):
     """A client that sends its requests to the nodes in turn."""
 
     def __init__(self, peer: ServerPeer) -> None:
-        self._urls = itertools.cycle(peer.get_url(node) for node in range(NODE_COUNT))
-        self._session = aiohttp.ClientSession(headers={"Content-Type": "application/json"})
+        self._pools = itertools.cycle([ConnectionPool(peer.settings.first_port + node) for node in range(NODE_COUNT)])
 
-    async def send(self, method: str, path: str, body: Json | None = None, allows_missing: bool = False) -> Json:
-        data = None if body is None else orjson.dumps(body)
-        async with self._session.request(method, next(self._urls) + path, data=data) as response:
-            content = await response.read()
-        if not response.ok and not (allows_missing and response.status == 404):
-            raise RuntimeError(f"{method} {path} returned {response.status}: {content[:300]!r}")
-        result: Json = orjson.loads(content)
-        return result
+    async def send(self, method: str, path: str, body: Json | None = None, allows_missing: bool = False) -> bytes:
+        status, content = await next(self._pools).send(method, path, b"" if body is None else orjson.dumps(body))
+        if status >= 300 and not (allows_missing and status == 404):
+            raise RuntimeError(f"{method} {path} returned {status}: {content[:300]!r}")
+        return content
+
+
+def sum_cpu_seconds(process_ids: list[int]) -> float:
+    all_times = (psutil.Process(process_id).cpu_times() for process_id in process_ids)
+    return sum(times.user + times.system for times in all_times)
 
 
 def wait_until(condition: Callable[[], bool], description: str, timeout_seconds: float) -> None:

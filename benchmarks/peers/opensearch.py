@@ -9,30 +9,54 @@ from pathlib import Path
 import orjson
 
 from peers.base import NODE_COUNT, Client, HttpClient, ServerPeer
-from workload import LIMIT, Json, Search, Workload, flatten_put
+from workload import FACET_KEYS, LIMIT, PREFIX_LENGTH, Json, Search, Workload, flatten_put
 
 BATCH_SIZE = 5000
 HEAP = "5g"
 UNPRIVILEGED_USER = "nobody"
-MAPPINGS = {
-    "properties": {
-        "tenant": {"type": "keyword"},
-        "text": {"type": "text", "index_options": "freqs"},
-        "status": {"type": "keyword"},
-        "priority": {"type": "byte"},
-        "created_at": {"type": "long"},
-    }
+LOCAL_PREFERENCE = "&preference=_local"
+"""Every node has a copy of every shard, so a search need not leave the node that receives it."""
+PROPERTIES = {
+    "tenant": {"type": "keyword"},
+    "text": {"type": "text", "index_options": "freqs"},
+    "status": {"type": "keyword"},
+    "priority": {"type": "byte"},
+    "created_at": {"type": "long"},
+}
+OPTION_PROPERTIES = PROPERTIES | {
+    "text": {"type": "text", "index_prefixes": {"min_chars": 2, "max_chars": PREFIX_LENGTH}},
+    **{key: {"type": "keyword", "eager_global_ordinals": True} for key in FACET_KEYS},
 }
 
 
 def to_source(document: Json) -> Json:
-    return {name: document[name] for name in MAPPINGS["properties"]}
+    return {name: document[name] for name in PROPERTIES}
+
+
+def to_search_body(search: Search) -> Json:
+    text_query: Json = {"match": {"text": search.text}}
+    body: Json = {"size": LIMIT, "track_total_hits": search.kind == "facets"}
+    match search.kind:
+        case "phrase":
+            text_query = {"match_phrase": {"text": search.text}}
+        case "prefix":
+            text_query = {"match_bool_prefix": {"text": search.text}}
+        case "fuzzy":
+            text_query = {"match": {"text": {"query": search.text, "fuzziness": "AUTO", "prefix_length": 1}}}
+        case "facets":
+            body["aggs"] = {key: {"terms": {"field": key}} for key in FACET_KEYS}
+        case "sort":
+            body["sort"] = [{"created_at": "desc"}]
+    filters = [{"term": {"tenant": search.tenant}}] + [{"term": {"status": "open"}}] * search.is_filtered
+    return body | {"query": {"bool": {"must": text_query, "filter": filters}}}
 
 
 class OpenSearch(ServerPeer):
     """Documents are spread over the shards by id, so a search covers every shard."""
 
     has_vectors = False
+    has_options = True
+    warmup_seconds = 60.0
     is_routed = False
 
     def start_node(self, node: int, directory: Path) -> AbstractContextManager[int]:
@@ -54,6 +78,8 @@ class OpenSearch(ServerPeer):
             "cluster.initial_cluster_manager_nodes": ",".join(f"node-{other}" for other in range(NODE_COUNT)),
             "cluster.routing.allocation.disk.threshold_enabled": "false",
             "search.default_allow_partial_results": "false",
+            # Splitting a shard's search over threads lowers latency on idle cores, and throughput on busy ones.
+            "search.concurrent_segment_search.mode": "none",
         }
         environment = {
             "OPENSEARCH_JAVA_HOME": str(self.settings.installation / "lib/jvm"),
@@ -82,15 +108,19 @@ class OpenSearch(ServerPeer):
             "refresh_interval": "-1",
             "sort.field": "tenant",
         }
-        self.send("PUT", "/bench?wait_for_active_shards=all&timeout=5m", {"settings": settings, "mappings": MAPPINGS})
+        mappings = {"properties": OPTION_PROPERTIES if self.settings.has_options else PROPERTIES}
+        self.send("PUT", "/bench?wait_for_active_shards=all&timeout=5m", {"settings": settings, "mappings": mappings})
         start = time.monotonic()
-        if any(response["errors"] for response in self.send_batches("POST", "/bench/_bulk?filter_path=errors", bodies)):
-            raise RuntimeError("a bulk request had errors")
+        self.send_batches(bodies)
         self.send("POST", "/bench/_refresh")
         seconds = time.monotonic() - start
         self.send("POST", "/bench/_forcemerge?max_num_segments=1")
         self.send("PUT", "/bench/_settings", {"refresh_interval": "1s"})
         return seconds
+
+    def send_batch(self, index: int, body: bytes) -> None:
+        if self.send("POST", "/bench/_bulk?filter_path=errors", body, index)["errors"]:
+            raise RuntimeError(f"bulk request {index} had errors")
 
     def _encode_bulk_item(self, document: Json) -> bytes:
         action = {"_id": str(document["id"])} | ({"routing": document["tenant"]} if self.is_routed else {})
@@ -114,12 +144,12 @@ class OpenSearchClient(HttpClient):
     def _format_routing(self, tenant: str) -> str:
         return f"&routing={tenant}" if self._is_routed else ""
 
-    async def search(self, search: Search) -> list[Json]:
-        filters = [{"term": {"tenant": search.tenant}}] + [{"term": {"status": "open"}}] * search.is_filtered
-        query = {"bool": {"must": {"match": {"text": search.text}}, "filter": filters}}
+    async def search(self, search: Search) -> bytes:
         path = f"/bench/_search?request_cache=false{self._format_routing(search.tenant)}"
-        response = await self.send("POST", path, {"query": query, "size": LIMIT, "track_total_hits": False})
-        return list(response["hits"]["hits"])
+        return await self.send("POST", path + LOCAL_PREFERENCE, to_search_body(search))
+
+    async def count_hits(self, search: Search) -> int:
+        return len(orjson.loads(await self.search(search))["hits"]["hits"])
 
     async def write(self, write: Json) -> None:
         target = f"{write['id']}?refresh=false{self._format_routing(write['tenant'])}"

@@ -46,11 +46,14 @@ def to_hybrid_query(search: Search) -> Json:
     return {"prefetch": prefetch, "query": {"rrf": {"k": RANK_CONSTANT}}, "limit": LIMIT, "with_payload": True}
 
 
-def create_collection_settings(dimensions: int, shard_count: int) -> Json:
+def create_collection_settings(workload: Workload, shard_count: int) -> Json:
+    has_one_tenant = len(workload.documents["tenant"].unique()) == 1
     return {
-        "vectors": {"dense": {"size": dimensions, "distance": "Cosine"}},
+        "vectors": {"dense": {"size": workload.vectors.shape[1], "distance": "Cosine"}},
         "sparse_vectors": {"sparse": {"modifier": "idf"}},
-        "hnsw_config": {"m": 0, "payload_m": 16},
+        "hnsw_config": {"m": 16 * has_one_tenant, "payload_m": 16},
+        # Qdrant's advice for the highest throughput.
+        "optimizers_config": {"default_segment_number": 2},
         "quantization_config": {"scalar": {"type": "int8", "always_ram": True}},
         "on_disk_payload": False,
         "shard_number": shard_count,
@@ -72,6 +75,8 @@ class Qdrant(ServerPeer):
             "QDRANT__CLUSTER__ENABLED": "true",
             "QDRANT__CLUSTER__P2P__PORT": str(self.get_peer_port(node)),
             "QDRANT__TELEMETRY_DISABLED": "true",
+            # The default level logs every request.
+            "QDRANT__LOG_LEVEL": "WARN",
         }
         command = [str(self.settings.installation), "--uri", f"http://127.0.0.1:{self.get_peer_port(node)}"]
         if node > 0:
@@ -86,28 +91,36 @@ class Qdrant(ServerPeer):
     def load(self, workload: Workload) -> float:
         batches = workload.documents.to_batches(BATCH_SIZE)
         bodies = [orjson.dumps({"points": list(map(to_point, batch.to_pylist()))}) for batch in batches]
-        self.send("PUT", COLLECTION, create_collection_settings(workload.vectors.shape[1], self.settings.shard_count))
+        self.send("PUT", COLLECTION, create_collection_settings(workload, self.settings.shard_count))
         for field, is_tenant in (("tenant", True), ("status", False)):
             index = {"field_name": field, "field_schema": {"type": "keyword", "is_tenant": is_tenant}}
             self.send("PUT", f"{COLLECTION}/index?wait=true", index)
         start = time.monotonic()
-        self.send_batches("PUT", f"{COLLECTION}/points?wait=true", bodies)
-        wait_until(lambda: self.send("GET", COLLECTION)["result"]["status"] == "green", "Qdrant's indexes", 3600)
+        self.send_batches(bodies)
+        wait_until(self._is_indexed, "Qdrant's indexes", 3600)
         return time.monotonic() - start
+
+    def send_batch(self, index: int, body: bytes) -> None:
+        self.send("PUT", f"{COLLECTION}/points?wait=true", body, index)
+
+    def _is_indexed(self) -> bool:
+        time.sleep(1)
+        return all(self.send("GET", COLLECTION, node=node)["result"]["status"] == "green" for node in range(NODE_COUNT))
 
     async def connect(self, workload: Workload) -> Client:
         return QdrantClient(self)
 
 
 class QdrantClient(HttpClient):
-    async def _query(self, query: Json) -> list[Json]:
-        return list((await self.send("POST", f"{COLLECTION}/points/query", query))["result"]["points"])
+    async def search(self, search: Search) -> bytes:
+        return await self.send("POST", f"{COLLECTION}/points/query", to_hybrid_query(search))
 
-    async def search(self, search: Search) -> list[Json]:
-        return await self._query(to_hybrid_query(search))
+    async def count_hits(self, search: Search) -> int:
+        return len(orjson.loads(await self.search(search))["result"]["points"])
 
     async def find_nearest_ids(self, search: Search) -> list[int]:
-        return [point["id"] for point in await self._query(to_vector_query(search, LIMIT))]
+        response = await self.send("POST", f"{COLLECTION}/points/query", to_vector_query(search, LIMIT))
+        return [point["id"] for point in orjson.loads(response)["result"]["points"]]
 
     async def write(self, write: Json) -> None:
         if write["op"] == "put":
