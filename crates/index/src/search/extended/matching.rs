@@ -137,7 +137,7 @@ impl ScopeMatches {
         self.create_mask(self.frequencies[pattern].iter().map(|&(row, _)| row))
     }
 
-    fn create_mask(&self, rows: impl Iterator<Item = u32>) -> Vec<u64> {
+    pub fn create_mask(&self, rows: impl Iterator<Item = u32>) -> Vec<u64> {
         let mut mask = vec![0; self.mask.len()];
         rows.for_each(|row| mask[row as usize / 64] |= 1 << (row % 64));
         mask

@@ -6,7 +6,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_textquery::TextQuery;
 
 use super::expansion::Expander;
-use super::matching::ScopeMatches;
+use super::matching::{ScopeMatches, combine_masks};
 use super::occurrences::Occurrences;
 use super::selection::Selection;
 use crate::bitmap::{get_bit, iterate_bits};
@@ -46,10 +46,13 @@ pub(super) fn rank_documents(
     let is_pending: Vec<_> =
         (0..text.patterns.len()).map(|pattern| text.is_scored[pattern] && is_unweighted(pattern)).collect();
     let pending_patterns: Vec<_> = (0..is_pending.len()).filter(|&pattern| is_pending[pattern]).collect();
-    let mut scores = Scores { bm25: &bm25, text, rows: Vec::new() };
+    let mut scores = Scores::new(&bm25, text);
     for (index, (scope, matches)) in scopes.scopes.iter().zip(all_matches.iter_mut()).enumerate().filter(|_| limit > 0)
     {
         let mut mask = matches.mask.clone();
+        if let Some(&(Reverse(cutoff_bits), ..)) = best.get_cutoff() {
+            scores.retain_essential_rows(matches, f64::from_bits(cutoff_bits), &mut mask);
+        }
         scores.read_norms(scope, &mask)?;
         if !pending_patterns.is_empty() {
             // Weighting reads each row's fields, so it is left out for rows that miss the cutoff at the highest weight.
@@ -59,7 +62,7 @@ pub(super) fn rank_documents(
                     &mask,
                     |pattern| if is_pending[pattern] { text.get_max_weight() } else { 1 },
                 );
-                for row in iterate_bits(&matches.mask) {
+                for row in iterate_bits(&mask.clone()) {
                     let is_out = scores.get_score(row) * BOUND_MARGIN < f64::from_bits(cutoff_bits);
                     mask[row as usize / 64] ^= u64::from(is_out) << (row % 64);
                 }
@@ -102,11 +105,33 @@ pub(super) fn rank_documents(
 struct Scores<'a> {
     bm25: &'a Bm25,
     text: &'a TextQuery,
+    /// The scored patterns in ascending order of inverse document frequency, which bounds what each adds to a score.
+    patterns_by_idf: Vec<usize>,
     /// The norm and the score of each row. Only those of the rows of the last mask are valid.
     rows: Vec<(f64, f64)>,
 }
 
-impl Scores<'_> {
+impl<'a> Scores<'a> {
+    fn new(bm25: &'a Bm25, text: &'a TextQuery) -> Self {
+        let mut patterns_by_idf: Vec<_> = (0..text.patterns.len()).filter(|&pattern| text.is_scored[pattern]).collect();
+        patterns_by_idf.sort_by(|&left, &right| bm25.get_idf(left).total_cmp(&bm25.get_idf(right)));
+        Self { bm25, text, patterns_by_idf, rows: Vec::new() }
+    }
+
+    /// Removes the rows that have only patterns which together cannot reach `cutoff`. They are most of the matches.
+    fn retain_essential_rows(&self, matches: &ScopeMatches, cutoff: f64, mask: &mut [u64]) {
+        let mut bound = 0.0;
+        let weak_patterns = self.patterns_by_idf.iter().take_while(|&&pattern| {
+            bound += self.bm25.get_idf(pattern);
+            bound * BOUND_MARGIN < cutoff
+        });
+        let weak_count = weak_patterns.count();
+        if weak_count > 0 {
+            let postings = self.patterns_by_idf[weak_count..].iter().flat_map(|&pattern| &matches.frequencies[pattern]);
+            combine_masks(mask, &matches.create_mask(postings.map(|&(row, _)| row)), |all, rows| all & rows);
+        }
+    }
+
     fn read_norms(&mut self, scope: &Scope<'_>, mask: &[u64]) -> Result<(), Corruption> {
         self.rows.resize(self.rows.len().max(scope.rows.len()), (0.0, 0.0));
         for row in iterate_bits(mask) {
