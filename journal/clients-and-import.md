@@ -29,8 +29,11 @@ committed. A single write is a bulk request of one line.
   appended to the input; finding it inside a cell is the error.
 
 Running 134 variants of two sample files, as spreadsheets and editors save them, found two silent misreads, which are now
-rejections: ids that a data frame wrote as `1001.0`, and a `Total` row. A date that was saved as a spreadsheet's serial
-number is still imported as a number, and dates inside JSON Lines stay as they were typed.
+rejections: ids that a data frame wrote as `1001.0`, and a `Total` row. A second run, with 130 variants, found that
+dates saved as a spreadsheet's serial numbers became numbers, and that five spellings of dates were refused although only
+one reading fitted the column. The first now stops the import if the column is named like a date, and the others are read.
+It also showed that `%Y` reads `24` as the year 24. A decimal comma still needs `--type`, because `12,15` may be a list.
+Dates inside JSON Lines stay as they were typed.
 
 ## Export
 

@@ -81,9 +81,7 @@ fn run_command() -> Result<()> {
     let matches = node::apply_settings_file(Arguments::command())?.get_matches();
     match Arguments::from_arg_matches(&matches)?.command {
         // A node has workers of its own, and needs this runtime only to accept connections and signals.
-        Command::Node(arguments) => {
-            run_on_runtime(Builder::new_current_thread().enable_all().build(), node::run(arguments))
-        }
+        Command::Node(arguments) => run_on_this_thread(node::run(arguments)),
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
         Command::Bench(arguments) => raftsearch_bench::run(*arguments),
         Command::Verify(arguments) => raftsearch_verify::run(&arguments),
@@ -91,7 +89,7 @@ fn run_command() -> Result<()> {
         Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),
-        Command::Search(arguments) => run_async(search::run(arguments)),
+        Command::Search(arguments) => run_on_this_thread(search::run(arguments)),
         Command::Export(arguments) => run_async(export::run(arguments)),
         Command::Backup(arguments) => run_async(backup::run_backup(arguments)),
         Command::ListBackups(arguments) => run_async(backup::run_list(arguments)),
@@ -104,6 +102,10 @@ fn run_command() -> Result<()> {
 /// Runs `command` on the main thread, which may block, with a multi-threaded Tokio runtime for its tasks.
 fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
     run_on_runtime(create_tokio_runtime(None), command)
+}
+
+fn run_on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on_runtime(Builder::new_current_thread().enable_all().build(), command)
 }
 
 fn run_on_runtime(runtime: std::io::Result<Runtime>, command: impl Future<Output = Result<()>>) -> Result<()> {

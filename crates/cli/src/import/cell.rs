@@ -3,6 +3,7 @@
 //! A type belongs to a whole column, because a filter never compares values of different types. Where a column's sample
 //! allows more than one reading, the import stops and asks for `--type`.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail};
@@ -23,6 +24,26 @@ static LOCALIZED_DATE: LazyLock<Regex> = LazyLock::new(|| {
     let forms = r"\d\d?/\d\d?/\d\d(\d\d)?|\d\d?[.-]\d\d?[.-]\d{4}|\d{4}[./-]\d\d?[./-]\d\d?|\d\d?\.?[ -]\pL{3,9}\.?[ -]\d\d(\d\d)?|\pL{3,9}\.? \d\d?, \d{4}";
     Regex::new(&format!(r"^({forms})(,?[ T]\d\d?:\d\d.*)?$")).expect("the pattern is valid")
 });
+
+/// The formats that are tried for a column of dates that are not in ISO 8601, each with each of [`TIME_FORMATS`].
+const DATE_FORMATS: [&str; 11] = [
+    "%d/%m/%Y",
+    "%m/%d/%Y",
+    "%d-%m-%Y",
+    "%m-%d-%Y",
+    "%d.%m.%Y",
+    "%Y/%m/%d",
+    "%Y.%m.%d",
+    "%d %b %Y",
+    "%d-%b-%Y",
+    "%b %d, %Y",
+    "%B %d, %Y",
+];
+const TIME_FORMATS: [&str; 5] = ["", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"];
+/// The numbers that a spreadsheet stores for the dates from 1990 to 2069.
+const SERIAL_DATES: Range<f64> = 32_874.0..62_094.0;
+static DATE_COLUMN_NAME: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(^|_)(date|created|updated|modified|due)($|_)|_at$").expect("the pattern is valid"));
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ColumnType {
@@ -66,6 +87,18 @@ fn is_missing(cell: &str) -> bool {
 /// Chooses the type of the column `name` from its first cells, each with its line number.
 pub fn infer_type<'a>(name: &str, cells: impl Iterator<Item = (u64, &'a str)>) -> Result<ColumnType> {
     let cells: Vec<_> = cells.map(|(line, cell)| (line, cell.trim())).filter(|(_, cell)| !is_missing(cell)).collect();
+    let is_serial_date = |(_, cell): &(u64, &str)| cell.parse().is_ok_and(|number| SERIAL_DATES.contains(&number));
+    if let Some((line, cell)) = cells.first().filter(|_| DATE_COLUMN_NAME.is_match(name))
+        && cells.iter().all(is_serial_date)
+    {
+        bail!(
+            "the type of column `{name}` is ambiguous because \"{cell}\" on line {line} may be a spreadsheet's number for \
+             a date; save the column as dates, or pass --type {name}=number"
+        );
+    }
+    if let Some(format) = find_only_date_format(&cells) {
+        return Ok(ColumnType::Date(Some(format)));
+    }
     type Test = fn(&str) -> bool;
     // For each type: whether a cell certainly has it, whether it may have it, and the types to suggest.
     let candidates: [(ColumnType, Test, Test, &str); 4] = [
@@ -92,6 +125,14 @@ pub fn infer_type<'a>(name: &str, cells: impl Iterator<Item = (u64, &'a str)>) -
         );
     }
     Ok(ColumnType::String)
+}
+
+/// Returns the format of `cells` if exactly one reads them all. A day above 12 tells `%d/%m` from `%m/%d`.
+fn find_only_date_format(cells: &[(u64, &str)]) -> Option<String> {
+    let formats = DATE_FORMATS.iter().flat_map(|date| TIME_FORMATS.map(|time| format!("{date}{time}")));
+    let mut formats =
+        formats.filter(|format| cells.iter().all(|(_, cell)| parse_formatted_date(format, cell).is_some()));
+    formats.next().filter(|_| formats.next().is_none())
 }
 
 /// Whether `cell` is a JSON number that keeps its value. A longer integer is usually an identifier.
@@ -147,7 +188,9 @@ fn parse_iso_date(cell: &str) -> Option<String> {
 }
 
 fn parse_formatted_date(format: &str, cell: &str) -> Option<String> {
-    let time = jiff::fmt::strtime::parse(format, cell).ok()?;
+    // `%Y` also reads two digits, as a year of the first century.
+    let time =
+        jiff::fmt::strtime::parse(format, cell).ok().filter(|time| time.year().is_none_or(|year| year >= 1000))?;
     match (time.to_timestamp(), time.hour()) {
         (Ok(timestamp), _) => Some(timestamp.to_string()),
         (Err(_), Some(_)) => time.to_datetime().ok().map(|time| format!("{time}Z")),
@@ -179,6 +222,9 @@ mod tests {
             (&["00501", "02134"], json!(["00501", "02134"])),
             (&["None", "open", "7"], json!(["None", "open", "7"])),
             (&["2024-01-31", "2024-01-31 10:00:00+01:00"], json!(["2024-01-31", "2024-01-31T09:00:00Z"])),
+            (&["01/02/2024", "15/03/2024"], json!(["2024-02-01", "2024-03-15"])),
+            (&["1/2/2024 1:05 PM", "3/15/2024 9:30 AM"], json!(["2024-01-02T13:05:00Z", "2024-03-15T09:30:00Z"])),
+            (&["1 Mar 2024", ""], json!(["2024-03-01", null])),
             (&["[\"a\"]"], json!([["a"]])),
         ] {
             assert_eq!(convert_column(cells).unwrap(), expected);
@@ -191,6 +237,14 @@ mod tests {
             let message = convert_column(&cells).unwrap_err().to_string();
             assert!(message.contains(&format!("\"{}\" on line 4; pass --type c=", cells[2])), "{message}");
         }
+    }
+
+    #[test]
+    fn dates_with_two_readings_are_refused() {
+        assert!(convert_column(&["01/02/2024", "03/04/2024"]).is_err());
+        assert!(convert_column(&["15/03/24"]).is_err());
+        assert!(infer_type("created_at", [(2, "45366")].into_iter()).is_err());
+        assert_eq!(infer_type("order", [(2, "45366")].into_iter()).unwrap(), ColumnType::Number);
     }
 
     #[test]

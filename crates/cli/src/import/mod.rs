@@ -33,10 +33,10 @@ pub struct Arguments {
     #[arg(long)]
     dry_run: bool,
     /// The requests in progress at once.
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
     /// The most rows in one request.
-    #[arg(long, value_name = "ROWS", default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    #[arg(long, value_name = "ROWS", default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     batch_size: u32,
     /// How long a request is retried while the cluster is overloaded or unavailable.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
