@@ -4,18 +4,37 @@ import os
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from conftest import BINARY, REPOSITORY, LocalCluster
 
+SHELL = ["bash", "-euo", "pipefail", "-c"]
 
-@pytest.mark.parametrize(
-    ("page", "language", "interpreter"),
-    [("docs/getting-started.md", "sh", ["bash", "-euo", "pipefail"]), ("python/README.md", "python", [sys.executable])],
-)
-def test_examples_run(private_cluster: LocalCluster, page: str, language: str, interpreter: list[str]) -> None:
+
+def list_blocks(page: str, language: str) -> list[str]:
     blocks = re.findall(rf"^```{language}\n(.*?)^```", (REPOSITORY / page).read_text(), re.DOTALL | re.MULTILINE)
     assert blocks
+    return blocks
+
+
+def run_script(cluster: LocalCluster, directory: Path, interpreter: list[str], blocks: list[str]) -> None:
     path = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
-    environment = os.environ | {"RAFTSEARCH_URL": private_cluster.urls[0], "PATH": path}
-    subprocess.run([*interpreter, "-c", "\n".join(blocks)], env=environment, check=True)
+    environment = os.environ | {"RAFTSEARCH_URL": cluster.urls[0], "PATH": path}
+    subprocess.run([*interpreter, "\n".join(blocks)], cwd=directory, env=environment, check=True)
+
+
+@pytest.mark.parametrize("page", ["docs/api.md", "docs/search.md", "docs/import-export.md"])
+def test_shell_examples_run(private_cluster: LocalCluster, tmp_path: Path, page: str) -> None:
+    run_script(private_cluster, tmp_path, SHELL, list_blocks("docs/getting-started.md", "sh") + list_blocks(page, "sh"))
+
+
+def test_readme_requests_succeed(private_cluster: LocalCluster, tmp_path: Path) -> None:
+    [block] = [block for block in list_blocks("README.md", "sh") if "\ncurl " in block]
+    requests = block[block.index("\ncurl ") :].replace("curl ", "curl --fail-with-body ")
+    script = re.sub(r"localhost:770(\d)", lambda match: private_cluster.urls[int(match[1]) - 1], requests)
+    run_script(private_cluster, tmp_path, SHELL, [script])
+
+
+def test_python_examples_run(private_cluster: LocalCluster, tmp_path: Path) -> None:
+    run_script(private_cluster, tmp_path, [sys.executable, "-c"], list_blocks("python/README.md", "python"))
