@@ -33,8 +33,12 @@ def format_utilization(points: list[Point]) -> str:
     return f"{max(point.driver_utilization for point in points):.0%}"
 
 
+def format_row(row: Sequence[str]) -> str:
+    return f"| {' | '.join(row)} |\n"
+
+
 def format_table(header: Sequence[str], rows: Sequence[Sequence[str]]) -> str:
-    return "".join(f"| {' | '.join(row)} |\n" for row in [header, ["---"] + ["---:"] * (len(header) - 1), *rows])
+    return "".join(map(format_row, [header, ["---"] + ["---:"] * (len(header) - 1), *rows]))
 
 
 def format_hybrid_table(results: dict[str, Json]) -> str:

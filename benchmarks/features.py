@@ -19,7 +19,7 @@ import orjson
 import raftsearch
 
 from compare import parse_cpus, parse_path
-from comparison_report import format_table
+from comparison_report import format_row, format_table
 from peers.base import NODE_COUNT, Settings
 from peers.raftsearch import BATCH_SIZE, COLLECTION, OPTIONS, Raftsearch, encode_documents, to_search_body
 from workload import Json, Workload, export_workload
@@ -189,6 +189,11 @@ def measure_loads(interfaces: Interfaces, workload: Workload, run: int) -> Row:
     return [f"Bulk load, documents/s, run {run}", *rates]
 
 
+def print_rows(rows: Iterable[Row]) -> None:
+    for row in rows:
+        print(format_row(row), end="", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=parse_path, required=True, help="for the workload and the nodes' data")
@@ -210,10 +215,12 @@ def main() -> None:
         interfaces = Interfaces(peer)
         sizes = ["--documents", arguments.documents, "--shards", arguments.shards]
         interfaces.run_command("bench", "--urls", interfaces.urls, "--phases", "load", "--history", "history", *sizes)
-        rows = [*measure_reads(interfaces, searches), measure_export(interfaces), *measure_deletions(interfaces)]
-        rows += [measure_loads(interfaces, sample, run) for run in (1, 2, 3)]
+        print(format_table([f"{arguments.documents:,} documents", "HTTP", "Python", "Command"], []), end="")
+        print_rows(measure_reads(interfaces, searches))
+        print_rows([measure_export(interfaces)])
+        print_rows(measure_deletions(interfaces))
+        print_rows(measure_loads(interfaces, sample, run) for run in (1, 2, 3))
     shutil.rmtree(directory)
-    print(format_table([f"{arguments.documents:,} documents", "HTTP", "Python", "Command"], rows))
 
 
 if __name__ == "__main__":
