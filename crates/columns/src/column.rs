@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::{Corruption, Section};
+use raftsearch_blockfile::{Corruption, Section, prefetch};
 use smallvec::SmallVec;
 
 use crate::filter::ValueSet;
@@ -11,6 +11,8 @@ use crate::scan::{mark_bitmap, mark_buckets, mark_rows};
 
 /// The ordinals of fewer rows lie in about as few cache lines as their bits or buckets.
 const MIN_SUMMARIZED_ROWS: usize = 256;
+/// The values that are searched in a dictionary together.
+const SEARCH_BATCH_POINTS: usize = 64;
 /// Each range takes one pass over the buckets.
 const MAX_BUCKET_RANGES: usize = 8;
 
@@ -139,10 +141,11 @@ impl<'a> Column<'a> {
         match values {
             ValueSet::Range { start, end } => push_range(self.find_lower_bound(start)?..self.find_lower_bound(end)?),
             ValueSet::Points(points) if points.len() < value_count as usize => {
-                for point in points {
-                    let ordinal = self.find_lower_bound(point)?;
-                    if ordinal <= value_count && self.read_value(ordinal)? == point {
-                        push_range(ordinal..ordinal + 1);
+                for points in points.chunks(SEARCH_BATCH_POINTS) {
+                    for (point, ordinal) in points.iter().zip(self.find_last_not_greater(points)?) {
+                        if self.read_value(ordinal)? == point {
+                            push_range(ordinal..ordinal + 1);
+                        }
                     }
                 }
             }
@@ -155,6 +158,26 @@ impl<'a> Column<'a> {
             }
         }
         Ok(ranges)
+    }
+
+    /// Returns for each of `points` the last ordinal whose value is not greater, or else 1. The binary searches take
+    /// their steps together, so that their cache misses overlap.
+    fn find_last_not_greater(&self, points: &[Vec<u8>]) -> Result<SmallVec<[u32; 4]>, Corruption> {
+        let mut ordinals: SmallVec<[u32; 4]> = SmallVec::from_elem(1, points.len());
+        let mut length = self.descriptor.value_count;
+        while length > 1 {
+            let half = length / 2;
+            if points.len() > 1 {
+                let locate = |ordinal: u32| self.layout.offsets_start + ordinal as usize * self.layout.offset_width;
+                ordinals.iter().for_each(|ordinal| self.section.prefetch(locate(ordinal + half)));
+                ordinals.iter().try_for_each(|ordinal| self.read_value(ordinal + half).map(|value| prefetch(value)))?;
+            }
+            for (ordinal, point) in ordinals.iter_mut().zip(points) {
+                *ordinal += half * u32::from(self.read_value(*ordinal + half)? <= point.as_slice());
+            }
+            length -= half;
+        }
+        Ok(ordinals)
     }
 
     /// Returns the first ordinal whose value is not less than `value`, or the one after the last.
@@ -185,7 +208,12 @@ impl<'a> Column<'a> {
         } else if self.uses_buckets(rows) && ranges.len() <= MAX_BUCKET_RANGES {
             let buckets = self.section.read(self.layout.bitmaps_start + rows.start as usize, rows.len())?;
             let ordinals = self.read_ordinals(rows)?;
-            ranges.iter().for_each(|range| mark_buckets(buckets, self.layout.bucket_shift, &ordinals, range, mask));
+            let shift = self.layout.bucket_shift;
+            for Range { start, end } in ranges {
+                // No ordinal follows the last one in its bucket.
+                let unused_ordinals = if end > self.descriptor.value_count { (1 << shift) - 1 } else { 0 };
+                mark_buckets(buckets, shift, &ordinals, &(start..=(end - 1) | unused_ordinals), mask);
+            }
         } else if !ranges.is_empty() {
             mark_rows(&self.read_entries(rows)?, &ranges, rows.start, mask);
         }

@@ -1,13 +1,15 @@
 //! Turns ordinals into a bit mask. The loops over dense columns are written for the compiler to vectorize.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+
+use wide::u8x16;
 
 use crate::column::{Entries, Ordinals, iterate_set_bits};
 
 /// Up to this many ranges, one vectorized pass per range is faster than a lookup per row.
 const MAX_VECTORIZED_RANGES: usize = 8;
 /// The words of the mask for which the rows in undecided buckets are collected before their ordinals are read.
-const BUCKET_BATCH_WORDS: usize = 64;
+const BUCKET_BATCH_WORDS: usize = 128;
 
 /// Sets bit `row - first_row` of `mask` for each row of `entries` that has an ordinal in `ranges`.
 pub(crate) fn mark_rows(entries: &Entries<'_>, ranges: &[Range<u32>], first_row: u32, mask: &mut [u64]) {
@@ -31,19 +33,30 @@ pub(crate) fn mark_bitmap(words: &[u64], rows: &Range<u32>, mask: &mut [u64]) {
 }
 
 /// Sets bit `i` of `mask` if ordinal `i` is in `range`. `buckets` are the ordinals without their lowest `shift` bits.
-pub(crate) fn mark_buckets(buckets: &[u8], shift: u32, ordinals: &Ordinals<'_>, range: &Range<u32>, mask: &mut [u64]) {
-    let (first, last) = ((range.start >> shift) as u8, ((range.end - 1) >> shift) as u8);
+pub(crate) fn mark_buckets(
+    buckets: &[u8],
+    shift: u32,
+    ordinals: &Ordinals<'_>,
+    range: &RangeInclusive<u32>,
+    mask: &mut [u64],
+) {
+    let (first, last) = ((range.start() >> shift) as u8, (range.end() >> shift) as u8);
+    // A bucket that the range covers to its end is decided like those before it.
+    let undecided_last = if range.end().trailing_ones() >= shift { first } else { last };
     let batches = buckets.chunks(BUCKET_BATCH_WORDS * 64).zip(mask.chunks_mut(BUCKET_BATCH_WORDS));
-    for (batch_index, (buckets, mask)) in batches.enumerate() {
-        if last - first >= 2 {
-            mark_dense(buckets, |bucket| (first < bucket) & (bucket < last), mask);
+    let mut undecided_bits = Vec::new();
+    for (batch_start, (buckets, mask)) in (0..).step_by(BUCKET_BATCH_WORDS * 64).zip(batches) {
+        let (mut selected, mut undecided) = ([0; BUCKET_BATCH_WORDS], [0; BUCKET_BATCH_WORDS]);
+        mark_dense(buckets, |bucket| (first <= bucket) & (bucket <= last), &mut selected);
+        mark_dense(buckets, |bucket| (bucket == first) | (bucket == undecided_last), &mut undecided);
+        undecided_bits.clear();
+        iterate_set_bits(&undecided).for_each(|bit| undecided_bits.push(bit));
+        // The loop has no branch that depends on an ordinal, so its cache misses overlap.
+        for &bit in &undecided_bits {
+            let is_outside = ordinals.get(batch_start + bit).wrapping_sub(*range.start()) > range.end() - range.start();
+            selected[bit / 64] &= !(u64::from(is_outside) << (bit % 64));
         }
-        let mut undecided = [0; BUCKET_BATCH_WORDS];
-        mark_dense(buckets, |bucket| (bucket == first) | (bucket == last), &mut undecided);
-        for bit in iterate_set_bits(&undecided[..mask.len()]) {
-            let ordinal = ordinals.get(batch_index * BUCKET_BATCH_WORDS * 64 + bit);
-            mask[bit / 64] |= u64::from(ordinal.wrapping_sub(range.start) < range.end - range.start) << (bit % 64);
-        }
+        mask.iter_mut().zip(selected).for_each(|(word, selected)| *word |= selected);
     }
 }
 
@@ -104,18 +117,13 @@ fn mark_entries<T: Copy + Into<u32>>(
 fn mark_dense<T: Copy>(ordinals: &[T], is_selected: impl Fn(T) -> bool, mask: &mut [u64]) {
     let (blocks, tail) = ordinals.as_chunks::<64>();
     for (word, block) in mask.iter_mut().zip(blocks) {
-        let flags: [u8; 64] = std::array::from_fn(|index| u8::from(is_selected(block[index])));
-        *word |= pack_flags(&flags);
+        let mut flags = [[0u8; 16]; 4];
+        for (flag, &ordinal) in flags.as_flattened_mut().iter_mut().zip(block) {
+            *flag = u8::from(is_selected(ordinal)).wrapping_neg();
+        }
+        *word |= flags.into_iter().rev().fold(0, |word, flags| word << 16 | u64::from(u8x16::from_array(flags).to_bitmask()));
     }
     if !tail.is_empty() {
         mask[blocks.len()] |= tail.iter().rev().fold(0, |word, &ordinal| word << 1 | u64::from(is_selected(ordinal)));
     }
-}
-
-/// Returns a word whose bit `i` is `flags[i]`, which is 0 or 1.
-#[inline]
-fn pack_flags(flags: &[u8; 64]) -> u64 {
-    // The multiplication gathers the lowest bit of each of eight bytes in the top byte.
-    let pack_byte = |index: usize| u64::from_le_bytes(flags.as_chunks().0[index]).wrapping_mul(0x0102_0408_1020_4080);
-    u64::from_le_bytes(std::array::from_fn(|index| (pack_byte(index) >> 56) as u8))
 }

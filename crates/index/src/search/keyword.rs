@@ -12,16 +12,20 @@ use smallvec::SmallVec;
 use super::bounds::{ImpactTable, Threshold};
 use super::lists::{TermLists, Unit};
 use super::prefetching::UnitPrefetcher;
-use super::scanner::{BoundedRow, Scanner, ScoredList, prefetch_lists};
+use super::scanner::{BoundedRow, Scanner, ScoredList, count_essential_postings, prefetch_lists};
 use super::scope::Scopes;
 use super::{Bm25, Candidate, KeywordCandidate};
-use crate::bitmap::get_bit;
+use crate::bitmap::{count_bits, get_bit, iterate_bits};
+use crate::posting::{CHUNK_ROWS, find_posting};
 
 /// More rows than this plus a multiple of the limit are scored exactly before the search continues.
 const MAX_PENDING_ROWS: usize = 4096;
 
 /// The least number of rows that are scored exactly together.
 const MIN_BATCH_ROWS: usize = 192;
+
+/// Looking up a row in a list, and scoring it exactly, costs as much as scanning this many postings.
+const POSTINGS_PER_LOOKUP: usize = 24;
 
 thread_local! {
     static SCANNER: Cell<Option<Box<Scanner>>> = const { Cell::new(None) };
@@ -125,6 +129,20 @@ impl<'a> Ranker<'a> {
     #[inline(always)]
     fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &[ScoredList<'_>], scanner: &mut Scanner) {
         let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
+        if let Some(mask) = mask.filter(|_| self.scopes.has_filter()) {
+            let mask = &mask[..mask.len().min(CHUNK_ROWS as usize / 64)];
+            let lookup_count = count_bits(mask) as usize * lists.len();
+            // A selective filter leaves the threshold low, so that even the longest lists are essential.
+            if lookup_count * POSTINGS_PER_LOOKUP < count_essential_postings(lists, self.threshold.value) {
+                let upper_bound = lists.last().map_or(0.0, |list| list.cumulative_bound);
+                let has_term =
+                    |&row: &u32| lists.iter().any(|list| find_posting(list.postings, list.bitmap, row).is_some());
+                let rows = iterate_bits(mask)
+                    .filter(has_term)
+                    .filter(|row| self.scopes.matches_filter(unit.scope, unit.first_row + row));
+                return self.pending_rows.extend(rows.map(|row| PendingRow { upper_bound, unit: unit_index, row }));
+            }
+        }
         for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, self.threshold.value) {
             let row = posting.get_row() as u32;
             if bound >= self.threshold.value && self.scopes.matches_filter(unit.scope, unit.first_row + row) {

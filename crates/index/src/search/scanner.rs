@@ -57,11 +57,17 @@ fn split_lists<'a, 'b>(lists: &'a [ScoredList<'b>], threshold: f32) -> (&'a [Sco
     lists.split_at(lists.partition_point(|list| list.cumulative_bound < threshold))
 }
 
+/// Returns the postings that [`Scanner::find_rows`] reads in any case.
+#[inline(always)]
+pub(super) fn count_essential_postings(lists: &[ScoredList<'_>], threshold: f32) -> usize {
+    split_lists(lists, threshold).1.iter().map(|list| list.postings.len()).sum()
+}
+
 /// Starts loading what [`Scanner::find_rows`] is likely to read. Returns the number of cache lines.
 #[inline(always)]
 pub(super) fn prefetch_lists(lists: &[ScoredList<'_>], threshold: f32) -> usize {
     let (optional, essential) = split_lists(lists, threshold);
-    let mut row_count: usize = essential.iter().map(|list| list.postings.len()).sum();
+    let mut row_count = count_essential_postings(lists, threshold);
     let mut line_count = essential.iter().map(|list| prefetch_slice(list.postings)).sum();
     for list in optional.iter().rev() {
         let bytes: &[u8] =

@@ -72,8 +72,9 @@ impl Generator {
         let limit = *[0, 1, 2, 5, 5, 20, 50, 10_000].choose(&mut self.random).unwrap();
         let is_open =
             Filter::Condition { key: "status".into(), predicate: Predicate::In(vec![Scalar::String("open".into())]) };
-        let filter = match self.random.random_range(0..6) {
+        let filter = match self.random.random_range(0..7) {
             0 => Some(is_open),
+            6 => Some(Filter::Condition { key: "priority".into(), predicate: Predicate::Greater(Scalar::Integer(3)) }),
             1 => Some(Filter::Not(Box::new(is_open))),
             2 => Some(Filter::Condition { key: "priority".into(), predicate: Predicate::Greater(Scalar::Integer(1)) }),
             _ => None,
@@ -115,6 +116,7 @@ impl Generator {
         let value = match self.random.random_range(0..5) {
             0 => json!({}),
             1 => json!({"status": null}),
+            2 if self.random.random_bool(0.02) => json!({"priority": 4}),
             2 => json!({"priority": self.random.random_range(0..4)}),
             _ => json!({"status": (["open", "closed"].choose(&mut self.random))}),
         };
