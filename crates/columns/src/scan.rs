@@ -121,7 +121,10 @@ fn mark_dense<T: Copy>(ordinals: &[T], is_selected: impl Fn(T) -> bool, mask: &m
         for (flag, &ordinal) in flags.as_flattened_mut().iter_mut().zip(block) {
             *flag = u8::from(is_selected(ordinal)).wrapping_neg();
         }
-        *word |= flags.into_iter().rev().fold(0, |word, flags| word << 16 | u64::from(u8x16::from_array(flags).to_bitmask()));
+        *word |= flags
+            .into_iter()
+            .rev()
+            .fold(0, |word, flags| word << 16 | u64::from(u8x16::from_array(flags).to_bitmask()));
     }
     if !tail.is_empty() {
         mask[blocks.len()] |= tail.iter().rev().fold(0, |word, &ordinal| word << 1 | u64::from(is_selected(ordinal)));

@@ -37,6 +37,7 @@ pub struct View {
     /// Ordered by age.
     pub(crate) snapshots: SmallVec<[Snapshot; 4]>,
     pub(crate) needs_compaction: bool,
+    pub(crate) last_bulk_index: LogIndex,
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
@@ -59,6 +60,11 @@ impl View {
     /// Returns whether bulk writes have left a layout that [`crate::Index::compact`] would make faster to search.
     pub fn needs_compaction(&self) -> bool {
         self.needs_compaction
+    }
+
+    /// Returns the index of the last entry that put several documents, or 0 if none has since the index was opened.
+    pub fn get_last_bulk_index(&self) -> LogIndex {
+        self.last_bulk_index
     }
 
     /// Returns whether the disk holds replaced data that a checkpoint of this view would not remove: the inputs of an
@@ -158,6 +164,7 @@ impl IndexReader {
             revision: 0,
             snapshots: SmallVec::new(),
             needs_compaction: false,
+            last_bulk_index: 0,
             space,
             analyzer,
             has_pending_builds: false,

@@ -101,6 +101,8 @@ impl Index {
                 history: has_history.then(|| Arc::new(History::new(revision, settings.shards))),
                 buffers: Default::default(),
                 is_entry_changed: false,
+                entry_put_count: 0,
+                last_bulk_index: 0,
                 has_unpublished_changes: false,
                 options,
                 is_disk_full: false,

@@ -76,6 +76,10 @@ pub(super) struct State {
     pub buffers: InsertBuffers,
     /// Whether the current entry has changed a document.
     pub is_entry_changed: bool,
+    /// The documents that the current entry has put.
+    pub entry_put_count: u32,
+    /// See [`View::get_last_bulk_index`].
+    pub last_bulk_index: LogIndex,
     pub has_unpublished_changes: bool,
     pub options: IndexOptions,
     /// Whether a build has failed for lack of disk space since the last one succeeded.
@@ -91,6 +95,7 @@ pub(super) struct State {
 impl State {
     pub fn put(&mut self, key: HashedKey<'_>, content: Content, version: LogIndex) -> Result<bool> {
         let is_replacement = self.delete(key)?;
+        self.entry_put_count += 1;
         self.record_change();
         let usage = self.layout.memtable.get_or_insert_with(|| {
             let row_count = self.snapshots.iter().map(Snapshot::count_live_rows).sum();
@@ -154,6 +159,9 @@ impl State {
     pub fn finish_entry(&mut self, log_index: LogIndex) {
         self.log_index = log_index;
         self.has_unpublished_changes = true;
+        if std::mem::take(&mut self.entry_put_count) > 1 {
+            self.last_bulk_index = log_index;
+        }
         if !std::mem::take(&mut self.is_entry_changed) {
             return;
         }
@@ -197,6 +205,7 @@ impl State {
             revision: self.revision,
             snapshots,
             needs_compaction,
+            last_bulk_index: self.last_bulk_index,
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),

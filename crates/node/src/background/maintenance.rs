@@ -17,6 +17,17 @@ use crate::member::Member;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A shard that applies nothing for this long is idle.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// A shard that applies only single writes for this many intervals has finished its bulk writes.
+const SINGLE_WRITE_INTERVALS: u32 = 5;
+
+/// What a shard had applied at the last maintenance.
+#[derive(Clone, Copy, Default)]
+struct Activity {
+    applied_index: LogIndex,
+    last_bulk_index: LogIndex,
+    /// The intervals since `last_bulk_index` changed.
+    interval_count: u32,
+}
 
 /// Tells the metadata group of each newer configuration of the shards that this node leads.
 pub(super) async fn report_configurations(member: &Member) -> Infallible {
@@ -50,31 +61,39 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
     reports
 }
 
-/// Releases expired pins and cached views, maintains the combined indexes, and compacts the idle shards that this node
-/// leads. Replicas seal and merge by the log alone, so the decision that depends on time is made here and travels as an
+/// Releases expired pins and cached views, maintains the combined indexes, and compacts the shards that this node
+/// leads once their bulk writes have ended. Replicas seal and merge by the log alone, so the decision that depends on time is made here and travels as an
 /// entry.
 pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
-    let mut applied_indexes = HashMap::<GroupId, LogIndex>::default();
+    let mut activities = HashMap::<GroupId, Activity>::default();
     loop {
         member.runtime.sleep(MAINTENANCE_INTERVAL).await;
         member.service.pins.remove_expired(member.runtime.now());
         member.service.exports.remove_expired(member.runtime.now());
-        let previous_indexes = std::mem::take(&mut applied_indexes);
-        let mut idle_handles = Vec::new();
+        let previous_activities = std::mem::take(&mut activities);
+        let mut handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {
             entry.replicas.load().views.store(Arc::default());
             entry.combined.start_maintenance(|| entry.replicas.load().list_ready_views());
             for replica in entry.replicas.load().by_shard.iter().flatten().filter(|replica| replica.handle.is_leader())
             {
-                let (group, index) = (replica.handle.get_group(), replica.handle.get_applied_index());
-                applied_indexes.insert(group, index);
-                if previous_indexes.get(&group) == Some(&index) && replica.reader.get_view().needs_compaction() {
-                    idle_handles.push(replica.handle.clone());
+                let (group, view) = (replica.handle.get_group(), replica.reader.get_view());
+                let (applied_index, last_bulk_index) = (replica.handle.get_applied_index(), view.get_last_bulk_index());
+                let previous = previous_activities.get(&group).copied().unwrap_or_default();
+                let interval_count = if previous.last_bulk_index == last_bulk_index {
+                    previous.interval_count.saturating_add(1)
+                } else {
+                    0
+                };
+                activities.insert(group, Activity { applied_index, last_bulk_index, interval_count });
+                let has_ended = previous.applied_index == applied_index || interval_count >= SINGLE_WRITE_INTERVALS;
+                if has_ended && view.needs_compaction() {
+                    handles.push(replica.handle.clone());
                 }
             }
         }
         let entry = raftsearch_shard::Command::Compact.encode();
-        let proposals = idle_handles.iter().map(|handle| member.service.propose_entry(handle, entry.clone()));
+        let proposals = handles.iter().map(|handle| member.service.propose_entry(handle, entry.clone()));
         member.runtime.timeout_at(member.runtime.now() + PROPOSAL_TIMEOUT, join_all(proposals)).await.ok();
     }
 }
