@@ -7,14 +7,12 @@ use smallvec::SmallVec;
 
 use crate::filter::ValueSet;
 use crate::format::{ColumnDescriptor, ColumnLayout};
-use crate::scan::{mark_bitmap, mark_buckets, mark_rows};
+use crate::scan::{mark_bitmap, mark_rows};
 
-/// The ordinals of fewer rows lie in about as few cache lines as their bits or buckets.
-const MIN_SUMMARIZED_ROWS: usize = 256;
+/// The ordinals of fewer rows lie in about as few cache lines as their bits.
+const MIN_BITMAP_RANGE_ROWS: usize = 256;
 /// The values that are searched in a dictionary together.
 const SEARCH_BATCH_POINTS: usize = 64;
-/// Each range takes one pass over the buckets.
-const MAX_BUCKET_RANGES: usize = 8;
 
 /// Ascending, disjoint, non-empty ranges of ordinals.
 pub(crate) type OrdinalRanges = SmallVec<[Range<u32>; 4]>;
@@ -36,7 +34,7 @@ impl Ordinals<'_> {
     }
 
     #[inline]
-    pub(crate) fn get(&self, index: usize) -> u32 {
+    fn get(&self, index: usize) -> u32 {
         match self {
             Self::U8(ordinals) => ordinals[index].into(),
             Self::U16(ordinals) => ordinals[index].into(),
@@ -109,13 +107,8 @@ impl<'a> Column<'a> {
         }
         self.section.prefetch(self.layout.offsets_start);
         self.section.prefetch(self.layout.rows_start.wrapping_sub(1));
-        let (start, width) = if self.uses_buckets(rows) {
-            (self.layout.bitmaps_start, 1)
-        } else {
-            (self.layout.ordinals_start, self.layout.ordinal_width)
-        };
-        let start = start.wrapping_add(rows.start as usize * width);
-        for offset in (0..rows.len() * width + 63).step_by(64).take(4) {
+        let start = self.layout.ordinals_start.wrapping_add(rows.start as usize * self.layout.ordinal_width);
+        for offset in (0..rows.len() * self.layout.ordinal_width + 63).step_by(64).take(4) {
             self.section.prefetch(start.wrapping_add(offset));
         }
     }
@@ -205,27 +198,14 @@ impl<'a> Column<'a> {
                 let offset = self.layout.get_bitmap_offset(ordinal) + rows.start as usize / 64 * size_of::<u64>();
                 mark_bitmap(self.section.read_slice(offset, mask.len() + 1)?, rows, mask);
             }
-        } else if self.uses_buckets(rows) && ranges.len() <= MAX_BUCKET_RANGES {
-            let buckets = self.section.read(self.layout.bitmaps_start + rows.start as usize, rows.len())?;
-            let ordinals = self.read_ordinals(rows)?;
-            let shift = self.layout.bucket_shift;
-            for Range { start, end } in ranges {
-                // No ordinal follows the last one in its bucket.
-                let unused_ordinals = if end > self.descriptor.value_count { (1 << shift) - 1 } else { 0 };
-                mark_buckets(buckets, shift, &ordinals, &(start..=(end - 1) | unused_ordinals), mask);
-            }
         } else if !ranges.is_empty() {
             mark_rows(&self.read_entries(rows)?, &ranges, rows.start, mask);
         }
         Ok(())
     }
 
-    fn uses_buckets(&self, rows: &Range<u32>) -> bool {
-        self.layout.bucket_shift > 0 && rows.len() >= MIN_SUMMARIZED_ROWS
-    }
-
     fn uses_bitmaps(&self, rows: &Range<u32>) -> bool {
-        self.layout.bitmap_word_count > 0 && rows.len() >= MIN_SUMMARIZED_ROWS
+        self.layout.bitmap_word_count > 0 && rows.len() >= MIN_BITMAP_RANGE_ROWS
     }
 
     /// Returns the values of `rows`, which lie within the section's rows.

@@ -2,21 +2,20 @@
 //!
 //! ```text
 //! section: Header | ColumnDescriptor for each column, sorted by key | columns
-//! column:  dictionary offsets | dictionary bytes | rows (sparse columns only) | ordinals | value bitmaps or buckets
+//! column:  dictionary offsets | dictionary bytes | rows (sparse columns only) | ordinals | value bitmaps
 //! ```
 //!
 //! The dictionary holds the column's distinct values in order. An ordinal is 1 + an index into it. A dense column has
 //! one ordinal per row, where 0 means that the row has no value. A sparse column has `(row, ordinal)` entries in
 //! ascending order, and any number of them per row. Offsets and ordinals have the smallest width that fits.
 //! A long dense column with few values also has a bitmap of the rows of each value, so a filter reads one bit per row.
-//! One with ordinals of several bytes also has each ordinal's highest 8 bits, its bucket, which decides most comparisons.
 
 use bytemuck::{Pod, Zeroable};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The alignment of a column and of its rows, ordinals and bitmaps.
 pub(crate) const ALIGNMENT: usize = 8;
-/// The limits of a column that has value bitmaps. Buckets need as many rows.
+/// The limits of a column that has value bitmaps.
 const MAX_BITMAP_VALUES: u32 = 8;
 const MIN_BITMAP_ROWS: u32 = 1024;
 
@@ -52,8 +51,6 @@ pub(crate) struct ColumnLayout {
     pub(crate) bitmaps_start: usize,
     /// The words of one bitmap, of which the last is spare, or 0 if there are no bitmaps.
     pub(crate) bitmap_word_count: usize,
-    /// The low bits of an ordinal that its bucket omits, or 0 if there are no buckets. They start at `bitmaps_start`.
-    pub(crate) bucket_shift: u32,
     pub(crate) end: usize,
 }
 
@@ -79,10 +76,7 @@ impl ColumnDescriptor {
         let is_long_and_dense = self.sparse_entry_count == 0 && row_count >= MIN_BITMAP_ROWS;
         let has_bitmaps = is_long_and_dense && self.value_count <= MAX_BITMAP_VALUES;
         let bitmap_word_count = if has_bitmaps { row_count.div_ceil(64) as usize + 1 } else { 0 };
-        let bucket_shift = if is_long_and_dense { (self.value_count | 0xff).ilog2() - 7 } else { 0 };
-        let bucket_bytes = if bucket_shift > 0 { align_offset(row_count as usize) } else { 0 };
-        let end = bitmaps_start
-            .saturating_add(self.value_count as usize * bitmap_word_count * size_of::<u64>() + bucket_bytes);
+        let end = bitmaps_start.saturating_add(self.value_count as usize * bitmap_word_count * size_of::<u64>());
         ColumnLayout {
             offset_width,
             ordinal_width,
@@ -92,7 +86,6 @@ impl ColumnDescriptor {
             ordinals_start,
             bitmaps_start,
             bitmap_word_count,
-            bucket_shift,
             end,
         }
     }

@@ -1,6 +1,6 @@
 //! Turns ordinals into a bit mask. The loops over dense columns are written for the compiler to vectorize.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use wide::u8x16;
 
@@ -8,8 +8,6 @@ use crate::column::{Entries, Ordinals, iterate_set_bits};
 
 /// Up to this many ranges, one vectorized pass per range is faster than a lookup per row.
 const MAX_VECTORIZED_RANGES: usize = 8;
-/// The words of the mask for which the rows in undecided buckets are collected before their ordinals are read.
-const BUCKET_BATCH_WORDS: usize = 128;
 
 /// Sets bit `row - first_row` of `mask` for each row of `entries` that has an ordinal in `ranges`.
 pub(crate) fn mark_rows(entries: &Entries<'_>, ranges: &[Range<u32>], first_row: u32, mask: &mut [u64]) {
@@ -29,34 +27,6 @@ pub(crate) fn mark_bitmap(words: &[u64], rows: &Range<u32>, mask: &mut [u64]) {
     }
     if let Some(last) = mask.last_mut() {
         *last &= u64::MAX >> (rows.len().wrapping_neg() % 64);
-    }
-}
-
-/// Sets bit `i` of `mask` if ordinal `i` is in `range`. `buckets` are the ordinals without their lowest `shift` bits.
-pub(crate) fn mark_buckets(
-    buckets: &[u8],
-    shift: u32,
-    ordinals: &Ordinals<'_>,
-    range: &RangeInclusive<u32>,
-    mask: &mut [u64],
-) {
-    let (first, last) = ((range.start() >> shift) as u8, (range.end() >> shift) as u8);
-    // A bucket that the range covers to its end is decided like those before it.
-    let undecided_last = if range.end().trailing_ones() >= shift { first } else { last };
-    let batches = buckets.chunks(BUCKET_BATCH_WORDS * 64).zip(mask.chunks_mut(BUCKET_BATCH_WORDS));
-    let mut undecided_bits = Vec::new();
-    for (batch_start, (buckets, mask)) in (0..).step_by(BUCKET_BATCH_WORDS * 64).zip(batches) {
-        let (mut selected, mut undecided) = ([0; BUCKET_BATCH_WORDS], [0; BUCKET_BATCH_WORDS]);
-        mark_dense(buckets, |bucket| (first <= bucket) & (bucket <= last), &mut selected);
-        mark_dense(buckets, |bucket| (bucket == first) | (bucket == undecided_last), &mut undecided);
-        undecided_bits.clear();
-        iterate_set_bits(&undecided).for_each(|bit| undecided_bits.push(bit));
-        // The loop has no branch that depends on an ordinal, so its cache misses overlap.
-        for &bit in &undecided_bits {
-            let is_outside = ordinals.get(batch_start + bit).wrapping_sub(*range.start()) > range.end() - range.start();
-            selected[bit / 64] &= !(u64::from(is_outside) << (bit % 64));
-        }
-        mask.iter_mut().zip(selected).for_each(|(word, selected)| *word |= selected);
     }
 }
 

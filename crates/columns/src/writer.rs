@@ -144,8 +144,6 @@ impl SortedColumn<'_> {
             store_element(&mut bytes[layout.ordinals_start..], layout.ordinal_width, ordinal_index, ordinal.into());
             if layout.bitmap_word_count > 0 {
                 bytes[layout.get_bitmap_offset(ordinal) + row as usize / 8] |= 1 << (row % 8);
-            } else if layout.bucket_shift > 0 {
-                bytes[layout.bitmaps_start + row as usize] = (ordinal >> layout.bucket_shift) as u8;
             }
         }
         bytes
