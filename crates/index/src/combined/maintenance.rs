@@ -19,9 +19,9 @@ const MAX_MEAN_SHARD_ROWS: u64 = 16 << 10;
 const SHARDS_PER_CHANGE: u64 = 10;
 /// The changes per maintenance interval that are followed even without searches.
 const MIN_FOLLOWED_CHANGES: u64 = 1000;
-
-/// The index leaves the disk's capacity divided by this to data that cannot be recomputed.
+/// The index leaves the disk's capacity divided by this, up to a maximum, to data that cannot be recomputed.
 const RESERVE_DIVISOR: u64 = 16;
+const MAX_RESERVE_BYTES: u64 = 3 << 30;
 /// The maintenance intervals from the start of one build to that of the next.
 const MIN_BUILD_INTERVALS: u32 = 10;
 /// The shards that are merged into one of the first segments, which bounds the memory of merging their vocabularies.
@@ -77,9 +77,12 @@ impl CombinedIndex {
 
         let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
         let max_row_count = views.len() as u64 * MAX_MEAN_SHARD_ROWS;
-        let space = views[0].1.directory.get_space().ok();
-        let spare_bytes =
-            space.map_or(0, |space| space.available_bytes.saturating_sub(space.total_bytes / RESERVE_DIVISOR));
+        // The files are in the directory of one replica. If that has left the node, there is no space.
+        let directory = self.follower.lock().as_ref().map(|follower| follower.builder.directory.clone());
+        let space = directory.as_ref().unwrap_or(&views[0].1.directory).get_space().ok();
+        let spare_bytes = space.map_or(0, |space| {
+            space.available_bytes.saturating_sub((space.total_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES))
+        });
         // The merge of the first segments needs their space again.
         let fits = || {
             let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);
