@@ -35,9 +35,11 @@ impl Monitor {
             let (node, Ok(body)) = (endpoint.authority.to_string(), body) else { continue };
             let mut values = sum_metrics(&String::from_utf8_lossy(&body), &self.driver.options.metrics);
             let previous = self.previous.insert(node.clone(), values.clone()).unwrap_or_default();
-            for (name, value) in values.iter_mut().filter(|(name, _)| is_counter(name)) {
-                // A counter that fell belongs to a restarted process, and started from 0.
-                *value -= previous.get(name).filter(|previous| *previous <= value).unwrap_or(&0.0);
+            // Any counter that fell shows that the process has restarted, and so that all started from 0.
+            if !values.iter().any(|(name, value)| is_counter(name) && previous.get(name) > Some(value)) {
+                for (name, value) in values.iter_mut().filter(|(name, _)| is_counter(name)) {
+                    *value -= previous.get(name).unwrap_or(&0.0);
+                }
             }
             sample.insert(node, values);
         }
