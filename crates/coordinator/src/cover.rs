@@ -1,12 +1,11 @@
 //! Chooses the replicas that a search asks.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use raftsearch_model::{NodeId, ShardId};
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{HashMap, HashSet, Instant};
 use smallvec::SmallVec;
 
 use crate::CollectionRoutes;
@@ -17,6 +16,9 @@ const AVOIDANCE_COST: u32 = 4;
 
 /// Shards that a search sends to one node, in ascending order.
 pub(crate) type Assignment = (NodeId, Arc<[ShardId]>);
+
+/// A shard and its usable replicas, each with its cost, cheapest first.
+type Choices = (ShardId, SmallVec<[(u32, NodeId); 4]>);
 
 /// What a search needs to know of all placements together.
 #[derive(Default)]
@@ -33,14 +35,14 @@ pub(crate) struct Cover {
 
 #[derive(Default)]
 struct Preferences {
-    distances: BTreeMap<NodeId, u32>,
-    avoidances: BTreeMap<NodeId, Avoidance>,
+    distances: HashMap<NodeId, u32>,
+    avoidances: HashMap<NodeId, Avoidance>,
 }
 
 /// The replicas of one node that could not serve a search. They are tried again together.
 #[derive(Default)]
 struct Avoidance {
-    shards: BTreeSet<ShardId>,
+    shards: HashSet<ShardId>,
     penalty: Penalty,
 }
 
@@ -76,7 +78,7 @@ impl CollectionRoutes {
         }
     }
 
-    pub(crate) fn set_distances(&self, distances: BTreeMap<NodeId, u32>) {
+    pub(crate) fn set_distances(&self, distances: HashMap<NodeId, u32>) {
         let mut preferences = self.cover.preferences.lock();
         preferences.avoidances.retain(|node, _| distances.contains_key(node));
         preferences.distances = distances;
@@ -84,20 +86,15 @@ impl CollectionRoutes {
     }
 
     fn rebuild_cover(&self, preferences: &Preferences) {
-        let shards: Vec<_> = (0..self.settings.shards).collect();
         let get_cost = |shard, node| {
             let is_avoided =
                 preferences.avoidances.get(&node).is_some_and(|avoidance| avoidance.shards.contains(&shard));
             Some(preferences.distances.get(&node)? + AVOIDANCE_COST * u32::from(is_avoided))
         };
-        let (assignments, _) = self.assign_shards(&shards, get_cost);
-        let replicas = shards.iter().map(|&shard| {
-            let mut nodes = self.get_group(shard).get_placement().nodes.clone();
-            nodes.sort_by_key(|&node| get_cost(shard, node).unwrap_or(u32::MAX));
-            nodes
-        });
-        let replicas = replicas.collect();
-        let epochs = shards.iter().map(|&shard| (shard, self.get_group(shard).get_placement()));
+        let choices: Vec<_> = (0..self.settings.shards).map(|shard| self.list_choices(shard, get_cost)).collect();
+        let (assignments, _) = assign_choices(&choices);
+        let replicas = choices.iter().map(|(_, nodes)| nodes.iter().map(|&(_, node)| node).collect()).collect();
+        let epochs = (0..self.settings.shards).map(|shard| (shard, self.get_group(shard).get_placement()));
         let epochs = epochs
             .filter(|(_, placement)| placement.epoch > placement.first_epoch)
             .map(|(shard, placement)| (shard, placement.epoch))
@@ -114,25 +111,54 @@ impl CollectionRoutes {
         shards: &[ShardId],
         get_cost: impl Fn(ShardId, NodeId) -> Option<u32>,
     ) -> (Vec<Assignment>, Vec<ShardId>) {
-        let mut replica_counts = BTreeMap::<NodeId, usize>::new();
-        for &shard in shards {
-            for &node in &self.get_group(shard).get_placement().nodes {
-                *replica_counts.entry(node).or_default() += 1;
-            }
+        assign_choices(&shards.iter().map(|&shard| self.list_choices(shard, &get_cost)).collect::<Vec<_>>())
+    }
+
+    fn list_choices(&self, shard: ShardId, get_cost: impl Fn(ShardId, NodeId) -> Option<u32>) -> Choices {
+        let placement = self.get_group(shard).get_placement();
+        let mut nodes: SmallVec<_> =
+            placement.nodes.iter().filter_map(|&node| Some((get_cost(shard, node)?, node))).collect();
+        nodes.sort_by_key(|&(cost, _)| cost);
+        (shard, nodes)
+    }
+}
+
+/// See [`CollectionRoutes::assign_shards`].
+fn assign_choices(choices: &[Choices]) -> (Vec<Assignment>, Vec<ShardId>) {
+    // For each node, the number of shards for which it is among the cheapest, and the shards that it gets.
+    let mut nodes = HashMap::<NodeId, (usize, Vec<ShardId>)>::default();
+    for node in choices.iter().flat_map(iter_cheapest_nodes) {
+        nodes.entry(node).or_default().0 += 1;
+    }
+    let mut unassigned = Vec::new();
+    for choice @ &(shard, _) in choices {
+        let best = iter_cheapest_nodes(choice).min_by_key(|node| {
+            let (count, shards) = &nodes[node];
+            (shards.is_empty(), std::cmp::Reverse(*count))
+        });
+        match best {
+            Some(node) => nodes.entry(node).or_default().1.push(shard),
+            None => unassigned.push(shard),
         }
-        let mut assigned = BTreeMap::<NodeId, Vec<ShardId>>::new();
-        let mut unassigned = Vec::new();
-        for &shard in shards {
-            let placement = self.get_group(shard).get_placement();
-            let choices = placement.nodes.iter().filter_map(|&node| Some((get_cost(shard, node)?, node)));
-            let best = choices.min_by_key(|&(cost, node)| {
-                (cost, !assigned.contains_key(&node), std::cmp::Reverse(replica_counts.get(&node)))
-            });
-            match best {
-                Some((_, node)) => assigned.entry(node).or_default().push(shard),
-                None => unassigned.push(shard),
-            }
-        }
-        (assigned.into_iter().map(|(node, shards)| (node, shards.into())).collect(), unassigned)
+    }
+    let assigned = nodes.into_iter().filter(|(_, (_, shards))| !shards.is_empty());
+    let mut assignments: Vec<Assignment> = assigned.map(|(node, (_, shards))| (node, shards.into())).collect();
+    assignments.sort_unstable_by_key(|&(node, _)| node);
+    (assignments, unassigned)
+}
+
+fn iter_cheapest_nodes((_, nodes): &Choices) -> impl Iterator<Item = NodeId> {
+    nodes.iter().take_while(|(cost, _)| *cost == nodes[0].0).map(|&(_, node)| node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_go_to_their_cheapest_replicas_on_few_nodes() {
+        let costs: [&[(u32, NodeId)]; 4] = [&[(1, 2), (1, 4)], &[(1, 3), (1, 4)], &[(0, 1), (1, 4)], &[]];
+        let choices: Vec<Choices> = (0..).zip(costs.map(SmallVec::from_slice)).collect();
+        assert_eq!(assign_choices(&choices), (vec![(1, [2].into()), (4, [0, 1].into())], vec![3]));
     }
 }

@@ -20,6 +20,8 @@ const MIN_FAULT_LATENCY: Duration = Duration::from_millis(10);
 const LATENCY_SMOOTHING: u64 = 64;
 /// Each response earns one credit, and a hedge costs this many, so hedges add at most 5% to the load.
 const HEDGE_COST: i64 = 20;
+/// While calls are so slow that the hedge delay is at its limit, the cluster is busy, and a hedge costs this many.
+const BUSY_HEDGE_COST: i64 = 10 * HEDGE_COST;
 /// The credits that can be saved for a burst of hedges.
 const MAX_CREDITS: i64 = 1000 * HEDGE_COST;
 
@@ -99,8 +101,9 @@ impl NodeHealth {
 
     /// Pays for one hedge, or returns false if the budget is used up.
     pub fn try_acquire_hedge(&self) -> bool {
+        let cost = if self.get_hedge_delay() < MAX_HEDGE_DELAY { HEDGE_COST } else { BUSY_HEDGE_COST };
         self.spent_credits
-            .fetch_update(Relaxed, Relaxed, |spent| (spent + HEDGE_COST <= MAX_CREDITS).then_some(spent + HEDGE_COST))
+            .fetch_update(Relaxed, Relaxed, |spent| (spent + cost <= MAX_CREDITS).then_some(spent + cost))
             .is_ok()
     }
 }
@@ -130,6 +133,13 @@ mod tests {
         }
         assert!(health.try_acquire_hedge());
         assert!(!health.try_acquire_hedge());
+    }
+
+    #[test]
+    fn a_busy_cluster_affords_a_tenth_of_the_hedges() {
+        let health = NodeHealth::default();
+        (0..200).for_each(|_| health.record_response(1, Instant::default(), Instant::default() + MAX_HEDGE_DELAY));
+        assert_eq!(std::iter::repeat_with(|| health.try_acquire_hedge()).take_while(|&paid| paid).count(), 100);
     }
 
     #[test]
