@@ -41,6 +41,10 @@ pub(crate) struct FailureDetector {
     timeouts: Timeouts,
     /// The tick by which the peer's next frame is due.
     due_tick: u64,
+    /// The ticks by which the peer's other traffic has postponed `due_tick` since its last frame.
+    postponed_ticks: u64,
+    /// The count of that traffic, once a frame is overdue.
+    traffic_count: Option<u32>,
     /// The tick since which frames have not flowed in both directions.
     contact_tick: u64,
     /// Whether the peer's last frame announced the idle interval.
@@ -56,6 +60,8 @@ impl FailureDetector {
         Self {
             timeouts,
             due_tick: tick,
+            postponed_ticks: 0,
+            traffic_count: None,
             contact_tick: tick,
             is_idle: false,
             is_unheard: false,
@@ -66,7 +72,8 @@ impl FailureDetector {
     /// Records a frame. A peer that sends but does not receive counts as silent, so that a leader behind a one-way
     /// partition is replaced as quickly as a paused one.
     pub fn record_frame(&mut self, tick: u64, is_idle: bool, is_unheard: bool) {
-        let delay = tick.saturating_sub(self.due_tick);
+        let delay = tick.saturating_sub(self.due_tick) + std::mem::take(&mut self.postponed_ticks);
+        self.traffic_count = None;
         // A longer delay is an outage, which says nothing about the peer's usual delays.
         if (2..=self.timeouts.get_max_ticks()).contains(&delay)
             && let Some(shortest) = self
@@ -86,6 +93,28 @@ impl FailureDetector {
         (self.is_idle, self.is_unheard) = (is_idle, is_unheard);
     }
 
+    /// Postpones the timeout of an overdue peer, up to the longest one, while `count_traffic` keeps changing. On a
+    /// saturated network, one connection can wait for a retransmission while the others deliver.
+    pub fn check_traffic(&mut self, tick: u64, count_traffic: impl FnOnce() -> u32) {
+        if tick < self.due_tick + 2 || self.is_unheard || !self.is_live(tick) {
+            return;
+        }
+        let count = count_traffic();
+        if self.traffic_count.replace(count).is_some_and(|previous| previous != count) {
+            let spare_ticks =
+                self.timeouts.get_max_ticks().saturating_sub(self.get_timeout_ticks(tick) + self.postponed_ticks);
+            let ticks = spare_ticks.min(tick - 1 - self.due_tick);
+            self.postponed_ticks += ticks;
+            self.due_tick += ticks;
+            self.contact_tick += ticks;
+        }
+    }
+
+    /// Returns the ticks after its last frame at which the peer times out.
+    pub fn get_allowed_silence_ticks(&self, tick: u64) -> u64 {
+        self.get_timeout_ticks(tick) + self.postponed_ticks
+    }
+
     /// Makes a frame of an idle peer due since `tick`. Returns whether the peer must be asked for that frame.
     pub fn expect_frame(&mut self, tick: u64) -> bool {
         self.due_tick = self.due_tick.min(tick);
@@ -100,7 +129,7 @@ impl FailureDetector {
     }
 
     /// Returns the election timeout, or a longer one for a peer that has lately been slow.
-    pub fn get_timeout_ticks(&self, tick: u64) -> u64 {
+    fn get_timeout_ticks(&self, tick: u64) -> u64 {
         (2 * self.get_repeated_delay(tick)).min(self.timeouts.get_max_ticks()).max(self.timeouts.election_ticks)
     }
 
@@ -148,6 +177,18 @@ mod tests {
         assert_eq!(find_last_live_tick(&detector, 0), IDLE_INTERVAL_TICKS + 7);
         assert!(detector.expect_frame(2) && detector.expect_frame(3));
         assert_eq!(find_last_live_tick(&detector, 3), 9);
+    }
+
+    #[test]
+    fn other_traffic_postpones_the_timeout_up_to_the_longest() {
+        for (last_traffic_tick, expected_tick) in [(11, 17), (15, 21), (100, 25)] {
+            let mut detector = create_detector(0..=10);
+            let is_live = |&tick: &u64| {
+                detector.check_traffic(tick, || tick.min(last_traffic_tick) as u32);
+                detector.is_live(tick)
+            };
+            assert_eq!((10..).take_while(is_live).last(), Some(expected_tick));
+        }
     }
 
     #[test]

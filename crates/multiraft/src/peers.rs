@@ -102,7 +102,9 @@ impl Peers {
 
     /// Returns the ticks of silence after which `node` times out.
     pub fn get_timeout_ticks(&self, node: NodeId) -> u64 {
-        self.peers.get(&node).map_or(self.timeouts.election_ticks, |peer| peer.detector.get_timeout_ticks(self.tick))
+        self.peers
+            .get(&node)
+            .map_or(self.timeouts.election_ticks, |peer| peer.detector.get_allowed_silence_ticks(self.tick))
     }
 
     /// Returns `node` unless it has timed out.
@@ -131,6 +133,7 @@ impl Peers {
         self.tick = tick;
         let mut expired = Vec::new();
         for (&node, peer) in &mut self.peers {
+            peer.detector.check_traffic(tick, || self.recovery.get_transport().count_received_frames(node));
             if peer.is_live && !peer.detector.is_live(tick) {
                 peer.is_live = false;
                 expired.push(node);

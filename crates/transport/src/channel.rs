@@ -73,6 +73,7 @@ pub(crate) struct Channel {
     closed: Notify,
     ticks_since_send: AtomicU32,
     ticks_since_receive: AtomicU32,
+    pub received_frame_count: AtomicU32,
     metrics: LaneMetrics,
 }
 
@@ -88,6 +89,7 @@ impl Channel {
             closed: Notify::new(),
             ticks_since_send: AtomicU32::new(0),
             ticks_since_receive: AtomicU32::new(0),
+            received_frame_count: AtomicU32::new(0),
             metrics,
         })
     }
@@ -168,6 +170,7 @@ impl Channel {
         loop {
             let mut frame = receiver.receive().await?;
             self.ticks_since_receive.store(0, Ordering::Relaxed);
+            self.received_frame_count.fetch_add(1, Ordering::Relaxed);
             if !frame::take_frame_sequence(&mut frame).is_some_and(|number| duplicate_filter.accept_sequence(number)) {
                 continue;
             }

@@ -1,6 +1,7 @@
 //! The transport's public operations.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -240,6 +241,12 @@ impl Transport {
         let mut connected: Vec<_> = peers.values().filter(|peer| peer.is_connected()).map(|peer| peer.id).collect();
         connected.sort_unstable();
         connected
+    }
+
+    /// Returns a number that changes whenever a frame from `peer` arrives on any lane.
+    pub fn count_received_frames(&self, peer: NodeId) -> u32 {
+        let channels = Lane::ALL.into_iter().filter_map(|lane| self.get_channel(peer, lane).ok());
+        channels.fold(0, |sum, channel| sum.wrapping_add(channel.received_frame_count.load(Ordering::Relaxed)))
     }
 
     /// Returns the bytes of a lane that the socket has not taken yet.
