@@ -1,6 +1,7 @@
 //! Counts the requests in progress by tenant, and decides which new ones are refused or throttled.
 //!
-//! The limit is on requests in progress, so it holds wherever they wait: in a run queue, for a peer or for a disk.
+//! The limit is on requests in progress, so it holds wherever they wait: in a run queue, for a peer or for a disk. Shares
+//! of it are max-min fair: what much busier tenants have beyond a tenant's own count does not count against that tenant.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::Access;
 /// The requests in progress that one tenant may always have, so that a client that waits for its responses on this many
 /// connections is not refused.
 const TENANT_LIMIT: u32 = 512;
-/// A tenant's own requests count toward the limit once more, divided by this, so the busiest tenants are refused first.
+/// A tenant's own requests count toward the limit once more, divided by this, which leaves room for the others.
 const TENANT_WEIGHT_DIVISOR: u32 = 4;
 const DEFAULT_LIMIT: u32 = TENANT_LIMIT + TENANT_LIMIT / TENANT_WEIGHT_DIVISOR;
 /// The limit that also holds during a burst.
@@ -35,6 +36,7 @@ const SHORT_QUEUE_LENGTH: u32 = 8;
 const FLOOD_TIME: Duration = Duration::from_millis(250);
 /// The recent arrivals from other tenants without which a flood harms nobody.
 const MIN_OTHER_ARRIVALS: u32 = 2;
+const LEVEL_COUNT: usize = u32::BITS as usize + 1;
 /// Tenants are counted by hash, so two may share a count.
 const TENANT_BUCKET_COUNT: usize = 16384;
 
@@ -76,17 +78,31 @@ impl RecentCount {
 
 #[derive(Clone, Copy, Default)]
 struct FlowState {
-    request_count: u32,
+    /// The requests in progress of each [`Class`].
+    request_counts: [u32; 2],
     arrivals: RecentCount,
     flood_end: Instant,
     /// Until when the tenant's queue is short.
     overflow_end: Instant,
 }
 
+impl FlowState {
+    fn count_requests(&self) -> u32 {
+        self.request_counts.iter().sum()
+    }
+}
+
+/// Groups counts that are within a factor of two.
+fn get_level(count: u32) -> usize {
+    (u32::BITS - count.leading_zeros()) as usize
+}
+
 pub(super) struct Ledger {
     flows: Vec<FlowState>,
     /// The requests in progress of each [`Class`].
     request_counts: [u32; 2],
+    /// The requests of [`Class::Normal`] in progress, by the [`get_level`] of their number within their flow.
+    level_counts: [u32; LEVEL_COUNT],
     /// The requests of [`Class::Flood`] that wait for the throttle.
     waiter_count: u32,
     /// The latest time that a caller has given.
@@ -105,6 +121,7 @@ impl Ledger {
         Self {
             flows: vec![FlowState::default(); 2 * TENANT_BUCKET_COUNT],
             request_counts: [0; 2],
+            level_counts: [0; LEVEL_COUNT],
             waiter_count: 0,
             now: Instant::default(),
             arrivals: RecentCount::default(),
@@ -122,7 +139,9 @@ impl Ledger {
         if class == Class::Normal && self.excess.is_none_or(|(_, last)| last < self.now) {
             self.admissions.record_event(self.get_epoch());
         }
-        self.flows[index].request_count += 1;
+        let flow_count = &mut self.flows[index].request_counts[class as usize];
+        self.level_counts[get_level(*flow_count)] += u32::from(class == Class::Normal);
+        *flow_count += 1;
         self.request_counts[class as usize] += 1;
         self.waiter_count += u32::from(class == Class::Flood);
         Ok(class)
@@ -134,7 +153,7 @@ impl Ledger {
         let index = flow.0;
         let class = self.classify_request(index);
         let is_admitted = match class {
-            Class::Normal => self.check_limit(self.flows[index].request_count),
+            Class::Normal => self.check_limit(self.flows[index].count_requests()),
             Class::Flood => self.check_flood_limit(index),
         };
         if is_admitted && self.request_counts[class as usize] < MAX_LIMIT {
@@ -150,7 +169,9 @@ impl Ledger {
     }
 
     pub fn end_request(&mut self, flow: Flow, class: Class) {
-        self.flows[flow.0].request_count -= 1;
+        let flow_count = &mut self.flows[flow.0].request_counts[class as usize];
+        *flow_count -= 1;
+        self.level_counts[get_level(*flow_count)] -= u32::from(class == Class::Normal);
         self.request_counts[class as usize] -= 1;
     }
 
@@ -158,7 +179,7 @@ impl Ledger {
     /// busy tenant says nothing of the rest.
     pub fn record_replica_refusal(&mut self, flow: Flow, now: Instant) {
         let request_count = self.request_counts[Class::Normal as usize];
-        let is_busy_tenant = self.flows[flow.0].request_count * 8 > request_count;
+        let is_busy_tenant = self.flows[flow.0].count_requests() * 8 > request_count;
         if !is_busy_tenant && self.reduced_limit.is_none_or(|(_, time)| now - time >= EPOCH) {
             self.reduced_limit = Some(((request_count * 3 / 4).max(MIN_REDUCED_LIMIT), now));
         }
@@ -181,8 +202,8 @@ impl Ledger {
         let (arrival_count, own_arrival_count) = (self.arrivals.get_count(epoch), flow.arrivals.get_count(epoch));
         let has_many_arrivals = own_arrival_count * 3 > arrival_count;
         let min_request_count = if has_many_arrivals { FLOOD_REQUEST_COUNT } else { COSTLY_FLOOD_REQUEST_COUNT };
-        let fills_node = flow.request_count >= min_request_count
-            && flow.request_count * 2 > self.request_counts[Class::Normal as usize];
+        let fills_node = flow.count_requests() >= min_request_count
+            && flow.count_requests() * 2 > self.request_counts[Class::Normal as usize];
         let is_overflowing = has_many_arrivals && now < flow.overflow_end;
         if (fills_node || is_overflowing)
             && arrival_count >= own_arrival_count + sibling_arrival_count + MIN_OTHER_ARRIVALS
@@ -196,8 +217,8 @@ impl Ledger {
     /// responses, so a tenant that has overflowed it gets a short one.
     fn check_flood_limit(&mut self, index: usize) -> bool {
         let flow = &mut self.flows[index];
-        let is_refused = flow.request_count >= TENANT_LIMIT
-            || (self.now < flow.overflow_end && self.waiter_count.min(flow.request_count) >= SHORT_QUEUE_LENGTH);
+        let is_refused = flow.count_requests() >= TENANT_LIMIT
+            || (self.now < flow.overflow_end && self.waiter_count.min(flow.count_requests()) >= SHORT_QUEUE_LENGTH);
         if is_refused {
             flow.overflow_end = self.now + RECOVERY_TIME;
         }
@@ -206,7 +227,8 @@ impl Ledger {
 
     /// Returns whether a request of [`Class::Normal`] is admitted.
     fn check_limit(&mut self, tenant_count: u32) -> bool {
-        let load = self.request_counts[Class::Normal as usize] + tenant_count / TENANT_WEIGHT_DIVISOR;
+        let competing_count: u32 = self.level_counts.iter().take(get_level(tenant_count) + 2).sum();
+        let load = competing_count + tenant_count / TENANT_WEIGHT_DIVISOR;
         // By Little's law, requests that number the recent admissions take under two epochs, so a fast node gets more.
         let limit = DEFAULT_LIMIT.max(self.admissions.get_count(self.get_epoch()));
         if let Some((reduced_limit, time)) = self.reduced_limit {
@@ -295,6 +317,14 @@ mod tests {
                 ledger.end_request(get_flow(tenant), Class::Normal);
             }
         }
+    }
+
+    #[test]
+    fn busy_tenants_that_fill_the_limit_get_no_quiet_tenant_refused() {
+        let mut ledger = Ledger::new();
+        offer_requests(&mut ledger, 0..2000, |time| time % 5);
+        assert_eq!(offer_requests(&mut ledger, 2000..2010, |time| time % 5), [0, 0]);
+        assert_eq!(offer_requests(&mut ledger, 2010..2410, |time| time), [400, 0]);
     }
 
     #[test]
