@@ -14,12 +14,33 @@ loopback has no keys, but runs beside a browser.
 | Ask the metadata leader on each request | Revocation is instant, but each search pays a round trip and fails without a metadata majority |
 | **Hashes in the metadata group, read from the local replica** | Chosen |
 
-Only an unknown id makes a node catch up with the metadata leader, so a new key works at once everywhere. The price is
-that a node which is cut off accepts a revoked key until it reconnects. A restarted node that is not ready yet always
-catches up first. A creation carries its proposer's index, because a late duplicate would otherwise restore a key that
+Only an unknown id makes a node catch up with the metadata leader, so a new key works at once everywhere.
+A creation carries its proposer's index, because a late duplicate would otherwise restore a key that
 was revoked in between.
 
 Secrets have 128 random bits, so one SHA-256 is enough; a password hash would cost more than the search.
+
+## Revocation on a node that is cut off
+
+At first such a node accepted a revoked key until it reconnected, and could serve it `local` searches, or any search if it
+still reached the shards' majorities.
+
+| Option | Outcome |
+|---|---|
+| Refuse stored keys without contact to the metadata group | Three failed voters of 90 nodes would stop every client, although shards must keep serving without that group |
+| Send the revocation index with every vote | Covers validated searches only |
+| **A lease of 5 s, renewed by the metadata group or else by a majority of all nodes** | Chosen |
+
+A revocation returns after a majority of all nodes has it and the lease has passed, or sooner if all have it. Any majority
+that renews a lease then contains a node that knows the revocation. A request pays one atomic load and one clock reading,
+and a node one ReadIndex per second while keys exist. The price: with two of three nodes down, `local` searches need
+`admin-key`.
+
+## Versions as a side channel
+
+A version must be the write's log index, so two versions give the shard's write count in between. Encrypting tokens would
+hide nothing while versions are returned, and padding the log with empty entries only adds noise. It is documented
+instead. The messages of 429 responses had counts of the node's requests in progress, which were removed.
 
 ## Where checks live
 
@@ -49,8 +70,4 @@ hyper's header timeout also runs while a keep-alive connection is idle, so a val
 healthy pooled connections, and it does not cover a client that never reads. Each connection instead has one phase and
 one deadline, which a timer checks once a second. A request costs no timer.
 
-## Cost
-
-With mutual TLS between peers, HTTPS and a stored key, `bench` at 5,000 searches/s (100,000 documents, 12 shards, 8
-cores of a busy machine, alternating) took 999, 942 and 795 µs of CPU per search, against 922, 906 and 877 µs without.
-The difference is below the noise of about 10%.
+[peer-tls.md](peer-tls.md#cost) has the cost of keys and TLS.

@@ -35,3 +35,7 @@ measured apart. The driver's cores were shared with builds, so the latencies are
 | With credentials | 970, 1,010, 983 | 1.70, 2.05, 1.70 | 10.4, 18.4, 10.2 |
 
 That is 50–85 µs, or 5–9%, more CPU per search.
+
+A later measurement ran both clusters at the same time, with 4 cores each, at 6,000 searches/s and with a stored key: 25
+to 48 µs, or 5–10%, more. The p50 was 4.5, 5.3, 4.5 and 4.6 ms with credentials, and 3.3, 5.0, 2.9 and 3.1 ms without, at
+about 80% and 75% of the cores.

@@ -65,6 +65,7 @@ def test_map_handles_90_nodes_and_512_shards(page: Page) -> None:
     )
     page.locator("#zones button.down").click()
     expect(page.locator("#shards button:not(.dimmed)")).to_have_count(16)
+    expect(page.locator("#zones button.down")).to_be_focused()
 
 
 def test_page_of_another_origin_cannot_write(page: Page, cluster: LocalCluster, client: Client, name: str) -> None:

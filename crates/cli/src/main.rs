@@ -70,7 +70,7 @@ enum Command {
 fn main() -> ExitCode {
     match run_command() {
         Err(error) if !is_closed_output(&error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", describe_error(&error));
             ExitCode::FAILURE
         }
         _ => ExitCode::SUCCESS,
@@ -112,6 +112,12 @@ fn run_on_runtime(runtime: std::io::Result<Runtime>, command: impl Future<Output
     // The process exits right after the command. A shutdown would cancel tasks that other threads still wait for.
     let runtime = std::mem::ManuallyDrop::new(runtime.context("cannot start the worker threads")?);
     runtime.block_on(command)
+}
+
+/// Joins the causes of `error`, except those that an earlier message repeats, as the errors of `object_store` do.
+fn describe_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| if text.ends_with(&cause) { text } else { format!("{text}: {cause}") })
 }
 
 /// Returns whether the reader of the standard output has stopped reading, as `head` does.

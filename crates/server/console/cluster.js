@@ -40,6 +40,14 @@ function describeShard(shard) {
   return `Shard ${shard.shard}: ${replicas.join(", ")}`;
 }
 
+/** Replaces the children of the element `id`, and moves the keyboard focus to the button at the same position. */
+function replaceButtons(id, children) {
+  const listButtons = () => [...getElement(id).querySelectorAll("button")];
+  const focusIndex = listButtons().indexOf(document.activeElement);
+  getElement(id).replaceChildren(...children);
+  listButtons()[focusIndex]?.focus({ preventScroll: true });
+}
+
 function createNodeButton(node) {
   const replicaCount = snapshot.shards.filter((shard) => hasReplica(shard, node.id)).length;
   const leaderCount = snapshot.shards.filter((shard) => shard.leader === node.id).length;
@@ -60,7 +68,7 @@ function renderNodes() {
     const heading = createElement("h3", {}, `${name} `, createElement("small", {}, "leaders/replicas"));
     return createElement("div", {}, heading, ...nodes.map(createNodeButton));
   };
-  getElement("zones").replaceChildren(...zones.sort(([a], [b]) => a.localeCompare(b)).map(createZone));
+  replaceButtons("zones", zones.sort(([a], [b]) => a.localeCompare(b)).map(createZone));
 }
 
 function renderShards() {
@@ -75,5 +83,5 @@ function renderShards() {
     createElement("span", { className: state }, `${states.filter((other) => other === state).length} ${state}`);
   getElement("shard-summary").textContent = `${states.length} in all; each cell shows its leader`;
   getElement("legend").replaceChildren(...SHARD_STATES.map(createLegendEntry));
-  getElement("shards").replaceChildren(...snapshot.shards.map(createCell));
+  replaceButtons("shards", snapshot.shards.map(createCell));
 }
