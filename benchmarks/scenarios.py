@@ -190,7 +190,7 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
         "flood": Scenario(
             node_count, 20, f"0:{usual_flood},{start}:flood:{2 * capacity},{end}:{usual_flood}", isolated
         ),
-        "import": Scenario(node_count, 20, f"{start}:import:{document_count}", isolated),
+        "import": Scenario(node_count, 20, f"{start}:import:{document_count // 10}", isolated),
     }
 
 
