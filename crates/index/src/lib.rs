@@ -25,6 +25,7 @@ mod combined;
 mod digest;
 mod error;
 mod export;
+mod fetch;
 mod files;
 mod hashing;
 mod history;
@@ -39,6 +40,7 @@ mod writer;
 
 pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
+pub use fetch::{HitLocation, prefetch_hits};
 pub use files::verify_file;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, SearchPlan, SortQuery,

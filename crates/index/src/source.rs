@@ -161,6 +161,26 @@ impl Snapshot {
         }
     }
 
+    /// Starts loading the fields that a key lookup and a read of a document use.
+    #[inline]
+    pub fn prefetch_key_fields(&self) {
+        match &self.source {
+            Source::Memtable(memtable) => memtable.rows.prefetch_key_fields(),
+            Source::Segment(segment) => segment.rows.prefetch_key_fields(),
+        }
+        prefetch_lines(self.get_changes(), 2);
+    }
+
+    /// Returns the row that probably has `key`. It reads only what [`Snapshot::prefetch_key`] loads.
+    #[inline]
+    pub fn guess_row(&self, key: HashedKey<'_>) -> Option<u32> {
+        let row = match &self.source {
+            Source::Memtable(memtable) => memtable.rows.guess_row(key),
+            Source::Segment(segment) => segment.rows.guess_row(key),
+        };
+        row.filter(|&row| row < self.counts.rows)
+    }
+
     pub fn find_key(&self, key: HashedKey<'_>) -> Result<Lookup, Corruption> {
         let found = match &self.source {
             Source::Memtable(memtable) => memtable.rows.find_row(key, self.counts.rows).map(|row| (row, 0)),

@@ -9,10 +9,10 @@ use raftsearch_vector::VectorSpace;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Result;
 use crate::files::Directory;
 use crate::history::{History, Revision};
-use crate::source::{Snapshot, find_live_row, read_live_row};
-use crate::{IndexError, Result};
+use crate::source::{Snapshot, read_live_row};
 
 /// A row of one view. It has no meaning in another view, even at the same log index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct RowAddress {
 }
 
 impl RowAddress {
-    /// Stands for the row of a candidate that has to be found by its id, with [`View::locate_candidate`].
+    /// Stands for the row of a candidate that has to be found by its id, with [`crate::HitLocation`].
     pub const UNKNOWN: Self = Self { source: 0, row: u32::MAX };
 }
 
@@ -84,35 +84,6 @@ impl View {
     /// Returns the document with `key`.
     pub fn get_document(&self, key: &DocumentKey) -> Result<Option<Document>> {
         read_live_row(&self.snapshots, key, |snapshot, row| snapshot.read_document(row, true))
-    }
-
-    /// Returns the row of the document with `key`.
-    pub fn find_row(&self, key: &DocumentKey) -> Result<Option<RowAddress>> {
-        Ok(find_live_row(&self.snapshots, key.into())?.map(|(source, row)| RowAddress { source: source as u32, row }))
-    }
-
-    /// Returns the row of the candidate with `address` and `id` that a search of `tenant` in this view returned.
-    pub fn locate_candidate(&self, address: RowAddress, tenant: &str, id: &str) -> Result<Option<RowAddress>> {
-        if address == RowAddress::UNKNOWN { self.find_row(&DocumentKey::new(tenant, id)) } else { Ok(Some(address)) }
-    }
-
-    /// Starts loading what [`View::fetch_document`] reads. Calling it for all hits first overlaps their cache misses.
-    pub fn prefetch_document(&self, address: RowAddress) {
-        if let Some(snapshot) = self.get_snapshot(address) {
-            snapshot.prefetch_content(address.row);
-        }
-    }
-
-    fn get_snapshot(&self, address: RowAddress) -> Option<&Snapshot> {
-        self.snapshots.get(address.source as usize).filter(|snapshot| address.row < snapshot.counts.rows)
-    }
-
-    /// Returns the document at an `address` of this view.
-    pub fn fetch_document(&self, address: RowAddress, include_vector: bool) -> Result<Document> {
-        let snapshot = self
-            .get_snapshot(address)
-            .ok_or_else(|| IndexError::InvalidArgument(format!("{address:?} is not a row of the view")))?;
-        Ok(snapshot.read_document(address.row, include_vector)?)
     }
 
     /// Verifies every checksum of the view's segments, including those that earlier reads verified.

@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use raftsearch_blockfile::BlockFile;
-use raftsearch_index::{Backlog, CombinedIndex, Index, IndexOptions, IndexReader, Query, View};
+use raftsearch_index::{
+    Backlog, CombinedIndex, HitLocation, Index, IndexOptions, IndexReader, Query, View, prefetch_hits,
+};
 use raftsearch_model::json::decode_filter;
 use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation};
 use raftsearch_runtime::Runtime;
@@ -315,12 +317,11 @@ fn run_search(
     })?;
     let keyword_hits = candidates.keyword.iter().map(|hit| &hit.candidate);
     let hits = keyword_hits.clone().take(FETCHED_HIT_COUNT / 2).chain(&candidates.vector).take(FETCHED_HIT_COUNT);
+    let locations = hits.map(|hit| HitLocation { view: &views[hit.view as usize], row: hit.row, id: &hit.id });
     measure_time(fetch_time, || {
-        hits.clone().for_each(|hit| views[hit.view as usize].prefetch_document(hit.row));
-        for hit in hits {
-            let view = &views[hit.view as usize];
-            let row = view.locate_candidate(hit.row, &query.tenant, &hit.id)?;
-            black_box(row.map(|row| view.fetch_document(row, false)).transpose()?);
+        prefetch_hits(&query.tenant, locations.clone());
+        for location in locations {
+            black_box(location.fetch_document(&query.tenant, false)?);
         }
         anyhow::Ok(())
     })?;

@@ -222,6 +222,17 @@ impl Memtable {
     }
 
     #[inline]
+    pub fn prefetch_key_fields(&self) {
+        prefetch(&self.key_slots);
+    }
+
+    /// Returns the first row whose slot has the tag of `key`.
+    #[inline]
+    pub fn guess_row(&self, key: HashedKey<'_>) -> Option<u32> {
+        find_slot(&self.key_slots, key.hash, |_| true).1
+    }
+
+    #[inline]
     pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
         prefetch(&self.key_slots[get_home_slot(key.hash, self.key_slots.len())]);
     }

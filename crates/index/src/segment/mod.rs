@@ -173,6 +173,22 @@ impl Segment {
         self.keys.prefetch(get_home_slot(key.hash, self.keys.len() / size_of::<u32>()) * size_of::<u32>());
     }
 
+    #[inline]
+    pub fn prefetch_key_fields(&self) {
+        prefetch_lines(self, 2);
+        [&self.keys, &self.rows, &self.partitions, &self.records]
+            .into_iter()
+            .for_each(|section| prefetch_lines(section, 2));
+    }
+
+    /// Returns the first row whose slot has the tag of `key`.
+    #[inline]
+    pub fn guess_row(&self, key: HashedKey<'_>) -> Option<u32> {
+        let slots = probe_slots(key.hash, self.keys.len() / size_of::<u32>());
+        let mut values = slots.map_while(|slot| self.keys.read_element(slot).ok().filter(|&value: &u32| value != 0));
+        values.find_map(|value| tagged_slot::decode(value, key.hash))
+    }
+
     /// Returns the shard of each row. They are computed at the first call, so `shard_count` must not change.
     pub fn load_row_shards(&self, shard_count: u32) -> Result<&[ShardId], Corruption> {
         let compute_shards = || {

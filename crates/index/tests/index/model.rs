@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_index::{Bm25, Candidate, Candidates, Query, SearchPlan, Statistics, View};
+use raftsearch_index::{
+    Bm25, Candidate, Candidates, HitLocation, Query, RowAddress, SearchPlan, Statistics, View, prefetch_hits,
+};
 use raftsearch_model::{Change, Document, DocumentKey, LogIndex, Metric, Text};
 use raftsearch_oracle::matches_filter;
 use raftsearch_vector::VectorSpace;
@@ -76,9 +78,12 @@ impl Model {
                 expected.iter().map(|(score, document)| (*score, document.key.id.as_str())).collect();
             assert_eq!(actual_ranking, expected_ranking, "{query:?}");
             for (candidate, (_, document)) in actual.into_iter().zip(expected) {
-                let view = views[candidate.view as usize];
-                let row = view.locate_candidate(candidate.row, &query.tenant, &candidate.id).unwrap().unwrap();
-                assert_eq!(&view.fetch_document(row, true).unwrap(), document);
+                let location =
+                    HitLocation { view: views[candidate.view as usize], row: candidate.row, id: &candidate.id };
+                for location in [location, HitLocation { row: RowAddress::UNKNOWN, ..location }] {
+                    prefetch_hits(&query.tenant, [location].into_iter());
+                    assert_eq!(location.fetch_document(&query.tenant, true).unwrap().as_ref(), Some(document));
+                }
             }
         };
 

@@ -1,68 +1,70 @@
 //! Fetches hits from pinned views or by id, and votes on whether hits are current.
 
 use std::cell::LazyCell;
+use std::sync::Arc;
 
-use raftsearch_coordinator::ViewSet;
-use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Fetch, Response, Vote};
-use raftsearch_index::IndexError;
+use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
+use raftsearch_index::{HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
 use raftsearch_shard::may_write_key;
 
+use super::pins::PinTable;
 use super::{DroppedError, Service};
 use crate::catalog::{LocalReplica, LocalReplicas};
 
-/// The documents of one response.
-struct DocumentList<'a> {
-    replicas: &'a LocalReplicas,
-    include_vector: bool,
-    documents: Vec<Option<Document>>,
-    byte_count: usize,
+/// A document that a call asks for.
+struct RequestedDocument<'a> {
+    shard: ShardId,
+    /// `None` if this node has no suitable view.
+    location: Option<HitLocation<'a>>,
+    /// A later version is not the searched document.
+    max_version: LogIndex,
 }
 
-impl DocumentList<'_> {
-    /// Appends the result of `read`, or `None` once the documents exceed the size of a response.
-    fn append_document(&mut self, shard: ShardId, read: impl FnOnce() -> Result<Option<Document>, IndexError>) {
-        let document = if self.byte_count > MAX_RESPONSE_BYTES { Ok(None) } else { read() };
-        if let (Err(error), Some(replica)) = (&document, self.replicas.find_replica(shard)) {
+/// Returns the documents that `call` asks for, or `None` if they exceed the size of a response.
+fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Option<Vec<Option<Document>>> {
+    let pinned_views: Vec<_> = call.fetches.iter().map(|fetch| pins.get_views(&fetch.pin)).collect();
+    let checks = call.checks.iter().filter(|check| check.returns_documents);
+    let checked_views: Vec<_> = checks.clone().map(|check| find_checked_view(replicas, check)).collect();
+    let mut requests = Vec::with_capacity(call.count_documents());
+    for (fetch, views) in call.fetches.iter().zip(&pinned_views) {
+        requests.extend(fetch.rows.iter().map(|&(shard, row, ref id)| {
+            let location =
+                views.as_ref().and_then(|views| views.get_view(shard)).map(|(_, view)| HitLocation { view, row, id });
+            RequestedDocument { shard, location, max_version: LogIndex::MAX }
+        }));
+    }
+    for (check, view) in checks.zip(&checked_views) {
+        requests.extend(check.ids.iter().map(|id| {
+            let location = view.as_deref().map(|view| HitLocation { view, row: RowAddress::UNKNOWN, id });
+            RequestedDocument { shard: check.shard, location, max_version: check.position }
+        }));
+    }
+    prefetch_hits(&call.tenant, requests.iter().filter_map(|request| request.location));
+
+    let (mut documents, mut byte_count) = (Vec::with_capacity(requests.len()), 0);
+    for RequestedDocument { shard, location, max_version } in requests {
+        let result = location.map_or(Ok(None), |location| location.fetch_document(&call.tenant, call.include_vector));
+        if let (Err(error), Some(replica)) = (&result, replicas.find_replica(shard)) {
             replica.report_error(error);
         }
-        let document = document.ok().flatten();
-        self.byte_count += document.as_ref().map_or(0, |document| document.content.get_byte_count());
-        self.documents.push(document);
+        let document = result.ok().flatten().filter(|document| document.version <= max_version);
+        byte_count += document.as_ref().map_or(0, |document| document.content.get_byte_count());
+        if byte_count > MAX_RESPONSE_BYTES {
+            return None;
+        }
+        documents.push(document);
     }
+    Some(documents)
+}
 
-    fn append_rows(&mut self, views: Option<&ViewSet>, tenant: &str, fetch: &Fetch) {
-        let get_view = |shard| Some(views?.get_view(shard)?.1);
-        for (shard, row, _) in &fetch.rows {
-            get_view(*shard).inspect(|view| view.prefetch_document(*row));
-        }
-        let include_vector = self.include_vector;
-        for (shard, row, id) in &fetch.rows {
-            self.append_document(*shard, || {
-                let Some(view) = get_view(*shard) else { return Ok(None) };
-                view.locate_candidate(*row, tenant, id)?.map(|row| view.fetch_document(row, include_vector)).transpose()
-            });
-        }
-    }
-
-    /// A replica that has applied the check's position, and no later write to a document, holds the searched document.
-    fn append_checked_documents(&mut self, tenant: &str, check: &Check) {
-        let replica = self.replicas.find_replica(check.shard).filter(|replica| replica.is_ready());
-        let view = replica.map(|replica| replica.reader.get_view()).filter(|view| {
-            view.get_log_index() >= check.position && get_epoch(view.get_log_index()) == get_epoch(check.position)
-        });
-        let include_vector = self.include_vector;
-        for id in &check.ids {
-            self.append_document(check.shard, || {
-                let Some(view) = &view else { return Ok(None) };
-                let row = view.find_row(&DocumentKey::new(tenant, id.as_str()))?;
-                let document = row.map(|row| view.fetch_document(row, include_vector)).transpose()?;
-                Ok(document.filter(|document| document.version <= check.position))
-            });
-        }
-    }
+/// A replica that has applied the check's position, and no later write to a document, holds the searched document.
+fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View>> {
+    let view = replicas.find_replica(check.shard).filter(|replica| replica.is_ready())?.reader.get_view();
+    (view.get_log_index() >= check.position && get_epoch(view.get_log_index()) == get_epoch(check.position))
+        .then_some(view)
 }
 
 impl Service {
@@ -73,20 +75,8 @@ impl Service {
             None => Ok(Vote::Abstain),
         });
         let votes = votes.collect::<Result<_, _>>()?;
-        let documents = Vec::with_capacity(call.count_documents());
-        let mut list =
-            DocumentList { replicas: &replicas, include_vector: call.include_vector, documents, byte_count: 0 };
-        for fetch in &call.fetches {
-            list.append_rows(self.pins.get_views(&fetch.pin).as_deref(), &call.tenant, fetch);
-        }
-        for check in call.checks.iter().filter(|check| check.returns_documents) {
-            list.append_checked_documents(&call.tenant, check);
-        }
-        Ok(if list.byte_count > MAX_RESPONSE_BYTES {
-            Response::TooLarge
-        } else {
-            Response::Confirm(ConfirmReply { documents: list.documents, votes })
-        })
+        let documents = fetch_documents(&replicas, &self.pins, call);
+        Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
     }
 }
 
