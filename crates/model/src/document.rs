@@ -23,7 +23,12 @@ impl DocumentKey {
 
     /// Returns a hash of the tenant and the id. Stored data depends on it, so it never changes.
     pub fn compute_hash(&self) -> u64 {
-        xxh3_64_with_seed(self.id.as_bytes(), xxh3_64(self.tenant.as_bytes()))
+        Self::hash_parts(&self.tenant, &self.id)
+    }
+
+    /// Returns the [`DocumentKey::compute_hash`] of the key of `tenant` and `id`.
+    pub fn hash_parts(tenant: &str, id: &str) -> u64 {
+        xxh3_64_with_seed(id.as_bytes(), xxh3_64(tenant.as_bytes()))
     }
 
     /// Returns the shard that stores the document in a collection of `shard_count` shards.

@@ -258,12 +258,12 @@ impl ReplicaHandle {
         }
     }
 
-    /// Visits every command above the published applied index, which includes all that this replica has acknowledged
-    /// and not published. The caller must take the state machine's view after this call, because an entry leaves the
-    /// tail only once it is published.
+    /// Visits every command above both `position` and the published applied index, which includes all there that this
+    /// replica has acknowledged. The caller must take the state machine's view after this call, because an entry leaves
+    /// the tail only once it is published.
     ///
     /// Returns `None` if the replica must abstain, because it is not a voter, or is not open, damaged, halted or closed.
-    pub fn inspect_tail(&self, mut visit: impl FnMut(LogIndex, &Bytes)) -> Option<TailSummary> {
+    pub fn inspect_tail(&self, position: LogIndex, mut visit: impl FnMut(LogIndex, &Bytes)) -> Option<TailSummary> {
         let tail = self.tail.lock();
         let configuration = self.configuration.load();
         let is_usable = self.reader.get().is_some() && !self.is_closed() && !self.is_damaged() && !self.is_halted();
@@ -275,7 +275,7 @@ impl ReplicaHandle {
         for (index, entry) in tail.iter_entries() {
             if entry.is_configuration {
                 configuration_index = configuration_index.max(index);
-            } else if entry.is_command() {
+            } else if index > position && entry.is_command() {
                 commands.push((index, entry.data.clone()));
             }
         }

@@ -210,6 +210,10 @@ impl<'a> Entry<'a> {
 }
 
 impl EncodedWrite<'_> {
+    pub(crate) fn iter_key_hashes(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.key_hashes.iter().map(|hash| u64::from_le_bytes(*hash))
+    }
+
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
         let ((attempt, idempotency), operations) = postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
         let add_fingerprint = |idempotency: Idempotency| match idempotency.scope {

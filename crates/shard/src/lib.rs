@@ -15,6 +15,7 @@ mod descriptor;
 mod idempotency;
 mod operation;
 mod output;
+mod recent_writes;
 mod state_machine;
 mod versioned;
 

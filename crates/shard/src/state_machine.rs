@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::Context;
 use bytes::Bytes;
 use metrics::{Counter, counter};
+use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, View};
 use raftsearch_model::{Change, LogIndex, Operation, Token};
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
@@ -19,6 +20,7 @@ use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::idempotency::{Chunk, FILE_PREFIX, IdempotencyTable, TableManifest, compute_scoped_key};
 use crate::operation::apply_operation;
 use crate::output::Output;
+use crate::recent_writes::RecentWrites;
 use crate::versioned::{decode_versioned, encode_versioned};
 
 /// The read side of a replica, which any thread may use without blocking the writer.
@@ -26,6 +28,7 @@ pub struct ShardReader {
     descriptor: ShardDescriptor,
     index: IndexReader,
     is_dropped: AtomicBool,
+    recent_writes: Mutex<RecentWrites>,
 }
 
 impl ShardReader {
@@ -38,6 +41,11 @@ impl ShardReader {
     /// that view includes the drop.
     pub fn is_dropped(&self) -> bool {
         self.is_dropped.load(Ordering::Acquire)
+    }
+
+    /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
+    pub fn may_have_written(&self, position: LogIndex, key_hashes: &[u64]) -> bool {
+        self.recent_writes.lock().may_have_write(position, |hash| key_hashes.contains(&hash))
     }
 
     /// Returns the shard's identity and settings.
@@ -84,7 +92,12 @@ impl ShardStateMachine {
             None => Manifest::default(),
         };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
-        let reader = ShardReader { descriptor, index: index.get_reader(), is_dropped: manifest.is_dropped.into() };
+        let reader = ShardReader {
+            descriptor,
+            index: index.get_reader(),
+            is_dropped: manifest.is_dropped.into(),
+            recent_writes: Mutex::default(),
+        };
         Ok(Self {
             runtime: runtime.clone(),
             directory: directory.to_owned(),
@@ -100,6 +113,7 @@ impl ShardStateMachine {
 
     /// A retry gets the output of its first attempt even after a drop, because that attempt did take effect.
     fn apply_write(&mut self, log_index: LogIndex, write: &EncodedWrite<'_>) -> anyhow::Result<Bytes> {
+        self.reader.recent_writes.lock().record_entry(log_index, write.iter_key_hashes());
         self.idempotency.advance_time(write.stamp);
         let Ok(write) = write.decode() else { return Ok(Output::Malformed.encode()) };
         let attempt = write.attempt;

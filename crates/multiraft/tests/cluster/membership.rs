@@ -26,7 +26,7 @@ fn a_group_moves_through_every_kind_of_change() {
             cluster.write_many(GROUP, 200).await;
             cluster.wait_until_placed(GROUP, voters, learners).await;
             cluster.wait_until("the preferred leader leads", || cluster.list_leaders(GROUP) == voters[..1]).await;
-            assert!(learners.iter().all(|&node| cluster.get_replica(node, GROUP).inspect_tail(|_, _| {}).is_none()));
+            assert!(learners.iter().all(|&node| cluster.get_replica(node, GROUP).inspect_tail(0, |_, _| {}).is_none()));
         }
         cluster.sleep(100).await;
         assert_eq!(cluster.list_files(1, "groups"), []);

@@ -123,7 +123,7 @@ fn the_tail_holds_acknowledged_entries_until_they_are_published() {
         cluster.sleep(100).await;
         let list_tail = || {
             let mut indexes = Vec::new();
-            let summary = cluster.get_replica(2, GROUP).inspect_tail(|index, _| indexes.push(index)).unwrap();
+            let summary = cluster.get_replica(2, GROUP).inspect_tail(0, |index, _| indexes.push(index)).unwrap();
             (indexes, summary.last_index)
         };
         assert_eq!(list_tail(), (vec![index], index));
@@ -139,7 +139,7 @@ fn a_stalled_follower_bounds_its_tail_and_catches_up() {
         *cluster.find_reader(3, GROUP).unwrap().pressure.lock() = Pressure::PauseApply;
         cluster.write_many(GROUP, 200).await;
         let mut tail_bytes = 0;
-        cluster.get_replica(3, GROUP).inspect_tail(|_, data| tail_bytes += data.len());
+        cluster.get_replica(3, GROUP).inspect_tail(0, |_, data| tail_bytes += data.len());
         assert!(tail_bytes <= 9000, "the tail has {tail_bytes} bytes");
         *cluster.find_reader(3, GROUP).unwrap().pressure.lock() = Pressure::Normal;
         cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;

@@ -134,7 +134,7 @@ fn a_damaged_replica_is_repaired_from_its_peers() {
             } else {
                 cluster.get_replica(node, GROUP).report_corruption();
                 assert!(!cluster.get_replica(node, GROUP).is_ready());
-                assert_eq!(cluster.get_replica(node, GROUP).inspect_tail(|_, _| {}), None);
+                assert_eq!(cluster.get_replica(node, GROUP).inspect_tail(0, |_, _| {}), None);
             }
             cluster.write_many(GROUP, 5).await;
             cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;

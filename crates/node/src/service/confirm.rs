@@ -9,6 +9,7 @@ use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
 use raftsearch_shard::may_write_key;
+use smallvec::SmallVec;
 
 use super::pins::PinTable;
 use super::{DroppedError, Service};
@@ -82,31 +83,32 @@ impl Service {
 
 /// Returns the replica's vote on every document of its view at `position`, if its log has no later entry.
 pub(super) fn cast_early_vote(replica: &LocalReplica, position: LogIndex) -> Option<Vote> {
-    let tail = replica.handle.inspect_tail(|_, _| ()).filter(|tail| tail.last_index <= position)?;
+    let tail = replica.handle.inspect_tail(LogIndex::MAX, |_, _| ()).filter(|tail| tail.last_index <= position)?;
     Some(Vote::Current { configuration_index: tail.configuration_index, voter_count: tail.voter_count? })
 }
 
 /// Looks for a write to the check's documents after its position, first in the unapplied log and then in the state. An
 /// entry leaves the former only after it has entered the latter, so none that this replica acknowledged is missed.
 fn cast_vote(replica: &LocalReplica, tenant: &str, check: &Check) -> Result<Vote, DroppedError> {
-    // Most shards have no entry after the position, and then the keys are not needed.
-    let keys = LazyCell::new(|| check.ids.iter().map(|id| DocumentKey::new(tenant, id.as_str())).collect::<Vec<_>>());
+    // Most shards have no entry after the position, and then the hashes are not needed.
+    let hashes: LazyCell<SmallVec<[u64; 4]>, _> =
+        LazyCell::new(|| check.ids.iter().map(|id| DocumentKey::hash_parts(tenant, id)).collect());
     let mut has_pending_write = false;
-    let tail = replica.handle.inspect_tail(|index, entry| {
-        let may_write = |key: &DocumentKey| may_write_key(entry, key.compute_hash());
+    let tail = replica.handle.inspect_tail(check.position, |_, entry| {
         // A drop writes every key, so any one key finds it.
-        let is_conflict = || if keys.is_empty() { may_write_key(entry, 0) } else { keys.iter().any(may_write) };
-        has_pending_write |= index > check.position && is_conflict();
+        let hashes = if hashes.is_empty() { &[0] } else { hashes.as_slice() };
+        has_pending_write |= hashes.iter().any(|&hash| may_write_key(entry, hash));
     });
-    if tail.is_none_or(|tail| tail.last_index > check.position) {
+    let may_be_outdated = || replica.reader.is_dropped() || replica.reader.may_have_written(check.position, &hashes);
+    if tail.is_none_or(|tail| tail.last_index > check.position && may_be_outdated()) {
         let view = replica.reader.get_view();
         if replica.reader.is_dropped() {
             return Err(DroppedError);
         }
         let applied_index = view.get_log_index();
         if tail.is_some() && applied_index > check.position {
-            for key in keys.iter() {
-                match view.get_version(key) {
+            for id in &check.ids {
+                match view.get_version(&DocumentKey::new(tenant, id.as_str())) {
                     Ok(Some(version)) if version <= check.position => {}
                     Ok(_) => return Ok(Vote::Stale { applied_index }),
                     Err(error) => {
