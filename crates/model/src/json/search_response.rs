@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::document::ContentJson;
 use super::parse::{append, decode};
 use super::search_options::{FacetCountJson, FacetsJson, format_cursor, format_facets, parse_cursor, parse_facets};
-use super::text::{TextJson, TextSchema, append_string, append_text};
+use super::text::{TextJson, TextSchema, append_string, append_text, load_into_cache};
 use super::vector::VectorJson;
 use crate::{Content, Document, DocumentKey, Highlights, Hit, Result, SearchResponse};
 
@@ -106,6 +106,8 @@ pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> V
         HIT_OVERHEAD_BYTES + content.get_byte_count() + content.vector.as_ref().map_or(0, Vec::len) * COMPONENT_BYTES
     };
     let hit_bytes: usize = hits.iter().map(|hit| estimate_bytes(&hit.document.content)).sum();
+    // The texts were read before the wait for the votes, usually on another core.
+    hits.iter().flat_map(|hit| &hit.document.content.text).for_each(load_into_cache);
     let mut body = Vec::with_capacity(hit_bytes + HIT_OVERHEAD_BYTES);
     let output = &mut body;
     output.extend_from_slice(br#"{"hits":["#);

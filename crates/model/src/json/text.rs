@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::BitOr;
 use std::{fmt, io};
 
 use serde::de::{self, MapAccess, Visitor};
@@ -13,6 +14,9 @@ use super::parse::append;
 use crate::Text;
 
 const BLOCK_BYTES: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
+/// Beyond these lines, the CPU's own prefetcher keeps up.
+const MAX_LOADED_LINES: usize = 16;
 
 /// A string, or an object of named strings such as `{"subject": "…", "body": "…"}`.
 #[derive(Serialize, ToSchema)]
@@ -69,6 +73,15 @@ struct LongString<'a>(&'a str);
 impl Serialize for LongString<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(self.0.as_bytes())
+    }
+}
+
+/// Reads one byte of each cache line at the start of `text`. Unlike those of a scan, these cache misses overlap.
+pub(super) fn load_into_cache(text: &Text) {
+    if let Text::Plain(text) = text {
+        std::hint::black_box(
+            text.as_bytes().iter().step_by(CACHE_LINE_BYTES).take(MAX_LOADED_LINES).fold(0, BitOr::bitor),
+        );
     }
 }
 

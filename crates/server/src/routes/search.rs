@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
 use raftsearch_model::{Action, Consistency, SearchRequest};
 use raftsearch_node::Access;
+use raftsearch_runtime::Pool;
 use serde::Deserialize;
 
 use super::collections::CollectionPath;
@@ -18,6 +19,9 @@ use crate::extract::{PathParameters, QueryParameters};
 use crate::request_log::LogEntry;
 use crate::response::ApiError;
 use crate::state::{ServerState, SharedState};
+
+/// Encoding this many bytes of documents takes about as long as parsing one byte of a request.
+const ENCODED_BYTES_PER_PARSED_BYTE: usize = 8;
 
 /// Refuses every query parameter, so that an option that belongs in the body is not ignored.
 #[derive(Deserialize)]
@@ -74,8 +78,15 @@ async fn run_search(
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
     let result = state.node.search(collection, request).await;
     let elapsed = start.elapsed();
-    let result = result.map(|response| json::encode_search_response(&response, elapsed)).map_err(ApiError::from);
-    let mut response = result.and_then(|json| state.bodies.reserve_response(json)).into_response();
+    let mut response = match result {
+        Ok(response) => {
+            let byte_count: usize = response.hits.iter().map(|hit| hit.document.content.get_byte_count()).sum();
+            let encode = move || json::encode_search_response(&response, elapsed);
+            let json = state.bodies.run_job(Pool::Compute, byte_count / ENCODED_BYTES_PER_PARSED_BYTE, encode).await;
+            state.bodies.reserve_response(json).into_response()
+        }
+        Err(error) => ApiError::from(error).into_response(),
+    };
     if elapsed >= state.config.slow_search_threshold {
         response.extensions_mut().insert(LogEntry::SlowSearch { tenant, description: format!("{shape:?}") });
     }
