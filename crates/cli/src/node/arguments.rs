@@ -58,6 +58,10 @@ pub struct Arguments {
     /// With --credentials, also accept API keys without TLS, from a proxy that terminates it.
     #[arg(long)]
     allow_plain_http: bool,
+    /// The cores that the node sizes its threads for. Set it to the node's share where several busy processes use the
+    /// same cores [default: all that it may run on].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub cores: Option<u16>,
     /// The client connections that are served at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     max_connections: u32,

@@ -4,6 +4,7 @@ mod arguments;
 mod settings_file;
 
 use std::io::IsTerminal;
+use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use raftsearch_credentials::Credentials;
 use raftsearch_node::{Node, StopReason};
-use raftsearch_runtime::system::create_runtime;
+use raftsearch_runtime::system::{create_runtime, set_core_count};
 use raftsearch_server::MetricsRecorder;
 use tracing_subscriber::EnvFilter;
 
@@ -28,6 +29,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let credentials = arguments.credentials.as_ref().map(Credentials::new);
     let server_config = arguments.create_server_config(credentials.as_ref())?;
     let node_config = arguments.create_node_config()?;
+    if let Some(core_count) = arguments.cores.and_then(|count| NonZero::new(count.into())) {
+        set_core_count(core_count);
+    }
     let mut runtime = create_runtime();
     if let Some(credentials) = &credentials {
         runtime.network = Arc::new(credentials.load_peer_network()?);

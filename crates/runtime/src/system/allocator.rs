@@ -20,6 +20,10 @@ const CLASS_COUNT: usize = SizeClass::from_size(MAX_BLOCK_BYTES).index + 1;
 /// A stack holds at most this many bytes and blocks, which is under 4 MiB for all stacks of a thread.
 const MAX_STACK_BYTES: usize = 128 << 10;
 const MAX_STACK_BLOCKS: usize = 256;
+/// `mi_option_purge_delay`, which the bindings do not name.
+const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+/// With mimalloc's own delay of 1 s, each memtable and each segment build pays for page faults and zeroing again.
+const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct SizeClass {
@@ -119,10 +123,17 @@ pub(super) fn disable_thread_cache() {
     reset_stacks(|_| 0);
 }
 
-/// Returns the calling thread's empty pages, and all memory that no thread uses, to the operating system.
-pub(super) fn release_free_memory() {
+/// Makes mimalloc keep unused memory for [`PURGE_DELAY_MS`], unless the environment sets `MIMALLOC_PURGE_DELAY`.
+pub(super) fn delay_purges() {
+    // SAFETY: the option exists. mimalloc reads it without synchronization, and accepts either value.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
+}
+
+/// Gives the calling thread's empty pages to other threads. If `is_process_idle`, it also returns all memory that no
+/// thread uses to the operating system.
+pub(super) fn release_free_memory(is_process_idle: bool) {
     // SAFETY: the function has no precondition.
-    unsafe { libmimalloc_sys::mi_collect(true) };
+    unsafe { libmimalloc_sys::mi_collect(is_process_idle) };
 }
 
 /// The global allocator of a process that serves requests. Only the threads of executors keep freed blocks.
@@ -199,6 +210,15 @@ mod tests {
         for size in 1..=MAX_BLOCK_BYTES {
             assert!(Some(&SizeClass::from_size(size)) == classes.iter().find(|class| class.block_bytes >= size));
         }
+    }
+
+    #[test]
+    fn purge_delay_replaces_the_default_of_one_second() {
+        // SAFETY: the option exists.
+        let get_delay = || unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
+        assert_eq!(get_delay(), 1000);
+        delay_purges();
+        assert_eq!(get_delay(), PURGE_DELAY_MS);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub use allocator::Allocator;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
-pub use tasks::create_tokio_runtime;
+pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 
 use crate::{Random, Runtime};

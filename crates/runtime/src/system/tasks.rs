@@ -1,19 +1,21 @@
 //! Executors and thread pools.
 
 use std::num::NonZero;
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
 use tokio::runtime::Builder;
 
-use super::allocator::{disable_thread_cache, enable_thread_cache, release_free_memory};
+use super::allocator::{delay_purges, disable_thread_cache, enable_thread_cache, release_free_memory};
 use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
 
 /// Jobs of [`Pool::Disk`] mostly wait for `fdatasync`, so its size does not depend on the core count.
 const DISK_THREAD_COUNT: usize = 8;
 
+static CORE_COUNT: OnceLock<usize> = OnceLock::new();
 /// The shared worker threads of the process, which start with its first task.
 static WORKERS: LazyLock<&Executor> = LazyLock::new(|| Executor::start(count_cores()));
 
@@ -43,6 +45,7 @@ pub(super) struct SystemTasks {
 
 impl SystemTasks {
     pub(super) fn new() -> Self {
+        delay_purges();
         let parallelism = count_cores();
         Self {
             parallelism,
@@ -64,20 +67,37 @@ fn start_pool(name: &str, thread_count: usize, initialize_thread: fn()) -> flume
         let receiver = receiver.clone();
         start_thread(name, move || {
             initialize_thread();
-            while let Ok(job) = receiver.recv() {
-                job();
-                while let Ok(job) = receiver.recv_timeout(RELEASE_DELAY) {
-                    job();
-                }
-                release_free_memory();
-            }
+            run_jobs(&receiver);
         });
     }
     sender
 }
 
+fn run_jobs(receiver: &flume::Receiver<Job>) {
+    /// The jobs that all pools have started.
+    static JOB_COUNT: AtomicU64 = AtomicU64::new(0);
+    let mut next_job = receiver.recv().ok();
+    while let Some(job) = next_job.take() {
+        JOB_COUNT.fetch_add(1, Relaxed);
+        job();
+        while next_job.is_none() && !(receiver.is_disconnected() && receiver.is_empty()) {
+            let job_count = JOB_COUNT.load(Relaxed);
+            next_job = receiver.recv_timeout(RELEASE_DELAY).ok().or_else(|| {
+                let is_process_idle = JOB_COUNT.load(Relaxed) == job_count;
+                release_free_memory(is_process_idle);
+                is_process_idle.then(|| receiver.recv().ok()).flatten()
+            });
+        }
+    }
+}
+
+/// Sizes the process's workers and pools for `core_count` cores. It has no effect once a runtime exists.
+pub fn set_core_count(core_count: NonZero<usize>) {
+    CORE_COUNT.get_or_init(|| core_count.get());
+}
+
 fn count_cores() -> usize {
-    thread::available_parallelism().map_or(1, NonZero::get)
+    *CORE_COUNT.get_or_init(|| thread::available_parallelism().map_or(1, NonZero::get))
 }
 
 pub(super) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
