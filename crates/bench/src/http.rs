@@ -86,7 +86,8 @@ impl Failure {
 pub(crate) struct Endpoint {
     pub authority: Authority,
     host: HeaderValue,
-    pool: ConnectionPool,
+    /// The connections of each [`Sender`].
+    pools: [ConnectionPool; 3],
     authorization: Option<HeaderValue>,
     /// The free connections of each [`Sender`].
     connections: [Semaphore; 3],
@@ -128,7 +129,7 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
-        self.pool.exchange(builder.body(Full::new(request.body.clone()))?).await
+        self.pools[request.sender as usize].exchange(builder.body(Full::new(request.body.clone()))?).await
     }
 
     /// Keeps requests away from the node, or lets them return once it is ready.
@@ -180,7 +181,7 @@ impl Endpoints {
         let origin = Uri::builder().scheme(scheme).authority(authority.clone()).path_and_query("/").build()?;
         let endpoint = Arc::new(Endpoint {
             host: authority.as_str().parse()?,
-            pool: ConnectionPool::new(connector, origin),
+            pools: std::array::from_fn(|_| ConnectionPool::new(connector.clone(), origin.clone())),
             authority,
             authorization: self.authorization.clone(),
             connections: std::array::from_fn(|_| Semaphore::new(self.connection_limit)),

@@ -15,6 +15,7 @@ mod body;
 mod config;
 mod connection;
 mod deadline;
+mod exchange;
 mod extract;
 mod monitoring;
 mod request_log;
