@@ -26,8 +26,20 @@ Listing groups keeps the protocol stateless: any lost message is repaired by the
 a listing, because the silence of a whole node is detected per peer. The cost is still linear in the number of groups,
 about 0.05% of a quiet core per 100.
 
-Peers that share no group get a frame each 500 ms. At 150 ms, 90 nodes without a collection used 4.4% of a core each. With
-300 nodes and 4,096 shards, a node still idles at 6.6%; clusters of that size would need gossip.
+## Peers that share no group
+
+| Interval of their frames | Outcome |
+|---|---|
+| 150 ms | 90 nodes without a collection used 4.4% of a core each |
+| 500 ms | 90 nodes with 512 shards: 395 frames/s and 3.4% of a core each. 300 nodes with 4,096 shards: 6.6% |
+| 1.25 s, in turns, with probes; pings on unused lanes each 15 s instead of 5 | 90 nodes: 255 frames/s and 2.5%, on the same busy machine. Chosen |
+
+The 500 ms interval also hid a miss. A coordinator that shares no group with a paused leader noticed the pause only after
+the interval and the timeout, up to 850 ms. On 6 nodes nearly all peers share groups, so no scenario showed it. A call that
+waits for 20 ms now makes the detector probe its node in every tick, and the interval no longer matters for failover.
+
+Of the remaining 255 frames, about 180 go to the 8 peers with shared groups and to the metadata leader. Those could idle
+and be probed as well, but an idle group would then elect only when a write arrives. That was not built.
 
 ## Timeouts
 
@@ -46,7 +58,23 @@ of its followers causes an election. With the flag, the follower decides, and a 
 flag cleared by the next frame.
 
 During a bulk load, 20 s of saturating writes and the merges between them, on 6 cores of a machine with a load average
-above 100, three nodes had three one-sided timeouts and no election. An hour at peak load was not run.
+above 100, three nodes had three one-sided timeouts and no election. 
+
+One run for each fixed timeout, with 6 nodes and 512 shards on 4 cores of a busy machine: a bulk load of 200,000
+documents, 15 s at 1.3 times the capacity, and then a pause.
+
+| Timeout | Failovers in the load | In the overload | Longest write after the pause |
+|---|---:|---:|---:|
+| 100 ms | 301 | 0 | 154 ms |
+| 200 ms | 0 | 0 | 303 ms, with 348 ms in the second before |
+| **350 ms** | 0 | 0 | 317 ms |
+| 1,000 ms | 0 | 0 | 987 ms |
+
+350 ms is the longest timeout that leaves a tick and an election within the 500 ms target.
+
+A bulk load that saturated the network of nine separate machines caused 38 failovers. A connection with few packets repairs
+a loss only by its retransmission timer, after 200 ms and then 400 more, while busy connections go on delivering. Frames on
+any lane therefore postpone the timeout, up to the same 750 ms. That cause is a guess: no packets were captured.
 
 A node's first stall above 350 ms still causes an election. That is the price of the 500 ms target.
 
@@ -61,12 +89,43 @@ Creating the groups took 129–136 syncs and about 2,300 frames in simulation. R
 under the test's limit of 100 syncs.
 
 On real processes on a quiet machine, writes resumed 44 ms after `kill -9`. In a run on a shared one they resumed 381 ms
-after `SIGSTOP`. Linux frees a killed process's memory before it closes its sockets. With 3 GB resident on a loaded machine
-that took 0.34 s, so a large node's death is detected like a pause, by the timeout.
+after `SIGSTOP`. 
+
+## Closing a killed node's sockets
+
+Linux frees a killed process's memory before it closes its sockets, so a large node's death looked like a pause.
+
+| Option | Outcome |
+|---|---|
+| A thread with a file table and a connection of its own | Not built. It is late whenever it happens to be the last thread, and peers need a further connection |
+| A child process that tells the peers | Not built. It needs the node's credentials and a protocol |
+| A child that shares the address space and waits on a pipe | Chosen. Memory is freed by its last user, so the node's exit is quick and the child pays afterward |
+
+Three kills each, with about 2 GB resident per node in 4 KiB pages, on a busy machine:
+
+| | Until the process had exited | Longest write in that second |
+|---|---|---|
+| Without the child | 480, 370, 200 ms | 518, 401, 217 ms |
+| With it | 10, 10, 10 ms | 52, 50, 59 ms |
+
+The out-of-memory killer ends both processes, and so does `pkill -f`. The death is then noticed by the timeout.
 
 ## Slow disks
 
-A leader does not need its own sync to commit, but it applies only durable entries, so its slow disk delays every write.
-After one append of 1 s the node flags itself in every frame, transfers its leaderships and campaigns last. CockroachDB
+A leader does not need its own sync to commit. At first it applied only durable entries, so its slow disk delayed every
+write until it had given up its leaderships. A committed entry is durable on a majority, though, so every replica now applies
+it at once. Two runs each, with 400 ms added to one node's syncs:
+
+| | Longest write | Worst one-second search p99 |
+|---|---|---|
+| Apply after the local sync | 811, 807 ms | 39, 17 ms |
+| Apply at the commit | 34, 16 ms | 9, 10 ms |
+
+Three things had relied on "applied implies durable": eviction and compaction of the log, the bound on memory, which came
+from the unapplied entries, and purges, which could have missed an entry on its way to the WAL.
+
+The first rule for a slow disk was one append of 1 s. A disk that steadily takes 400 ms never met it. Ticks with an append
+older than 100 ms now fill a leaky bucket. A slow node flags itself in every frame, transfers its leaderships, campaigns last,
+and writes a record in each tick so that it is measured even without traffic. CockroachDB
 makes the heartbeat itself wait for a disk write; that would turn a disk that all nodes share into a cluster-wide outage.
 With the flag, nothing moves when no peer is better.

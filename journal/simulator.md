@@ -77,7 +77,7 @@ The system was broken on purpose in 19 ways, in a scratch clone; no switch for i
 | The WAL acknowledges without `fdatasync` (1,000 seeds at 301fe28) | 534 of 1,000 | 0 | `progress`, `exit`, `WriteOrder` |
 | A follower acknowledges entries before they are durable | 147 | 6 | `progress`, `WrongRanking`, `NotAPrefix`, `digest`, `StaleRead` |
 | Messages leave before the term and the vote are durable | 4 | 1458 | `panic` |
-| A restart forgets the vote | **0** | | not caught |
+| A restart forgets the vote | **0**; with the `vote` check, 159 of 200 at 5d83cdf | | `vote` |
 | An empty disk keeps the old disk's id, and votes | 544 | 4 | `progress`, `recovery`, `WriteOrder`, `digest` |
 | Rollbacks are not detected | 292 | 28 | `progress` |
 | A checkpoint does not sync its directory | 963 | 1 | `progress` |
@@ -94,7 +94,7 @@ The system was broken on purpose in 19 ways, in a scratch clone; no switch for i
 | A drop commits no final entry in the shards | 7 | 1028 | `collection` |
 | Fusion does not break ties by id | 4,774 | 0 | `WrongRanking` |
 
-- **A forgotten vote goes unnoticed.** It matters only if a second candidate of the same term asks after the restart. The likely reason is that a candidate asks once per term and a restart closes the connections that its request is on.
+- **A forgotten vote went unnoticed** until the simulator compared each replica's durable votes across restarts. To a client it matters only if a second candidate of the same term asks after the restart. The likely reason is that a candidate asks once per term and a restart closes the connections that its request is on.
 - **Lost durability mostly shows as `progress`,** not as a wrong answer: in the one run that was read, the nodes noticed the loss and stopped serving the shard.
 - **The first attempt at the first breakage was caught by no seed.** It had removed the sync after erasing a failed batch, not the sync of an append. So that error path's sync is not covered.
 - **Corruption is the weakest fault.** Aiming it at segment files and at non-zero bytes raised the catches of the checksum breakage from 3 of 5,000 to 3 of 1,000.

@@ -36,6 +36,16 @@ fn a_run_with_a_killed_and_restarted_node_has_no_wrong_answer() {
 }
 
 #[test]
+fn an_isolated_node_causes_failovers_and_an_impaired_run_has_no_wrong_answer() {
+    let directory = tempfile::tempdir().unwrap();
+    let events = "0:writes:50,1:isolate:2,4:heal:2,4:starve:3,5:heal:3,5:wait";
+    let report =
+        run_bench(&format!("{SMALL_RUN} --duration 6 --events {events}"), &directory.path().join("report")).unwrap();
+    assert_eq!(report["checks"]["violations"], json!({}));
+    assert!(report["phases"][2]["summary"]["failover_count"].as_f64() > Some(0.0));
+}
+
+#[test]
 fn instances_share_a_corpus_and_their_reports_merge() {
     let (cluster, directory, name) = (TestCluster::get_shared(), tempfile::tempdir().unwrap(), generate_name());
     let common = format!("{SMALL_RUN} --duration 2 --collection {name} --urls {}", cluster.list_urls().join(","));

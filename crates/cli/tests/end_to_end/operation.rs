@@ -84,3 +84,25 @@ fn connections_past_the_limit_are_refused_with_retry_after() {
     drop(connections);
     wait_for_success(|| cluster.connect(1).get("/health"));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn memory_holder_keeps_no_socket_and_ends_with_its_node() {
+    use std::fs;
+
+    let mut cluster = TestCluster::start(1);
+    let node = cluster.get_process_id(1).unwrap();
+    let read_status = |process: &str| fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    let is_holder = |process: &String| {
+        let status = read_status(process);
+        status.starts_with("Name:\tmemory-holder\n") && status.contains(&format!("\nPPid:\t{node}\n"))
+    };
+    let holder = wait_for("the memory holder has closed its files", || {
+        let mut processes =
+            fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+        processes.find(is_holder).filter(|holder| fs::read_dir(format!("/proc/{holder}/fd")).unwrap().count() == 1)
+    });
+    cluster.kill_node(1).unwrap();
+    // A zombie has no memory.
+    wait_for("the memory holder exits", || (!read_status(&holder).contains("VmRSS")).then_some(()));
+}
