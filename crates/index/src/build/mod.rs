@@ -38,8 +38,8 @@ pub(crate) struct Builder {
     pub directory: Arc<Directory>,
     pub space: VectorSpace,
     pub analyzer: Analyzer,
-    /// Without it, a segment can be searched and merged, but its documents have no text.
-    pub stores_text: bool,
+    /// The collection's shard count, if the segments are those of a combined index. Their documents have no text.
+    pub combined_shard_count: Option<u32>,
 }
 
 /// A new segment.
@@ -65,7 +65,7 @@ impl Builder {
         writer
             .write_section(section::HEADER, &[Header { version: FORMAT_VERSION, row_count: order.get_row_count() }])?;
 
-        let mut rows = RowsWriter::new(&order, self.stores_text, compresses_text, &mut writer)?;
+        let mut rows = RowsWriter::new(&order, self.combined_shard_count.is_none(), compresses_text, &mut writer)?;
         for (tenant, partition) in &mut partitions {
             let Range { start, end } = partition.get_tenant_rows();
             for start in (start..end).step_by(CHUNK_ROWS as usize) {
@@ -101,6 +101,11 @@ impl Builder {
         // The output has new checksums, so damage of an input since its blocks were first read must not reach it.
         inputs.iter().try_for_each(Snapshot::verify_blocks)?;
         let segment = Segment::open(SegmentFile::finish(temporary, writer)?, self.space)?;
+        // Every search of the node turns to such a segment at once, and all would wait for this work.
+        if let Some(shard_count) = self.combined_shard_count {
+            segment.blocks.verify_all_blocks()?;
+            segment.load_row_shards(shard_count)?;
+        }
         Ok(Some(BuiltSegment { segment, row_maps: order.row_maps }))
     }
 }

@@ -116,10 +116,6 @@ impl CombinedIndex {
             }
         }
         self.update_follower(&mut self.follower.lock(), |_| Ok(()));
-        // Otherwise the first search that masks a shard computes them. It also reports a failure.
-        for segment in published.view.snapshots.iter().filter_map(Snapshot::as_segment) {
-            segment.load_row_shards(self.settings.shards).ok();
-        }
     }
 
     fn create_follower(&self, view: &View) {
@@ -128,8 +124,12 @@ impl CombinedIndex {
             return;
         }
         let View { space, analyzer, directory, .. } = view;
-        let builder =
-            Builder { directory: directory.share_path(), space: *space, analyzer: *analyzer, stores_text: false };
+        let builder = Builder {
+            directory: directory.share_path(),
+            space: *space,
+            analyzer: *analyzer,
+            combined_shard_count: Some(self.settings.shards),
+        };
         let mut directories = self.directories.lock();
         directories.retain(|directory| directory.strong_count() > 0);
         directories.push(Arc::downgrade(&builder.directory));

@@ -74,7 +74,7 @@ impl Index {
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric),
             directory: Directory::open(runtime, directory)?,
-            stores_text: true,
+            combined_shard_count: None,
         };
         let index = Self::create_empty(builder, settings, options);
         {
