@@ -102,8 +102,8 @@ impl Budget {
             let lowest = (*usual_latency * USUAL_DECREASE_FACTOR).min(latency * MAX_USUAL_RATIO);
             *usual_latency = latency.clamp(lowest, *usual_latency * USUAL_INCREASE_FACTOR);
         }
-        // Little's law, with the usual latency, so that a congestion does not raise the share of its cause.
-        let busy_seconds: f64 = self.samples.iter().map(|sample| sample.as_secs_f64().min(*usual_latency)).sum();
+        // By Little's law, this divided by the window's length is the concurrency of the searches.
+        let busy_seconds: f64 = self.samples.iter().map(Duration::as_secs_f64).sum();
         self.min_concurrency = (busy_seconds / window_length.as_secs_f64() * MIN_SHARE).max(MIN_CONCURRENCY);
         if is_late {
             self.concurrency *= DECREASE_FACTOR;
@@ -152,8 +152,8 @@ mod tests {
     fn latency_with_another_cause_becomes_the_usual_one() {
         let mut experiment = Experiment::new();
         let starved_concurrency = experiment.run_windows(5, true, |_| 20.0);
-        assert!((0.4..1.0).contains(&starved_concurrency), "{starved_concurrency}");
-        assert!(experiment.run_windows(200, true, |_| 20.0) > 100.0);
+        assert!((2.0..3.0).contains(&starved_concurrency), "{starved_concurrency}");
+        assert!(experiment.run_windows(400, true, |_| 20.0) > 100.0);
     }
 
     #[test]

@@ -127,7 +127,8 @@ mod tests {
 
     const REQUEST_TIME: Duration = Duration::from_millis(10);
 
-    /// Returns how many of 100 requests get a turn in one second, beside `search_count` ever slower searches.
+    /// Returns how many of 100 requests get a turn in one second, while `search_count` searches are 4 times as slow as
+    /// that many before.
     fn count_turns(search_count: u64) -> usize {
         let simulation = Simulation::new(1);
         let runtime = simulation.add_host("node").start();
@@ -139,14 +140,14 @@ mod tests {
             }
         };
         simulation.block_on(async {
-            record_searches(search_count, Duration::from_millis(1)).await;
+            record_searches(search_count, Duration::from_micros(500)).await;
             let deadline = runtime.now() + Duration::from_secs(1);
             let requests = (0..100).map(|_| async {
                 let turn = throttle.wait_for_turn(1, deadline).await;
                 runtime.sleep(REQUEST_TIME).await;
                 usize::from(turn.is_some())
             });
-            join(join_all(requests), record_searches(search_count, Duration::from_millis(50))).await.0.iter().sum()
+            join(join_all(requests), record_searches(search_count, Duration::from_millis(2))).await.0.iter().sum()
         })
     }
 
@@ -158,6 +159,6 @@ mod tests {
     #[test]
     fn requests_get_a_small_share_beside_late_searches() {
         let turn_count = count_turns(1000);
-        assert!((10..30).contains(&turn_count), "{turn_count}");
+        assert!((15..35).contains(&turn_count), "{turn_count}");
     }
 }
