@@ -53,6 +53,13 @@ impl TextLayout {
         }
     }
 
+    /// Makes the layout fit an empty text. The fields keep their positions, which searches need.
+    pub fn remove_text(&mut self) {
+        if let Self::Fields(fields) = self {
+            fields.iter_mut().for_each(|field| field.byte_length = 0);
+        }
+    }
+
     /// Returns whether the fields divide `text` at character boundaries.
     pub fn fits_text(&self, text: &str) -> bool {
         let Self::Fields(fields) = self else { return true };

@@ -14,7 +14,6 @@ use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
 use crate::segment::compression::PartCompressor;
 use crate::segment::format::{InlineString, Partition, RowHeader, section};
 use crate::segment::record::{RecordHeader, compute_record_checksum};
-use crate::text::TextLayout;
 
 const SAMPLE_ROW_COUNT: usize = 256;
 const SAMPLE_BYTES_PER_ROW: usize = 1024;
@@ -68,7 +67,8 @@ impl<'a> RowsWriter<'a> {
             let (snapshot, input_row) = self.order.get_origin(row);
             let mut stored = snapshot.read_row(input_row)?;
             if !self.stores_text {
-                (stored.layout, stored.text) = (Cow::Owned(TextLayout::Absent), Cow::Borrowed(""));
+                stored.layout.to_mut().remove_text();
+                stored.text = Cow::Borrowed("");
             }
             let id = InlineString::new(stored.id);
             let row_header =

@@ -28,7 +28,8 @@ impl CombinedIndex {
         is_admitted: impl Fn(u64) -> bool,
     ) -> Result<Option<Candidates>> {
         let mut has_failed = false;
-        if views.len() > 1 && self.settings.shards >= self.options.min_combined_shards && query.extension.is_none() {
+        let lists_tenants = query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
+        if views.len() > 1 && self.settings.shards >= self.options.min_combined_shards && !lists_tenants {
             self.search_count.fetch_add(1, Ordering::Relaxed);
             if let Some((combined, direct_indexes)) = self.catch_up(shards, views) {
                 self.search_counters[usize::from(!direct_indexes.is_empty())].increment(1);
@@ -109,7 +110,10 @@ impl CombinedView {
         let mut view_indexes = vec![None; self.revisions.len()];
         (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = Some(index));
         let tenant = HashedTenant::new(&query.tenant);
-        for hit in candidates.keyword.iter_mut().map(|hit| &mut hit.candidate).chain(&mut candidates.vector) {
+        let sorted_hits = candidates.summary.iter_mut().flat_map(|summary| &mut summary.sorted).map(|(_, hit)| hit);
+        for hit in
+            candidates.keyword.iter_mut().map(|hit| &mut hit.candidate).chain(&mut candidates.vector).chain(sorted_hits)
+        {
             if let Some(index) = hit.view.checked_sub(1) {
                 hit.view = direct_indexes[index as usize] as u32;
                 continue;

@@ -4,8 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_index::{CombinedIndex, Index, IndexOptions, View};
-use raftsearch_model::{CollectionSettings, LogIndex, ShardId};
+use raftsearch_analyzer::Analyzer;
+use raftsearch_index::{
+    Candidates, CombinedIndex, Extension, Index, IndexOptions, Query, RowAddress, SearchPlan, SortQuery, View,
+};
+use raftsearch_model::{CollectionSettings, Direction, LogIndex, ShardId, SortField, Syntax, TextOptions};
+use raftsearch_textquery::TextQuery;
 use rand::Rng;
 
 use crate::generator::Generator;
@@ -85,6 +89,11 @@ impl Node {
             let query = self.generator.draw_query();
             let candidates = self.combined.search_views(&shards, &views, &query, |_| true).unwrap();
             model.check_candidates(&views, &query, candidates.unwrap());
+
+            let query = extend_query(query);
+            let actual = self.combined.search_views(&shards, &views, &query, |_| true).unwrap().unwrap();
+            let expected = SearchPlan::new(&views, &query).unwrap().execute().unwrap();
+            assert_eq!(remove_rows(actual), remove_rows(expected), "{query:?}");
         }
     }
 
@@ -92,6 +101,28 @@ impl Node {
         let names = self.host.runtime.disk.list_directory(Path::new("/0")).unwrap();
         names.iter().filter(|name| name.ends_with(".building")).count()
     }
+}
+
+/// Adds a phrase, an exclusion, a prefix, field weights, a sort order and a facet to `query`.
+fn extend_query(mut query: Query) -> Query {
+    let keyword = query.keyword.get_or_insert_default();
+    let words = format!("{} \"w1 w2\" -w9 w3*", keyword.terms.join(" "));
+    let options = TextOptions { syntax: Syntax::Simple, ..TextOptions::default() };
+    let weights = [("subject".to_owned(), 3.0)].into();
+    let text = TextQuery::parse(Analyzer::new("standard", 1).unwrap(), &words, &options, &weights).unwrap();
+    keyword.terms = text.patterns.iter().map(|pattern| pattern.term.clone()).collect();
+    keyword.statistics = None;
+    let fields = vec![SortField { key: "priority".into(), direction: Direction::Descending }];
+    let (sort, facet_keys) = (Some(SortQuery { fields, after: None, limit: 5 }), vec!["status".into()]);
+    query.extension = Some(Box::new(Extension { text: Some(text), sort, facet_keys, ..Extension::default() }));
+    query
+}
+
+fn remove_rows(mut candidates: Candidates) -> Candidates {
+    let sorted_hits = candidates.summary.iter_mut().flat_map(|summary| &mut summary.sorted).map(|(_, hit)| hit);
+    let keyword_hits = candidates.keyword.iter_mut().map(|hit| &mut hit.candidate);
+    keyword_hits.chain(&mut candidates.vector).chain(sorted_hits).for_each(|hit| hit.row = RowAddress::UNKNOWN);
+    candidates
 }
 
 #[test]
