@@ -4,8 +4,8 @@
 //! the rows' scales follow, and optionally two with their biases. Both are the upper halves of `f32` values. A byte
 //! shuffle looks up the product of the query with 4 signs of 16 rows or more at once.
 //!
-//! A 2-bit code is twice the sign plus another sign, its low bit. Low bits have blocks of their own, with the scales of
-//! the 2-bit codes.
+//! A 2-bit code is twice the sign plus another sign, its low bit. Low bits have blocks of their own, without scales
+//! or biases.
 
 use raftsearch_blockfile::prefetch;
 
@@ -43,7 +43,7 @@ pub(crate) fn truncate_float(value: f32) -> u16 {
 pub(crate) struct SignScan<'a> {
     pub tables: &'a [SignTables],
     pub blocks: &'a [LaneBytes],
-    /// As long as `blocks`, or empty to scan only the signs.
+    /// One for each of `blocks`, or empty to scan only the signs.
     pub low_blocks: &'a [LaneBytes],
     pub has_biases: bool,
     pub sum_weight: f32,
@@ -88,11 +88,10 @@ impl SignScan<'_> {
         let sign_columns = tables.len() * SLICE_DIMENSIONS / 8;
         let (mut blocks, mut low_blocks, mut index) = (self.blocks, self.low_blocks, 0);
         while !blocks.is_empty() {
-            let mut block = take_block(&mut blocks, block_columns);
+            let block = take_block(&mut blocks, block_columns);
             let mut sums = sum_entries(block[..sign_columns].as_chunks().0, tables);
             if has_low_bits {
-                block = take_block(&mut low_blocks, block_columns);
-                let low_sums = sum_entries(block[..sign_columns].as_chunks().0, tables);
+                let low_sums = sum_entries(take_block(&mut low_blocks, sign_columns).as_chunks().0, tables);
                 sums = map_lanes(|lane| 2 * sums[lane] + low_sums[lane]);
             }
             let floats = &block[sign_columns..];

@@ -99,7 +99,7 @@ fn scan_signs_equals_the_reference() {
         bytemuck::cast_slice_mut::<_, u8>(&mut tables).iter_mut().for_each(|entry| *entry %= 16);
         let column_count = 40 * count_sign_block_columns(slice_count * SLICE_DIMENSIONS, has_biases);
         let blocks: &Vec<LaneBytes> = &(0..column_count).map(|_| random.random()).collect();
-        let other_blocks: Vec<LaneBytes> = (0..column_count).map(|_| random.random()).collect();
+        let other_blocks: Vec<LaneBytes> = (0..40 * 8 * slice_count).map(|_| random.random()).collect();
         for low_blocks in [&[][..], &other_blocks] {
             let scan = SignScan {
                 tables: &tables,

@@ -4,7 +4,7 @@ use bytemuck::{Zeroable, cast_slice};
 
 use super::centroids::CentroidCodes;
 use super::clustering::{Assignment, ByteRows, MAX_CLUSTER_COUNT, cluster_rows};
-use super::{ListCounts, ListHeaders, MAX_LIST_BLOCKS, MAX_LOW_BIT_DIMENSIONS};
+use super::{ListCounts, ListHeaders, MAX_LIST_BLOCKS, count_low_columns};
 use crate::kernels::{BLOCK_ROWS, InstructionSet, LINE_BYTES, LaneBytes, count_sign_block_columns, truncate_float};
 use crate::space::{compute_dot_product, compute_squared_norm};
 
@@ -46,7 +46,7 @@ pub(crate) fn build_lists(
         centroids: CentroidCodes::new(rows.length, lists.len()),
         headers: vec![ListHeaders::zeroed(); lists.len().div_ceil(BLOCK_ROWS)],
         rows: Vec::new(),
-        blocks: vec![Vec::new(); 1 + usize::from(rows.length <= MAX_LOW_BIT_DIMENSIONS)],
+        blocks: vec![Vec::new(); 1 + usize::from(count_low_columns(rows.length) > 0)],
         centroid: vec![0.0; rows.length],
         offset: vec![0.0; rows.length],
         code: vec![0.0; rows.length],
@@ -95,17 +95,20 @@ impl ListEncoder<'_> {
         let (mut eighth_power_sum, mut bias_sum) = (0.0, 0.0);
         for members in members.chunks(BLOCK_ROWS) {
             let (mut rows, mut biases) = ([0; BLOCK_ROWS], [0; BLOCK_ROWS]);
-            let mut scales = [[truncate_float(f32::NAN); BLOCK_ROWS]; 2];
-            let start = self.blocks[0].len();
-            let end = start + count_sign_block_columns(source.length, self.has_biases);
-            self.blocks.iter_mut().for_each(|blocks| blocks.resize(end, [0; BLOCK_ROWS]));
+            let mut scales = [truncate_float(f32::NAN); BLOCK_ROWS];
+            let column_counts =
+                [count_sign_block_columns(source.length, self.has_biases), count_low_columns(source.length)];
+            let starts = column_counts.map(|count| count * self.rows.len());
+            for (blocks, count) in self.blocks.iter_mut().zip(column_counts) {
+                blocks.resize(blocks.len() + count, [0; BLOCK_ROWS]);
+            }
             for (lane, index) in members.iter().map(|member| member.index as usize).enumerate() {
                 offset.iter_mut().zip(&*centroid).for_each(|(offset, centroid)| *offset = -centroid);
                 source.add_residual(index, offset);
                 let squared_norm = compute_squared_norm(offset);
                 let deviation = (squared_norm / source.length as f64).sqrt() as f32;
                 code.fill(0.0);
-                for (blocks, scales) in self.blocks.iter_mut().zip(&mut scales) {
+                for (blocks, start) in self.blocks.iter_mut().zip(starts) {
                     // The first pass takes the signs. The second compares with one standard deviation of that sign.
                     for ((code, sign), &component) in code.iter_mut().zip(&mut *signs).zip(&*offset) {
                         *sign = u8::from(component > *code * deviation);
@@ -114,21 +117,19 @@ impl ListEncoder<'_> {
                     for (column, signs) in blocks[start..].iter_mut().zip(signs.as_chunks().0) {
                         column[lane] = pack_signs(*signs);
                     }
-                    // With this scale, the estimated product of an offset with itself is exact.
-                    let product = compute_dot_product(offset, code);
-                    let scale = if product > 0.0 { (squared_norm / product) as f32 } else { 0.0 };
-                    scales[lane] = truncate_float(scale * TRUNCATION_FACTOR);
                 }
+                // With this scale, the estimated product of an offset with itself is exact.
+                let product = compute_dot_product(offset, code);
+                let scale = if product > 0.0 { (squared_norm / product) as f32 } else { 0.0 };
+                scales[lane] = truncate_float(scale * TRUNCATION_FACTOR);
                 // Truncation only raises a bias.
                 let bias = if self.has_biases { -0.5 * source.norms[index] * source.norms[index] } else { 0.0 };
                 (rows[lane], biases[lane]) = (source.rows[index], truncate_float(bias));
                 eighth_power_sum += (squared_norm * squared_norm) * (squared_norm * squared_norm);
                 bias_sum += f64::from(bias);
             }
-            for (blocks, scales) in self.blocks.iter_mut().zip(scales) {
-                let float_columns = &mut blocks[start + source.length / 8..];
-                float_columns.copy_from_slice(&cast_slice(&[scales, biases])[..float_columns.len()]);
-            }
+            let float_columns = &mut self.blocks[0][starts[0] + source.length / 8..];
+            float_columns.copy_from_slice(&cast_slice(&[scales, biases])[..float_columns.len()]);
             self.rows.push(rows);
         }
         let (headers, lane) = (&mut self.headers[list / BLOCK_ROWS], list % BLOCK_ROWS);

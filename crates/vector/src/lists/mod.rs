@@ -5,11 +5,12 @@
 //! headers     for each BLOCK_ROWS lists: one ListHeaders
 //! rows        for each block: the row of each lane, counted from the tenant's first row
 //! blocks      for each block: the signs of the offsets, their scales, and optionally the biases
-//! low blocks  up to MAX_LOW_BIT_DIMENSIONS, the same for the low bits; padding to a cache line
+//! low blocks  up to MAX_LOW_BIT_DIMENSIONS, the low bits of each block; padding to a cache line
 //! ```
 //!
 //! An offset is a row's rotated residual minus the centroid of its list. A list has whole blocks, and a lane without a
-//! row has the scale NaN. Rows without a vector are in no list.
+//! row has the scale NaN. A scale belongs to the widest code that is stored.
+//! Rows without a vector are in no list.
 
 mod audit;
 mod builder;
@@ -33,6 +34,11 @@ pub(crate) const MAX_LIST_BLOCKS: usize = 32;
 
 /// Above this many dimensions, so few rows pass by their signs that low bits are not stored.
 const MAX_LOW_BIT_DIMENSIONS: usize = 128;
+
+/// Returns the number of columns of one low block.
+fn count_low_columns(padded_dimensions: usize) -> usize {
+    if padded_dimensions <= MAX_LOW_BIT_DIMENSIONS { padded_dimensions / 8 } else { 0 }
+}
 
 /// The properties of [`BLOCK_ROWS`] consecutive lists.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -65,7 +71,7 @@ impl ListCounts {
         let blocks = rows + block_count * size_of::<[u32; BLOCK_ROWS]>();
         let block_bytes = count_sign_block_columns(padded_dimensions, has_biases) * size_of::<LaneBytes>();
         let low_blocks = blocks + block_count * block_bytes;
-        let end = low_blocks + if padded_dimensions <= MAX_LOW_BIT_DIMENSIONS { block_count * block_bytes } else { 0 };
+        let end = low_blocks + block_count * count_low_columns(padded_dimensions) * size_of::<LaneBytes>();
         [headers, rows, blocks, low_blocks, end, end.next_multiple_of(LINE_BYTES)]
     }
 }
@@ -80,6 +86,7 @@ pub(crate) struct Lists<'a> {
     pub headers: &'a [ListHeaders],
     pub rows: &'a [u32],
     block_columns: usize,
+    low_columns: usize,
     blocks: &'a [LaneBytes],
     low_blocks: &'a [LaneBytes],
 }
@@ -116,6 +123,7 @@ impl<'a> Lists<'a> {
             headers: bytemuck::cast_slice(get_words(headers, rows)),
             rows: get_words(rows, blocks),
             block_columns: count_sign_block_columns(padded_dimensions, has_biases),
+            low_columns: count_low_columns(padded_dimensions),
             blocks: bytemuck::cast_slice(get_words(blocks, low_blocks)),
             low_blocks: bytemuck::cast_slice(get_words(low_blocks, end)),
         })
@@ -128,14 +136,13 @@ impl<'a> Lists<'a> {
         let start = index.checked_sub(1).map_or(0, get_end);
         let end = get_end(index).min(start + MAX_LIST_BLOCKS).min(self.rows.len() / BLOCK_ROWS);
         let (start, headers, lane) = (start.min(end), &self.headers[index / BLOCK_ROWS], index % BLOCK_ROWS);
-        let columns = start * self.block_columns..end * self.block_columns;
         List {
             step: headers.steps[lane],
             radius: headers.radii[lane],
             bias: headers.biases[lane],
             rows: &self.rows[start * BLOCK_ROWS..end * BLOCK_ROWS],
-            blocks: &self.blocks[columns.clone()],
-            low_blocks: self.low_blocks.get(columns).unwrap_or_default(),
+            blocks: &self.blocks[start * self.block_columns..end * self.block_columns],
+            low_blocks: &self.low_blocks[start * self.low_columns..end * self.low_columns],
         }
     }
 }

@@ -19,8 +19,8 @@ pub(super) const SIGN_MARGINS: [Margins; 2] =
     [Margins { strict: 1.9, relaxed: 1.2 }, Margins { strict: 2.2, relaxed: 1.6 }];
 
 /// The low bits of a list are read if an unrelated row needs an estimate of fewer than this many standard deviations
-/// to pass by its signs. That is 1.4% of the rows, whose refinement would cost as much.
-const MIN_SIGN_GAP: f32 = 2.2;
+/// to pass by its signs. That is 4% of the rows, whose refinement would cost as much.
+const MIN_SIGN_GAP: f32 = 1.7;
 
 /// The additional error, like [`crate::encoding::CodeModel::error`], that a list allows for if its offsets are all the
 /// quantization error of its centroid. Its rows then have one common error, and would all be missed together.
@@ -40,7 +40,7 @@ pub(super) struct ListQuery {
     product_offset: f32,
     pub tables: Vec<SignTables>,
     /// The product with a row's signs is its sum of entries times this, minus `magnitude_sum`.
-    pub entry_step: f32,
+    entry_step: f32,
     magnitude_sum: f32,
     norm: f32,
     root_length: f32,
@@ -122,12 +122,16 @@ impl ListQuery {
         if is_near && !list.low_blocks.is_empty() { CodeWidth::TwoBits } else { CodeWidth::OneBit }
     }
 
-    /// Returns the weight of a row's scale in its upper bound with `margin`.
+    /// Returns the `sum_weight` and the `scale_weight` of a [`crate::kernels::SignScan`] for upper bounds with `margin`.
     #[inline(always)]
-    pub fn compute_scale_weight(&self, list: &List<'_>, width: CodeWidth, margin: f32) -> f32 {
+    pub fn compute_weights(&self, list: &List<'_>, width: CodeWidth, margin: f32) -> [f32; 2] {
         let error_ratio = CENTROID_ERROR * list.step * self.root_length / list.radius;
         let common_error = COMMON_ERROR * (error_ratio * error_ratio).min(1.0);
         let model = get_code_model(width);
-        2.0 * ((margin * model.error + common_error) * model.gain * self.norm - model.mean * self.magnitude_sum)
+        let scale_weight =
+            2.0 * ((margin * model.error + common_error) * model.gain * self.norm - model.mean * self.magnitude_sum);
+        let stored_width = if list.low_blocks.is_empty() { CodeWidth::OneBit } else { CodeWidth::TwoBits };
+        let scale_ratio = get_code_model(stored_width).gain / model.gain;
+        [self.entry_step * scale_ratio, scale_weight * scale_ratio]
     }
 }

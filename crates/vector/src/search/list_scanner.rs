@@ -31,7 +31,8 @@ pub(super) struct Probe<'a> {
     pub low_blocks: &'a [LaneBytes],
     pub rows: &'a [u32],
     pub range_index: u32,
-    pub scale_weight: f32,
+    /// Those of the sums and of the scales.
+    pub weights: [f32; 2],
     pub centroid_score: f32,
     pub depth: f32,
 }
@@ -40,8 +41,8 @@ impl Probe<'_> {
     /// Returns the bytes that the scan does not prefetch itself.
     #[inline(always)]
     fn get_starts(&self) -> [&[u8]; 2] {
-        let length = size_of_val(self.blocks).min(LIST_PREFETCH_BYTES);
-        [&self.blocks.as_flattened()[..length], self.low_blocks.as_flattened().get(..length).unwrap_or_default()]
+        let (bytes, low_bytes) = (self.blocks.as_flattened(), self.low_blocks.as_flattened());
+        [&bytes[..bytes.len().min(LIST_PREFETCH_BYTES)], &low_bytes[..low_bytes.len().min(LIST_PREFETCH_BYTES)]]
     }
 }
 
@@ -93,8 +94,8 @@ impl<'a> ListScanner<'a> {
                 blocks: probe.blocks,
                 low_blocks: probe.low_blocks,
                 has_biases: range.lists.has_biases,
-                sum_weight: query.entry_step,
-                scale_weight: probe.scale_weight,
+                sum_weight: probe.weights[0],
+                scale_weight: probe.weights[1],
                 constant: probe.centroid_score,
                 threshold,
                 first_position: (index * MAX_LIST_ROWS) as u32,

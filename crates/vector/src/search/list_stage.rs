@@ -221,7 +221,7 @@ impl<'a> ListStage<'a> {
                     low_blocks: if width == CodeWidth::TwoBits { list.low_blocks } else { &[] },
                     rows: list.rows,
                     range_index,
-                    scale_weight: query.compute_scale_weight(&list, width, margins[width as usize - 1]),
+                    weights: query.compute_weights(&list, width, margins[width as usize - 1]),
                     centroid_score,
                     depth,
                 });

@@ -167,6 +167,6 @@ fn stored_lists_are_the_same_on_every_cpu() {
     for instruction_set in InstructionSet::iterate_supported() {
         let space = VectorSpace::new(40, Metric::Cosine).with_instruction_set(instruction_set);
         let hash = xxh3_64(&write_section(space, &generate_mixed_rows(), 4099));
-        assert_eq!(hash, 11062855719221625663, "{instruction_set}: a change of these bytes needs a new format version");
+        assert_eq!(hash, 17047583349556336492, "{instruction_set}: a change of these bytes needs a new format version");
     }
 }
