@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
+use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{Deletion, Document, SearchRequest};
 use serde_json::{Value, json};
 
@@ -62,7 +63,7 @@ impl Collection {
     pub async fn list_tenants(&self) -> Result<Vec<(String, u64)>> {
         let (mut tenants, mut after) = (Vec::new(), Some(String::new()));
         while let Some(name) = after {
-            let route = format!("tenants?after={}", escape(&name));
+            let route = format!("tenants?limit={MAX_RESULT_WINDOW}&after={}", escape(&name));
             let page: TenantListJson =
                 self.call(Method::GET, &route, Vec::new(), DEFAULT_SCAN_TIMEOUT, |body| json::decode(body)).await?;
             tenants.extend(page.tenants.into_iter().map(|tenant| (tenant.tenant, tenant.document_count)));

@@ -35,6 +35,7 @@ _ADMINISTRATION_TIMEOUT = 60.0
 _DEFAULT_TIMEOUT_MS = 5000
 _SEARCH_TIMEOUT_MS = 1000
 _DELETION_TIMEOUT_MS = 60_000
+_TENANT_PAGE_SIZE = 10_000
 _TOKEN_CHECKSUM_BYTES = 4
 _BULK_REQUEST_BYTES = 4 << 20
 
@@ -255,7 +256,7 @@ class CollectionCalls:
         """Return the document count of each tenant that has documents."""
         counts, after = {}, ""
         while after is not None:
-            body = yield from self._send("GET", "tenants", _DEFAULT_TIMEOUT_MS, after=after)
+            body = yield from self._send("GET", "tenants", _DEFAULT_TIMEOUT_MS, after=after, limit=_TENANT_PAGE_SIZE)
             counts.update({item["tenant"]: item["document_count"] for item in body["tenants"]})
             after = body["next"]
         return counts

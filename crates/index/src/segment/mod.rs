@@ -6,6 +6,7 @@
 pub(crate) mod compression;
 pub(crate) mod dictionary;
 pub(crate) mod format;
+mod id_order;
 pub(crate) mod list;
 pub(crate) mod list_encoder;
 pub(crate) mod record;
@@ -25,6 +26,7 @@ use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
 use format::{FORMAT_VERSION, Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
+use id_order::IdOrders;
 use list::PostingList;
 use vocabulary::Vocabulary;
 
@@ -47,6 +49,7 @@ pub(crate) struct Segment {
     symbols: Option<Box<[SymbolTable; 2]>>,
     keys: Section,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
+    id_orders: IdOrders,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the mapping.
     pub file: SegmentFile,
@@ -81,6 +84,7 @@ impl Segment {
             symbols: (!symbols.is_empty()).then(|| symbols.read_value(0).map(Box::new)).transpose()?,
             keys: blocks.get_section(section::KEYS)?,
             row_shards: OnceLock::new(),
+            id_orders: IdOrders::default(),
             blocks,
             file,
         })

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_columns::{ColumnsReader, FacetCounts, FacetKey, SortOrder};
-use raftsearch_model::Direction;
+use raftsearch_columns::{ColumnsReader, FacetCounts, FacetKey, SortOrder, find_partition_point};
+use raftsearch_model::{Cursor, Direction};
 
 use super::matching::combine_masks;
 use super::selection::Selection;
 use super::{Extension, Neighbor, SortQuery};
-use crate::bitmap::{clear_trailing_bits, iterate_bits};
+use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits};
 use crate::search::scope::{Scope, Scopes};
 use crate::{Candidate, RowAddress};
 
@@ -89,6 +89,16 @@ impl MetadataReader {
         let is_descending = sort.fields.first().is_some_and(|field| field.direction == Direction::Descending);
         let mut first_rows = Selection::new(sort.limit);
         for (scope, mask) in masks.filter(|_| sort.limit > 0) {
+            if let (Some(segment), Some(after), []) = (scope.snapshot.as_segment(), &sort.after, &sort.fields[..]) {
+                self.select_later_ids(
+                    scope,
+                    &segment.load_id_order(scope.rows.clone())?,
+                    mask,
+                    after,
+                    &mut first_rows,
+                )?;
+                continue;
+            }
             let mut blocks: Vec<_> =
                 (scope.rows.start..).step_by(SORT_BLOCK_WORDS * 64).zip(mask.chunks(SORT_BLOCK_WORDS)).collect();
             if is_descending {
@@ -100,6 +110,31 @@ impl MetadataReader {
         }
         let rows = first_rows.into_sorted_items().into_iter();
         Ok(rows.map(|(key, id, view, row)| (key, Candidate { view, row, id: id.into(), score: 0.0 })).collect())
+    }
+
+    /// Selects from the rows of `id_order` that follow `after`, in a sort without fields.
+    fn select_later_ids<'a>(
+        &self,
+        scope: &'a Scope<'a>,
+        id_order: &[u32],
+        mask: &[u64],
+        after: &Cursor,
+        first_rows: &mut Selection<SortedRow<'a>>,
+    ) -> Result<(), Corruption> {
+        let mut key = Vec::new();
+        self.read_sort_key(scope, scope.rows.start, &mut key)?;
+        let read_id = |row: u32| scope.snapshot.read_id_and_length(row).map(|(id, _)| id);
+        let start = find_partition_point(0..id_order.len() as u32, |index| {
+            Ok((&key, read_id(id_order[index as usize])?) <= (&after.sort_key, after.id.as_str()))
+        })?;
+        for &row in id_order[start as usize..].iter().filter(|&&row| get_bit(mask, row - scope.rows.start)) {
+            let id = read_id(row)?;
+            if first_rows.get_cutoff().is_some_and(|&(_, cutoff_id, ..)| id > cutoff_id) {
+                break;
+            }
+            first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row)));
+        }
+        Ok(())
     }
 
     fn select_from_block<'a>(
