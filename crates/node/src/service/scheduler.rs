@@ -12,6 +12,9 @@ use tokio::sync::oneshot;
 /// A queue refuses searches only after it has been non-empty for this multiple of its wait limit, so that a stall of
 /// the machine or a burst fails nothing.
 const BURST_FACTOR: u32 = 10;
+/// A tenant may hold the inverse of this as its share of the rotation. With one turn each, a tenant that sends a tenth of
+/// all searches would fall behind for as long as more than ten tenants wait, and would decide the p99 of the whole node.
+const TURN_SHARE_DIVISOR: usize = 4;
 
 /// The search was refused, because it would wait too long.
 #[derive(Debug, PartialEq, Eq)]
@@ -22,13 +25,30 @@ struct Waiter {
     turn: oneshot::Sender<()>,
 }
 
+#[derive(Default)]
+struct TenantQueue {
+    /// Oldest first.
+    waiters: VecDeque<Waiter>,
+    /// How often the tenant is in the rotation: at least once, and at most once per waiter.
+    turn_count: usize,
+}
+
+impl TenantQueue {
+    fn claim_turn(&mut self, tenant: u64, rotation: &mut VecDeque<u64>) {
+        if self.turn_count < self.waiters.len() && self.turn_count * TURN_SHARE_DIVISOR <= rotation.len() {
+            self.turn_count += 1;
+            rotation.push_back(tenant);
+        }
+    }
+}
+
 struct Queue {
     free_slots: usize,
-    /// The waiting searches of each tenant, oldest first. No list is empty.
-    waiters: HashMap<u64, VecDeque<Waiter>>,
+    /// The waiting searches of each tenant. No list is empty.
+    waiters: HashMap<u64, TenantQueue>,
     /// The total length of the lists of `waiters`.
     waiter_count: usize,
-    /// The keys of `waiters`, in the order of their next turn.
+    /// The keys of `waiters`, in the order of their next turns.
     rotation: VecDeque<u64>,
     /// When the queue last stopped being empty.
     busy_since: Instant,
@@ -60,7 +80,8 @@ impl Scheduler {
         Self { queue: Mutex::new(queue), max_wait, min_refusing_length }
     }
 
-    /// Waits for a slot. Tenants take turns, so a flood of one delays each search of another by one search at most.
+    /// Waits for a slot. Searches run in the order of their arrival, except that a tenant's excess over its share of
+    /// the rotation waits behind the searches of other tenants.
     pub async fn acquire_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
         let mut slot = self.request_slot(tenant, now)?;
         if let Some(turn) = &mut slot.turn {
@@ -83,11 +104,12 @@ impl Scheduler {
         };
         // A tenant with a queue waits about as long as the oldest search in it. Any other waits for one rotation, which
         // the next tenant has just waited for, unless its search stood behind others of its own.
-        let get_wait = |tenant: &u64| Some(now - waiters.get(tenant)?.front()?.enqueued_at);
-        let has_backlog = |tenant: &u64| waiters[tenant].len() > 1;
+        let get_wait = |tenant: &u64| Some(now - waiters.get(tenant)?.waiters.front()?.enqueued_at);
+        let has_backlog = |tenant: &u64| waiters[tenant].waiters.len() > 1;
         let wait = get_wait(&tenant).or_else(|| get_wait(next_tenant).filter(|_| !has_backlog(next_tenant)));
         // During a flood every stall makes all tenants wait too long, but only the flood is worth refusing.
-        let has_average_share = (waiters.get(&tenant).map_or(0, VecDeque::len) + 1) * rotation.len() >= *waiter_count;
+        let has_average_share =
+            (waiters.get(&tenant).map_or(0, |queue| queue.waiters.len()) + 1) * waiters.len() >= *waiter_count;
         if has_average_share
             && *waiter_count >= self.min_refusing_length
             && wait.is_some_and(|wait| wait > self.max_wait)
@@ -100,11 +122,9 @@ impl Scheduler {
 
     fn enqueue(&self, queue: &mut Queue, tenant: u64, now: Instant) -> Slot<'_> {
         let (turn, receiver) = oneshot::channel();
-        let waiters = queue.waiters.entry(tenant).or_default();
-        if waiters.is_empty() {
-            queue.rotation.push_back(tenant);
-        }
-        waiters.push_back(Waiter { enqueued_at: now, turn });
+        let tenant_queue = queue.waiters.entry(tenant).or_default();
+        tenant_queue.waiters.push_back(Waiter { enqueued_at: now, turn });
+        tenant_queue.claim_turn(tenant, &mut queue.rotation);
         queue.waiter_count += 1;
         Slot { scheduler: self, turn: Some(receiver) }
     }
@@ -113,13 +133,13 @@ impl Scheduler {
 impl Queue {
     fn pop_waiter(&mut self) -> Option<Waiter> {
         let tenant = self.rotation.pop_front()?;
-        let waiters = self.waiters.get_mut(&tenant)?;
-        let waiter = waiters.pop_front();
+        let tenant_queue = self.waiters.get_mut(&tenant)?;
+        let waiter = tenant_queue.waiters.pop_front();
         self.waiter_count -= 1;
-        if waiters.is_empty() {
+        tenant_queue.turn_count -= 1;
+        tenant_queue.claim_turn(tenant, &mut self.rotation);
+        if tenant_queue.waiters.is_empty() {
             self.waiters.remove(&tenant);
-        } else {
-            self.rotation.push_back(tenant);
         }
         waiter
     }
@@ -164,6 +184,17 @@ mod tests {
         assert!(has_turn(&flood[0]) && !has_turn(&other));
         flood.pop_front();
         assert!(has_turn(&other) && !has_turn(&flood[0]));
+    }
+
+    #[test]
+    fn large_tenant_within_its_share_is_served_in_the_order_of_arrival() {
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0);
+        let get_tenant = |index| if index % 10 == 0 { 0 } else { index };
+        let mut slots: VecDeque<_> =
+            (0..200).map(|index| scheduler.request_slot(get_tenant(index), START).unwrap()).collect();
+        while let Some(slot) = slots.pop_front() {
+            assert!(has_turn(&slot) && !slots.iter().any(has_turn));
+        }
     }
 
     #[test]
