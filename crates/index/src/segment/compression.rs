@@ -4,6 +4,8 @@ use bytemuck::{Pod, Zeroable};
 use fsst::{Compressor, ESCAPE_CODE};
 
 const MAX_SYMBOL_BYTES: usize = 8;
+/// Text is decoded in pieces of about this size, which most documents do not exceed.
+const BUFFER_BYTES: usize = 1024;
 
 /// The parts of a record, which have separate symbol tables.
 #[derive(Clone, Copy)]
@@ -23,16 +25,24 @@ pub(crate) struct SymbolTable {
 impl SymbolTable {
     /// Decodes `codes`. Malformed codes or a malformed table give arbitrary bytes.
     pub fn decompress(&self, codes: &[u8]) -> Vec<u8> {
-        let mut output = Vec::with_capacity(codes.len() * 3 + MAX_SYMBOL_BYTES);
+        let mut output = Vec::new();
+        // Each symbol is written whole, and the next one overwrites its padding.
+        let mut buffer = [0; BUFFER_BYTES + MAX_SYMBOL_BYTES];
         let mut codes = codes.iter();
-        while let Some(&code) = codes.next() {
-            if code == ESCAPE_CODE {
-                output.extend(codes.next());
-            } else {
-                let length = output.len() + usize::from(self.lengths[usize::from(code)]);
-                output.extend_from_slice(&self.symbols[usize::from(code)]);
-                output.truncate(length);
+        while !codes.as_slice().is_empty() {
+            let mut length = 0;
+            while length < BUFFER_BYTES
+                && let Some(&code) = codes.next()
+            {
+                if code == ESCAPE_CODE {
+                    buffer[length] = codes.next().copied().unwrap_or_default();
+                    length += 1;
+                } else {
+                    buffer[length..length + MAX_SYMBOL_BYTES].copy_from_slice(&self.symbols[usize::from(code)]);
+                    length += usize::from(self.lengths[usize::from(code)]).min(MAX_SYMBOL_BYTES);
+                }
             }
+            output.extend_from_slice(&buffer[..length]);
         }
         output
     }
