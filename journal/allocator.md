@@ -1,0 +1,48 @@
+# The allocator
+
+## Problem
+
+mimalloc had 71 of the 450 µs of a search in the 12-shard benchmark, and `_mi_page_malloc_zero` alone 33 µs. That
+function pops a free list, which is five instructions. The time was the cache miss on the list's next block.
+
+A dependent load from memory takes 250 to 400 ns on this virtual machine, so the allocator caused about 200 misses per
+search. mimalloc keeps a page's freed blocks apart until its free list is empty, and so walks through all blocks of a
+page. With 24 workers and 40 size classes those pages are far larger than the caches, which the index also sweeps.
+
+## Options
+
+Four clusters ran **at the same time on the same 8 cores**, each with 200,000 documents and 3,500 searches/s with writes.
+On a machine whose speed varied 2× from minute to minute, that was the only way to compare. One run:
+
+| Allocator | CPU µs per search | Workers only |
+|---|---:|---:|
+| mimalloc 3 | 472 | 393 |
+| tcmalloc 2.10 (gperftools), preloaded | 481 | 400 |
+| jemalloc 5.3, preloaded | 466 | 391 |
+| **mimalloc behind a stack of freed blocks per thread** | **423** | **348** |
+
+An earlier comparison had glibc 12% behind mimalloc. snmalloc was not measured, because it needs a C++ compiler.
+
+**Wrong guess:** tcmalloc and jemalloc have such a stack built in, so I expected one of them to make our own unnecessary.
+Neither gained anything. They ran without huge pages here, and mimalloc uses them, but an earlier run of jemalloc with
+huge pages had no gain either. I did not find the cause.
+
+With the stack, mimalloc's share of the profile fell from 16% to 5%. It also changed what is worth optimizing: most
+allocations now cost a few nanoseconds, so the plan to pass stored documents around as ready JSON, which saves 40
+allocations per search, was dropped.
+
+Only the threads of executors have stacks, at most 4 MiB each. The threads of the pools build segments, where memory is
+freed long after it was allocated, and a stack would only hold on to pages.
+
+## Returning memory
+
+mimalloc returns memory that has been free for 1 s. Memtables and segment builds come seconds apart, so each paid for its
+page faults and zeroing again. On an idle machine, with `MIMALLOC_PURGE_DELAY` as the only difference, two runs each:
+
+| Delay | CPU µs per search at 24,000 / 30,000 offered | Bulk load, documents/s | Resident MiB, three nodes, 20 s after the load |
+|---|---|---|---|
+| 1 s | 386 / 378, 354 / 384 | 102,500, 101,500 | 8,000, 8,040 |
+| 20 s | 369 / 338, 331 / 325 | 113,300, 123,600 | 8,780, 8,660 |
+
+The machine became faster from run to run, and each run with 20 s followed one with 1 s, so the gain of 4 to 15% is
+overstated. The delay is now 10 s. A node that has had no write and no background job for 2 s returns everything at once.
