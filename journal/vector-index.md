@@ -34,9 +34,8 @@ documents as queries predicted recall 0.96 and delivered 0.83. An analytic bound
 
 The index is a scan at three precisions: codes, int8 "byte rows", and the vectors as written. After a fixed
 pseudo-random rotation the error of each precision has a known standard deviation σ, and a row goes on to the next
-precision while its upper bound reaches the threshold. IVF is not built, so one huge tenant costs time in proportion to
-its rows. [vector-scan.md](vector-scan.md) has the speed work, and
-[vector-planes.md](vector-planes.md) the scan of large tenants.
+precision while its upper bound reaches the threshold. [vector-scan.md](vector-scan.md) has the speed work. Large tenants
+first got bit planes ([vector-planes.md](vector-planes.md)), and then IVF ([vector-lists.md](vector-lists.md)).
 
 ## What recall needed
 

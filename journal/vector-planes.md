@@ -1,5 +1,8 @@
 # Vector planes: reading only the bits that the query needs
 
+[vector-lists.md](vector-lists.md) has since replaced the planes, whose code is in
+[experiments/vector-planes](../experiments/vector-planes).
+
 ## Problem
 
 The scan of a large tenant ran at the memory bandwidth with AVX-512 (734 µs for 1M rows, 10.5 ms for 13.3M), and was

@@ -76,7 +76,7 @@ tenants of millions of rows, where no interleaved comparison was run. Three furt
 
 ## Result
 
-[docs/vector-search.md](../docs/vector-search.md) has the figures. `helpdesk` takes 37–40 µs at best against a roofline of
+`helpdesk` takes 37–40 µs at best against a roofline of
 23. The codes of one tenant of 1M rows are at the bandwidth limit, which led to [vector-planes.md](vector-planes.md).
 The goals for a full node are missed.
 

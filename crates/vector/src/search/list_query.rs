@@ -16,7 +16,7 @@ use crate::space::{compute_squared_norm, sum_magnitudes};
 /// The margins of an estimate from 1 and from 2 bits, in standard deviations. The error is orthogonal to the offset, so
 /// for the best rows a margin is about a tenth larger.
 pub(super) const SIGN_MARGINS: [Margins; 2] =
-    [Margins { strict: 1.9, relaxed: 1.2 }, Margins { strict: 2.2, relaxed: 1.6 }];
+    [Margins { strict: 1.9, relaxed: 1.3 }, Margins { strict: 2.2, relaxed: 1.6 }];
 
 /// The low bits of a list are read if an unrelated row needs an estimate of fewer than this many standard deviations
 /// to pass by its signs. That is 4% of the rows, whose refinement would cost as much.
