@@ -64,7 +64,8 @@ faster beyond a third of the lists, where it is cheap.
 the others share one rare word and lie anywhere. Ten hits cannot reveal those. Rules that use how far the hits exceed their
 lists' priorities reached only 0.93, and cost other data up to 3 times the rows.
 
-**Audits fix it.** The first 64 searches of a tenant's largest segment, and then one in 512, go on to scan every list. An
+**Audits fix it.** At first 64 searches of a tenant's largest segment, one at a time, and then one in 512, go on to scan
+every list. An
 integral controller raises the depth until 1 of 36 best rows is missed. It never goes below the rule, and an audit's hits
 are used only if they correct two misses, so on other data a repeated query nearly always gives the same hits. The price is
 state outside the log: on hard data, replicas may miss different neighbors. Calibration at build time would be stateless,

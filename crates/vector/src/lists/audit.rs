@@ -3,9 +3,10 @@
 //! An audit is a search that goes on to scan all lists, and counts the best rows that it would have missed. On most
 //! data the correction stays 0, and a search's result depends on nothing but the query and the rows.
 
-use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 
-/// This many searches are audited at the start and after each increase of the correction, and then one in each interval.
+/// This many searches are audited at the start and after each increase of the correction, and then one in each
+/// interval.
 const INITIAL_AUDIT_COUNT: u32 = 64;
 const AUDIT_INTERVAL: u32 = 512;
 
@@ -26,6 +27,10 @@ const STEP_EXCESS: i32 = MISSES_PER_STEP * ROWS_PER_MISS;
 #[derive(Default)]
 pub(crate) struct AuditState {
     search_count: AtomicU32,
+    /// The audits since the start or the last increase of the correction.
+    audit_count: AtomicU32,
+    /// An audit costs up to ten searches, so those at the start run one at a time.
+    is_running: AtomicBool,
     /// The misses times [`ROWS_PER_MISS`], minus the audited rows.
     excess: AtomicI32,
 }
@@ -35,7 +40,10 @@ impl AuditState {
     pub fn begin_search(&self) -> (f32, bool) {
         let index = self.search_count.fetch_add(1, Ordering::Relaxed);
         let step_count = (self.excess.load(Ordering::Relaxed) / STEP_EXCESS).max(0);
-        (step_count as f32 * DEPTH_STEP, index < INITIAL_AUDIT_COUNT || index.is_multiple_of(AUDIT_INTERVAL))
+        let is_due = self.audit_count.load(Ordering::Relaxed) < INITIAL_AUDIT_COUNT;
+        let is_audit =
+            is_due && !self.is_running.swap(true, Ordering::Relaxed) || index % AUDIT_INTERVAL == AUDIT_INTERVAL - 1;
+        (step_count as f32 * DEPTH_STEP, is_audit)
     }
 
     /// Records that an audit would have missed `missed_count` of its best `row_count` rows.
@@ -45,8 +53,11 @@ impl AuditState {
             |excess: i32| (excess + change).clamp(-MAX_CREDIT_STEPS * STEP_EXCESS, MAX_STEPS * STEP_EXCESS);
         let old_excess = self.excess.update(Ordering::Relaxed, Ordering::Relaxed, add_change);
         if add_change(old_excess) / STEP_EXCESS > old_excess.max(0) / STEP_EXCESS {
-            self.search_count.store(0, Ordering::Relaxed);
+            self.audit_count.store(0, Ordering::Relaxed);
+        } else {
+            self.audit_count.fetch_add(1, Ordering::Relaxed);
         }
+        self.is_running.store(false, Ordering::Relaxed);
     }
 }
 
@@ -66,9 +77,17 @@ mod tests {
     }
 
     #[test]
+    fn the_first_audits_run_one_at_a_time() {
+        let state = AuditState::default();
+        assert_eq!([state.begin_search().1, state.begin_search().1], [true, false]);
+        state.record_audit(0, 10);
+        assert!(state.begin_search().1);
+    }
+
+    #[test]
     fn correction_follows_the_misses_and_audits_become_rare() {
         let state = AuditState::default();
-        assert_eq!(run_searches(&state, 1024, 0), (0.0, 65));
+        assert_eq!(run_searches(&state, 1024, 0), (0.0, 66));
         let (depth, audit_count) = run_searches(&state, 4000, 2);
         assert!(depth > 4.0 && audit_count > 90, "depth {depth} after {audit_count} audits");
         assert_eq!(run_searches(&state, 150_000, 0).0, 0.0);
