@@ -19,8 +19,8 @@ pub(super) const SIGN_MARGINS: [Margins; 2] =
     [Margins { strict: 1.9, relaxed: 1.3 }, Margins { strict: 2.2, relaxed: 1.6 }];
 
 /// The low bits of a list are read if an unrelated row needs an estimate of fewer than this many standard deviations
-/// to pass by its signs. That is 4% of the rows, whose refinement would cost as much.
-const MIN_SIGN_GAP: f32 = 1.7;
+/// to pass by its signs. That is 2.3% of the rows, whose refinement would cost as much.
+const MIN_SIGN_GAP: f32 = 2.0;
 
 /// The additional error, like [`crate::encoding::CodeModel::error`], that a list allows for if its offsets are all the
 /// quantization error of its centroid. Its rows then have one common error, and would all be missed together.
