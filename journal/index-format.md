@@ -55,6 +55,19 @@ so they do not isolate the format's gain. The cost is space: 427 bytes against 2
 Since that measurement a record checksum added 4 bytes, and bitmaps start at a density of 1/24 instead of 1/32. One
 compacted shard of 780,000 documents now takes 1,100 bytes each.
 
+## One list per tenant and term
+
+The design above gave each 16,384 rows their own dictionary. A tenant of 13.3M documents thus had 816, and each lookup cost
+two page walks, for the bucket and for the list. A partition is now all of a tenant's rows in a segment. Its lists are divided
+into chunks of 16,384 rows by a table of 5 bytes per chunk, so postings keep 3 bytes and the scan its small accumulators.
+
+Chunks of 32,768 or 65,536 rows were the alternative. They would have taken bits from the term frequency, and only halved or
+quartered the lookups.
+
+The keyword ranking of one large tenant became 2.9 times as fast ([keyword-search.md](keyword-search.md)), and its postings
+went from 322 to 303 bytes per document. `helpdesk` stayed at 427. A merge now sorts the entries of a whole tenant at once, and
+cannot copy the unchanged chunks of a growing tenant; the builds of a load took 29 and then 31 µs per document, within the noise.
+
 ## Checksums: a wrong guess
 
 Blocks were verified only at their first read. The independent fault test changed a byte on a running node: it was served,

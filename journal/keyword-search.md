@@ -66,7 +66,54 @@ Real questions have a dozen terms with many frequent words, so they prune far le
   770–888 µs for half of them in pieces of 128 bytes, and 490–554 µs in pieces of 4 KiB. The additional candidates would take a
   quarter of that gain, so it was not built. It may pay on AVX2, where the scan is bound by instructions.
 
+## Large tenants and real questions
+
+The machine (Zen 5) again ran at a load of 50 to 130, so the variants ran at the same time on one core, with equal score
+sums. Files were in `tmpfs`, with 4 KiB pages. *Half node* is 9 shards and 6.65M documents. Figures are mean CPU µs.
+
+Counters showed that pruning was not the problem. One tenant's search had 827,000 postings, of which 66,000 were
+essential: about 150 µs of work in a search of 2,000. Two thirds of the scan were loads that missed the cache, and the
+1,400 dictionary lookups, one per term and 16,384 rows, took another quarter.
+
+| Change, each against the row above | Half node, one tenant | Half node, `helpdesk` | BANKING77, 1M | SciFact, 200,000 |
+|---|---|---|---|---|
+| Prefetch the next units' lists; test dense lists by bitmap first, then read only the survivors' postings by rank | 2,125 → 1,670 | 126 → 123 | 2,368 → 1,804 | 596 → 450 |
+| One list per tenant and term ([index-format.md](index-format.md)), and value bitmaps for filters, not measured apart | 2,101 → 722 | 90 → 78 | not alone | not alone |
+| Both, against the start | 2,736 → 722 | 92 → 78 | 2,615 → 1,549 | 781 → 483 |
+
+A variant that finishes first leaves the core's caches to the other, which can only understate these ratios.
+
+### Rejected by counters
+
+Essential postings per search, from a build that ranked each query eight times:
+
+| Variant | Half node, `helpdesk` | One tenant | BANKING77 | SciFact |
+|---|---|---|---|---|
+| As built | 2,654 | 66,032 | 193,460 | 46,163 |
+| The exact maximum of each list, as stored impacts would give | 2,566 | 62,049 | 175,594 | 45,673 |
+| Exact scores after every unit, which doubles the exact scoring | 2,585 | 62,460 | 175,462 | 43,917 |
+| A starting threshold of 90% of the final one | 2,008 | 60,601 | 161,111 | 26,609 |
+| The final threshold from the start | 1,873 | 54,358 | 135,847 | 23,076 |
+
+Even a perfect threshold removes only 18 to 50% of the part that is not bound by latency, so neither stored impacts nor
+finer maxima were built. A limit of 16 instead of 50 took `helpdesk` from 76 to 67 µs in one run, and did not help one tenant.
+
+### Failed
+
+- **Summing the bounds of dense lists by bitmaps** ([experiments/bitmap-score-sums](../experiments/bitmap-score-sums)). I
+  expected a factor of 3 on real questions. BANKING77 went from 1,001, 1,587 and 1,612 µs to 920, 1,498 and 1,547, and SciFact
+  from 283, 464 and 548 to 259, 447 and 514. Five questions in one query became 16 and 26% slower. A list's maximum is too
+  loose a bound, and every sparse list becomes essential, so the saved postings returned as bitmap probes.
+- **Store-bypass mitigation** was my guess for 2.8 ns per posting in a branch-free loop. The same loop on cached data took
+  0.9 ns: the postings were simply not in the cache.
+- **FSST decoding without a branch for escapes** took a fetch of ten hits from 4.9, 6.2 and 6.5 µs to 4.8, 6.1 and 6.4, and was dropped.
+
+### Selective filters
+
+A filter that few rows pass keeps the threshold low, so every list stays essential. Such a unit's rows are now looked up and
+scored directly. On the half node with one tenant, a filter that no row passes went from 4,213 to 525 µs.
+
 ## Untried
 
-- One directory of tenants and terms across a node's shards, which would remove the cost per shard.
-- Maxima per block within a partition, and a starting threshold from stored impacts.
+- One pass for counting live postings and scoring them, with provisional statistics.
+- Exact scoring by merging instead of a lookup per row and list. It is a fifth of a query of 1,000 terms.

@@ -41,3 +41,21 @@ following a pointer. Its gain alone was not measured.
 
 A unique column costs 15 B per row, because its dictionary has an offset per value. Storing such numbers directly would
 save about 8 B per document, under 1% of a document on disk, and was not built.
+
+## Filters on millions of rows
+
+A filter is evaluated for all of a tenant's rows, so its cost is the bytes per row. Figures are mean CPU µs of a keyword
+search of one tenant with 6.65M documents, with both variants at the same time on one core of a busy machine.
+
+| Change | Filter | Before | After |
+|---|---|---|---|
+| One bitmap per value, for columns of at most 8 values; 0.9 B per document for `status` and `priority` | `status = "open"` on 30% of the searches | 9–15% of the profile | About 5% of a search that takes a third of the time |
+| Binary searches of 64 values in step, with prefetching, and a byte mask instruction to pack the results | `$in` with 1,000 timestamps | 37,126 | 17,516 |
+| **Failed:** the ordinals' highest byte as a separate column ([experiments/column-buckets](../experiments/column-buckets)) | `created_at` above a value | 3,292 | 5,336 |
+| The same | A narrow range | 5,558 | 9,595 |
+
+The buckets read a quarter of the bytes, but 1% of the rows fall into the two undecided buckets. Their ordinals lie in a sixth
+of all cache lines, and each of those is a miss that no hardware prefetcher hides.
+
+Many ranges are now tested through a bitmap of ordinals instead of a binary search per row, and a tenant with few rows reads its
+values instead of searching the dictionary. Neither was measured alone.

@@ -41,3 +41,17 @@ host, so each new page of a file or of the heap faults twice.
   limiter per node that reserves their output, and ask for a checkpoint.
 - Compression began at 8M tokens per segment, just above the 98,000-row segments of a bulk load, which then held most of a shard
   at 1,580 bytes per document. The threshold now applies to the shard.
+- A shard was compacted only after a second without any entry. When single writes followed a load at once, a full node kept about
+  26 segments and a large memtable per shard, and a request cost 2 ms. The leader now also compacts after 5 s without a bulk entry.
+  A rule in the log, such as 32 single writes in a row, would compact again and again while an import runs beside other writes.
+- Compressing a shard's first bulk segments was wasted, because they are merged within seconds: FSST took 8.5 of 50 µs per
+  document, in three passes. And shards below 100,000 documents were never compressed. One threshold of 1M tokens per segment
+  replaced both rules, which took 1M documents in 12 shards from 1,590 to 1,288 bytes each.
+
+## Resident memory
+
+Three nodes with 1M documents had 7.8 GiB resident. On one such node, 1.5 GB were mapped segment files, which count as resident
+once a merge, a digest or a huge page has touched them, and 0.6 GB were heap. The benchmark's heap was 0.5 GB after a load and 0.08 GB
+after reopening the same files, so most of it was freed memory of the load, which mimalloc returns only while a thread allocates. A pool's thread now
+releases it after 2 s without a job. With compression of small shards, that left 1.2 GB of files
+and 0.39 GB of heap per node, in one run. Up to 64 MiB of that heap are cached log entries; I did not trace the rest.

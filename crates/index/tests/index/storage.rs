@@ -12,6 +12,17 @@ use crate::model::Entry;
 use crate::replica::Subject;
 
 #[test]
+fn view_names_the_last_entry_that_put_several_documents() {
+    let mut subject = Subject::new(1, 100);
+    let put_document = |id: &str| (DocumentKey::new(TENANTS[0], id), Change::Put(Content::default()));
+    subject.apply_random_writes(3);
+    assert_eq!(subject.replica.get_view().get_last_bulk_index(), 0);
+    subject.apply_entry(&Entry::Write(vec![put_document("a"), put_document("b")]));
+    subject.apply_random_writes(10);
+    assert_eq!(subject.replica.get_view().get_last_bulk_index(), 4);
+}
+
+#[test]
 fn power_loss_at_any_disk_operation_leaves_the_old_or_the_new_checkpoint() {
     for operation_count in 0.. {
         let mut subject = Subject::new(operation_count, 64);
