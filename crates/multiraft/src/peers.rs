@@ -46,6 +46,7 @@ pub(crate) struct Peers {
     /// For each lane, the peers whose frame the next flush sends. It may contain duplicates.
     pending_frames: [Vec<NodeId>; 2],
     tick: u64,
+    clock_tick: u64,
     timeouts: Timeouts,
     /// What this node reports about itself.
     pub own_health: NodeHealth,
@@ -62,6 +63,7 @@ impl Peers {
             outboxes: HashMap::default(),
             pending_frames: Default::default(),
             tick: 0,
+            clock_tick: 0,
             timeouts: Timeouts::new(tuning),
             own_health: NodeHealth::default(),
             has_liveness_changed: false,
@@ -128,8 +130,9 @@ impl Peers {
         self.peers.keys().copied().filter(|&node| self.get_live_peer(node).is_some()).collect()
     }
 
-    /// Opens this tick's frames, and returns the peers that have just timed out.
-    pub fn advance_tick(&mut self, tick: u64) -> Vec<NodeId> {
+    /// Opens this tick's frames, and returns the peers that have just timed out. `clock_tick` is the time in heartbeat
+    /// intervals, which includes missed ticks.
+    pub fn advance_tick(&mut self, tick: u64, clock_tick: u64) -> Vec<NodeId> {
         self.tick = tick;
         let mut expired = Vec::new();
         for (&node, peer) in &mut self.peers {
@@ -140,8 +143,12 @@ impl Peers {
             }
         }
         self.has_liveness_changed |= !expired.is_empty();
-        // Idle peers take turns, so that a large cluster causes no burst of frames.
-        let is_due = |node: NodeId| tick % IDLE_INTERVAL_TICKS == node % IDLE_INTERVAL_TICKS;
+        // Idle peers take turns, so that a large cluster causes no burst of frames. The turns follow the clock, so that
+        // after a stall this node is at once heard by every peer that has missed it.
+        let previous_clock_tick = std::mem::replace(&mut self.clock_tick, clock_tick);
+        let count_turns =
+            |node: NodeId, clock_tick: u64| (clock_tick + node % IDLE_INTERVAL_TICKS) / IDLE_INTERVAL_TICKS;
+        let is_due = |node| count_turns(node, clock_tick) > count_turns(node, previous_clock_tick);
         let outboxes = self.outboxes.iter();
         let nodes: Vec<NodeId> = outboxes
             .filter(|&(&node, outbox)| !outbox.is_idle || !outbox.control.is_empty() || is_due(node))

@@ -91,7 +91,8 @@ impl Driver {
         self.update_own_health();
         let probed_nodes = std::mem::take(&mut *self.registry.probed_nodes.lock());
         probed_nodes.into_iter().for_each(|node| self.context.peers.probe_node(node));
-        for node in self.context.peers.advance_tick(self.context.tick) {
+        let clock_tick = self.context.shared.tuning.count_ticks(Duration::from_nanos(self.context.now.as_nanos()));
+        for node in self.context.peers.advance_tick(self.context.tick, clock_tick) {
             tracing::info!(node, "a peer has timed out");
             self.maintenance.peer_timeouts.increment(1);
             self.update_all_groups(|group, _| group.handle_node_timeout(node));

@@ -232,6 +232,23 @@ fn a_probed_peer_that_shares_no_group_times_out_only_if_it_is_silent() {
 }
 
 #[test]
+fn a_resumed_node_is_at_once_alive_for_peers_that_share_no_group() {
+    run_cluster(1, 7, Tuning::default(), async |cluster| {
+        for pause_ms in [900, 1700, 2000] {
+            cluster.sleep(3000).await;
+            cluster.get_host(1).pause();
+            cluster.sleep(pause_ms).await;
+            cluster.get_host(1).resume();
+            cluster.sleep(20).await;
+            assert!(
+                cluster.list_nodes().all(|node| cluster.find_node(node).unwrap().is_node_alive(1)),
+                "{pause_ms} ms"
+            );
+        }
+    });
+}
+
+#[test]
 fn an_election_completes_when_every_disk_is_slow() {
     run_group(Tuning::default(), async |cluster| {
         for node in cluster.list_nodes() {
