@@ -9,7 +9,7 @@ use raftsearch_runtime::{HashMap, HashSet, Instant};
 use smallvec::SmallVec;
 
 use crate::CollectionRoutes;
-use crate::penalty::Penalty;
+use crate::penalty::{Cause, Penalty};
 
 /// The cost of an avoided replica, which exceeds every distance.
 const AVOIDANCE_COST: u32 = 4;
@@ -67,13 +67,19 @@ impl CollectionRoutes {
     }
 
     /// Keeps the next searches away from the replicas of `shards` on `node`, which may be down or recovering for minutes.
-    pub(crate) fn avoid_replicas(&self, node: NodeId, shards: impl Iterator<Item = ShardId>, now: Instant) {
+    pub(crate) fn avoid_replicas(
+        &self,
+        node: NodeId,
+        shards: impl Iterator<Item = ShardId>,
+        cause: Cause,
+        now: Instant,
+    ) {
         let mut preferences = self.cover.preferences.lock();
         let avoidance = preferences.avoidances.entry(node).or_default();
         let previous_count = avoidance.shards.len();
         avoidance.shards.extend(shards);
         if avoidance.shards.len() > previous_count {
-            avoidance.penalty.impose(now);
+            avoidance.penalty.impose(cause, now);
             self.rebuild_cover(&preferences);
         }
     }

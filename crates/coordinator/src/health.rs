@@ -7,7 +7,7 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 
 use crate::Coordinator;
-use crate::penalty::Penalty;
+use crate::penalty::{Cause, Penalty};
 
 /// The shortest and the longest wait before a request is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
@@ -62,7 +62,7 @@ impl NodeHealth {
     }
 
     pub fn penalize(&self, node: NodeId, now: Instant) {
-        self.get_observations(node).penalty.impose(now);
+        self.get_observations(node).penalty.impose(Cause::Late, now);
     }
 
     /// Records the response of a remote node.

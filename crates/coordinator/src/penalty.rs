@@ -1,7 +1,7 @@
 //! How long searches stay away from a node or a replica that has let one down.
 //!
 //! The searches that follow the end of a penalty are the probes, and are delayed if the fault lasts. So a penalty
-//! doubles whenever it is renewed soon after its end. See `journal/hedging.md`.
+//! for a certain fault doubles whenever it is renewed soon after its end. See `journal/hedging.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,6 +12,15 @@ const FIRST_DURATION: Duration = Duration::from_millis(200);
 const MAX_DURATION: Duration = Duration::from_millis(3200);
 /// A fault within this time after the end of a penalty is the same fault.
 const RELAPSE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Why a penalty is imposed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cause {
+    /// A call was late or failed. That happens to every node of an overloaded cluster, which needs them all.
+    Late,
+    /// The node is dead, or has said that it cannot serve.
+    Unavailable,
+}
 
 /// Times in nanoseconds. Concurrent renewals may skip or repeat a doubling.
 #[derive(Default)]
@@ -30,11 +39,11 @@ impl Penalty {
     }
 
     /// Starts the penalty, unless it is active.
-    pub fn impose(&self, now: Instant) {
+    pub fn impose(&self, cause: Cause, now: Instant) {
         if self.is_active(now) {
             return;
         }
-        let is_relapse = now - self.get_end() <= RELAPSE_INTERVAL;
+        let is_relapse = cause == Cause::Unavailable && now - self.get_end() <= RELAPSE_INTERVAL;
         let doubled = Duration::from_nanos(if is_relapse { self.duration.load(Relaxed) * 2 } else { 0 });
         let duration = doubled.clamp(FIRST_DURATION, MAX_DURATION);
         self.end.store((now + duration).as_nanos(), Relaxed);
@@ -51,10 +60,13 @@ mod tests {
         let penalty = Penalty::default();
         let durations = [0, 10, 10, 10, 10, 10, 300].map(|delay_ms| {
             let start = penalty.get_end() + Duration::from_millis(delay_ms);
-            penalty.impose(start);
-            penalty.impose(start + Duration::from_millis(100));
+            penalty.impose(Cause::Unavailable, start);
+            penalty.impose(Cause::Unavailable, start + Duration::from_millis(100));
             (penalty.get_end() - start).as_millis()
         });
         assert_eq!(durations, [200, 400, 800, 1600, 3200, 3200, 200]);
+        let start = penalty.get_end();
+        penalty.impose(Cause::Late, start);
+        assert_eq!(penalty.get_end() - start, FIRST_DURATION);
     }
 }

@@ -11,6 +11,7 @@ use raftsearch_runtime::{BoxFuture, Instant};
 use super::{Part, Search};
 use crate::CallError;
 use crate::hedging::{Hedge, StepProgress};
+use crate::penalty::Cause;
 use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
@@ -130,7 +131,8 @@ impl Gathering<'_, '_> {
                 let query = self.search.queries.build_query(shards.len());
                 self.send_request(*node, shards.clone(), query, None);
             } else {
-                self.search.routes.avoid_replicas(*node, shards.iter().copied(), now);
+                let cause = if coordinator.cluster.is_node_alive(*node) { Cause::Late } else { Cause::Unavailable };
+                self.search.routes.avoid_replicas(*node, shards.iter().copied(), cause, now);
             }
         }
         self.has_unassigned_shards = assigned_count < self.search.routes.shards.len();
@@ -293,7 +295,7 @@ impl Gathering<'_, '_> {
                 self.search.record_failure(shard, node, omission);
             }
             let unavailable = reply.omissions.iter().filter(|&&(_, cause)| cause == Omission::Unavailable);
-            self.search.routes.avoid_replicas(node, unavailable.map(|&(shard, _)| shard), now);
+            self.search.routes.avoid_replicas(node, unavailable.map(|&(shard, _)| shard), Cause::Unavailable, now);
             let is_searched = |shard: &ShardId| reply.omissions.binary_search_by_key(shard, |&(id, _)| id).is_err();
             shards = shards.iter().copied().filter(is_searched).collect();
             self.has_unassigned_shards = true;
