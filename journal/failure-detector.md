@@ -20,7 +20,7 @@ Both figures come from `cargo run --release -p raftsearch-multiraft --example be
 VM with a load average above 50. On a quiet machine the chosen design takes 0.65, 0.75 and 0.82% in three runs. I had estimated 0.3% for the first version from instruction counts. That left out that
 each tick finds its data out of the cache, and that 20 wake-ups a second with their frames cost nearly 1% on this VM.
 
-A whole server with 512 idle shards takes 1.4–1.7% of a core on the loaded VM.
+A whole server with 512 idle shards takes 1.5% of a core, with one scrape of its metrics each second.
 
 Listing groups keeps the protocol stateless: any lost message is repaired by the next listing. Failover does not wait for
 a listing, because the silence of a whole node is detected per peer. The cost is still linear in the number of groups,
@@ -37,6 +37,10 @@ about 0.05% of a quiet core per 100.
 The 500 ms interval also hid a miss. A coordinator that shares no group with a paused leader noticed the pause only after
 the interval and the timeout, up to 850 ms. On 6 nodes nearly all peers share groups, so no scenario showed it. A call that
 waits for 20 ms now makes the detector probe its node in every tick, and the interval no longer matters for failover.
+
+On an idle machine a node of the 90 then takes 2.0 to 2.1% of a core. The longer interval had a cost that I missed. Turns
+were counted in ticks, so a resumed node got its leaderships back before distant coordinators heard it again, and their writes
+waited for up to 717 ms. Turns now follow the clock, so missed ones are made up at once.
 
 Of the remaining 255 frames, about 180 go to the 8 peers with shared groups and to the metadata leader. Those could idle
 and be probed as well, but an idle group would then elect only when a write arrives. That was not built.

@@ -28,7 +28,22 @@ whose simultaneous failure costs some shard its majority. "Largest overlap" is t
 | unlimited | 32.8 | 36.8% | 2 |
 
 Four keeps the worst survivor's extra load at 29%, which a cluster that runs at 70% absorbs, and a search that avoids
-the dead node makes at most 7 more requests. These are counts, not timings under load.
+the dead node makes at most 7 more requests. Those are counts.
+
+The same widths ran once each as 90 processes on an idle machine of 32 cores (commit b251983, 50,000 documents, 500
+searches/s and 500 writes/s), with a kill and later a pause. No request failed.
+
+| Peers in each other zone | Frames/s per node | Most leaders on a node, before and after the kill | Longest write after the kill, and the pause | Worst search p99 after the kill |
+|---|---:|---|---|---:|
+| 1 | 583 | 7, 9 | 5, 426 ms | 5 ms |
+| 2 | 620 | 8, 10 | 7, 406 ms | 6 ms |
+| **4** | 684 | 7, 9 | 8, 428 ms | 8 ms |
+| 8 | 808 | 7, 9 | 8, 446 ms | 7 ms |
+| unlimited | 953 | 7, 7 | 25, 131 ms | 7 ms |
+
+Fewer peers mean fewer heartbeats and fuller frames, and failover is as fast at every width. I cannot explain the 131 ms; few
+writes reach the six shards of one node, so the first may have come late in the pause. Shards this small cannot show the extra
+search load on a survivor, so that side of the trade-off remains a count.
 
 **Wrong guess.** The first tie-break was a hash of the node id and the round. Random permutations collide: with four
 of them two nodes shared 13 shards, although the mean was 4.5. Rotating each zone by its own number gives exactly 5.
