@@ -86,8 +86,7 @@ impl Failure {
 pub(crate) struct Endpoint {
     pub authority: Authority,
     host: HeaderValue,
-    /// The connections of each [`Sender`].
-    pools: [ConnectionPool; 3],
+    pool: ConnectionPool,
     authorization: Option<HeaderValue>,
     /// The free connections of each [`Sender`].
     connections: [Semaphore; 3],
@@ -129,7 +128,7 @@ impl Endpoint {
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
-        self.pools[request.sender as usize].exchange(builder.body(Full::new(request.body.clone()))?).await
+        self.pool.exchange(builder.body(Full::new(request.body.clone()))?).await
     }
 
     /// Keeps requests away from the node, or lets them return once it is ready.
@@ -181,7 +180,7 @@ impl Endpoints {
         let origin = Uri::builder().scheme(scheme).authority(authority.clone()).path_and_query("/").build()?;
         let endpoint = Arc::new(Endpoint {
             host: authority.as_str().parse()?,
-            pools: std::array::from_fn(|_| ConnectionPool::new(connector.clone(), origin.clone())),
+            pool: ConnectionPool::new(connector, origin),
             authority,
             authorization: self.authorization.clone(),
             connections: std::array::from_fn(|_| Semaphore::new(self.connection_limit)),

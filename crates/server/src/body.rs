@@ -107,12 +107,9 @@ impl AsRef<[u8]> for ReservedResponse {
 }
 
 /// A request body that is still arriving.
-pub(crate) trait RequestStream:
-    HttpBody<Data = Bytes, Error: std::error::Error + Send + Sync> + Send + Unpin + 'static
-{
-}
+pub(crate) trait RequestStream: HttpBody<Data = Bytes, Error: std::fmt::Display> + Unpin {}
 
-impl<B: HttpBody<Data = Bytes, Error: std::error::Error + Send + Sync> + Send + Unpin + 'static> RequestStream for B {}
+impl<B: HttpBody<Data = Bytes, Error: std::fmt::Display> + Unpin> RequestStream for B {}
 
 /// A complete request body. Its reservation also stands for what is parsed from it, so it lives until the response.
 pub(crate) struct RequestBody {

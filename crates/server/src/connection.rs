@@ -14,8 +14,7 @@ use axum::body::HttpBody;
 use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
-use bytes::{Bytes, BytesMut};
-use futures::FutureExt;
+use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use hyper::Request;
 use hyper::body::{Frame, Incoming, SizeHint};
@@ -32,10 +31,9 @@ use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 use crate::authentication::Encrypted;
-use crate::body::{BodyPool, RequestStream};
+use crate::body::BodyPool;
 use crate::config::{Security, ServerConfig};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
-use crate::exchange::{SimpleRequest, read_request, write_response};
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
 use crate::request_log::{REQUEST_ID, RequestLog};
 use crate::response::ApiError;
@@ -80,7 +78,6 @@ pub async fn serve<T>(
         connections: Semaphore::new(state.config.max_connections),
         excess_connections: Semaphore::new(MAX_EXCESS_CONNECTIONS),
         stop_sender: watch::Sender::new(false),
-        is_stopping: AtomicBool::new(false),
         metrics: RequestMetrics::new(),
         log: RequestLog::new(),
         state,
@@ -101,7 +98,6 @@ pub async fn serve<T>(
         }
     };
     drop(listener);
-    server.is_stopping.store(true, Ordering::Relaxed);
     server.stop_sender.send_replace(true);
     if timeout(SHUTDOWN_TIMEOUT, server.stop_sender.closed()).await.is_err() {
         tracing::warn!("HTTP requests are still in progress {SHUTDOWN_TIMEOUT:?} after the stop");
@@ -116,7 +112,6 @@ struct HttpServer {
     excess_connections: Semaphore,
     /// Each connection holds a receiver while it may have a request in progress.
     stop_sender: watch::Sender<bool>,
-    is_stopping: AtomicBool,
     metrics: RequestMetrics,
     log: RequestLog,
 }
@@ -206,7 +201,10 @@ impl HttpServer {
         state: ConnectionState,
     ) -> io::Result<()> {
         let mut stop = self.stop_sender.subscribe();
-        let mut stream = ObservedStream { unconsumed: Bytes::new(), stream, deadline: &state.deadline };
+        let stream = TokioIo::new(ObservedStream { stream, deadline: &state.deadline });
+        let service = service_fn(|request| self.handle_request(request, &state));
+        let mut connection =
+            pin!(http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(stream, service));
         // This polls its future only when that was woken, and not for each of the connection's own events.
         let mut interruption = FuturesUnordered::from_iter([async {
             tokio::select! {
@@ -215,27 +213,6 @@ impl HttpServer {
                 _ = stop.wait_for(|is_stopping| *is_stopping) => Ok(()),
             }
         }]);
-        let mut buffer = BytesMut::new();
-        loop {
-            let request = tokio::select! {
-                biased;
-                request = read_request(&mut stream, &mut buffer) => request?,
-                Some(result) = interruption.next() => return Ok(result?),
-            };
-            let Some(request) = request else { break };
-            // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
-            if !Box::pin(self.answer_simple_request(request, &mut stream, &state)).await? {
-                return Ok(());
-            }
-        }
-        stream.unconsumed = buffer.freeze();
-        let service = service_fn(|request: Request<Incoming>| {
-            let request = request.map(|body| ObservedBody::new(body, state.has_unread_body.clone()));
-            Box::pin(self.handle_request(request, &state).map(Ok::<_, Infallible>))
-        });
-        let mut connection = Box::pin(
-            http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(TokioIo::new(stream), service),
-        );
         tokio::select! {
             biased;
             result = &mut connection => return result.map_err(io::Error::other),
@@ -245,27 +222,11 @@ impl HttpServer {
         connection.await.map_err(io::Error::other)
     }
 
-    /// Returns whether the connection stays open.
-    async fn answer_simple_request(
+    async fn handle_request(
         &self,
-        request: SimpleRequest,
-        stream: &mut (impl AsyncWrite + Unpin),
+        mut request: Request<Incoming>,
         connection: &ConnectionState,
-    ) -> io::Result<bool> {
-        let response = self.handle_request(request, connection).await;
-        let is_reusable = !response.headers().contains_key(CONNECTION);
-        tokio::select! {
-            biased;
-            result = write_response(stream, response) => result?,
-            () = connection.deadline.wait_until_expired() => return Err(io::ErrorKind::TimedOut.into()),
-        }
-        if !is_reusable {
-            timeout(LINGER_TIMEOUT, stream.shutdown()).await??;
-        }
-        Ok(is_reusable)
-    }
-
-    async fn handle_request(&self, mut request: Request<impl RequestStream>, connection: &ConnectionState) -> Response {
+    ) -> Result<Response, Infallible> {
         let start = Instant::now();
         connection.deadline.begin_request();
         let (id, method, uri) =
@@ -273,24 +234,26 @@ impl HttpServer {
         if connection.is_encrypted {
             request.extensions_mut().insert(Encrypted);
         }
+        let request = request.map(|body| ObservedBody::new(body, connection.has_unread_body.clone()));
         let mut response = if connection.is_excess {
             let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
             ApiError::with_unread_body(Error::new(ErrorCode::Overloaded, message)).into_response()
         } else if let Some(collection) = match_plain_search(&method, &uri) {
-            serve_plain_search(&self.state, collection, request).await.into_response()
+            // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
+            Box::pin(serve_plain_search(&self.state, collection, request)).await.into_response()
         } else {
-            self.router.clone().call(request).await.into_response()
+            self.router.clone().call(request).await?
         };
         let elapsed = start.elapsed();
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
         self.log.record(&id, &method, &uri, &response, elapsed);
         response.headers_mut().insert(REQUEST_ID, id);
         // hyper closes a connection whose request body is unread. Without this header the client would reuse it.
-        if connection.has_unread_body.load(Ordering::Relaxed) || self.is_stopping.load(Ordering::Relaxed) {
+        if connection.has_unread_body.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         connection.deadline.begin_response(response.body().size_hint().lower() as usize);
-        response
+        Ok(response)
     }
 }
 

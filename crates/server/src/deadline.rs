@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -65,8 +64,6 @@ impl ConnectionDeadline {
 
 /// A stream that tells its [`ConnectionDeadline`] when a request begins to arrive and when a response has left.
 pub(crate) struct ObservedStream<'a, S> {
-    /// Bytes that were taken from `stream` already, and are read before it.
-    pub unconsumed: Bytes,
     pub stream: &'a mut S,
     pub deadline: &'a ConnectionDeadline,
 }
@@ -77,12 +74,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<'_, S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.unconsumed.is_empty() {
-            ready!(Pin::new(&mut *self.stream).poll_read(context, buffer))?;
-        } else {
-            let byte_count = buffer.remaining().min(self.unconsumed.len());
-            buffer.put_slice(&self.unconsumed.split_to(byte_count));
-        }
+        ready!(Pin::new(&mut *self.stream).poll_read(context, buffer))?;
         let mut phase = self.deadline.phase.lock();
         if let Phase::Idle(_) = *phase {
             *phase = Phase::ReceivingHeaders(Instant::now() + self.deadline.client_timeout);

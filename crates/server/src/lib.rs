@@ -15,7 +15,6 @@ mod body;
 mod config;
 mod connection;
 mod deadline;
-mod exchange;
 mod extract;
 mod monitoring;
 mod request_log;
