@@ -152,7 +152,7 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
     slow_disk = [*silent_failover, Target("leaders on the slow disk", 0, count_slow_node_leaders)]
     # At its usual rate the tenant is reported apart too, so every second describes the same other tenants.
     usual_flood = f"flood:{LARGEST_TENANT_SHARE * LOAD_FRACTION * capacity}"
-    extra_writes = 9 * WRITES_PER_SEARCH * LOAD_FRACTION * capacity
+    write_rate = WRITES_PER_SEARCH * LOAD_FRACTION * capacity
 
     def list_events(fault: str, repair: str, nodes: range = range(1, 2)) -> str:
         steps = [f"{start}:{fault}:{node}" for node in nodes] + [f"{REPAIR_SECOND}:{repair}:{node}" for node in nodes]
@@ -177,7 +177,7 @@ def create_scenarios(capacity: float, node_count: int, document_count: int) -> d
         "write-burst": Scenario(
             node_count,
             20,
-            f"{start}:writes:{extra_writes},{end}:writes:0",
+            f"{start}:writes:{9 * write_rate:.0f},{REPAIR_SECOND}:writes:{29 * write_rate:.0f},{end}:writes:0",
             [
                 Target("errors other than 429", 0, count_other_errors),
                 Target("worst 1 s write p99, ms", 1000, lambda phase: phase["summary"]["worst_second_p99_ms"]["write"]),

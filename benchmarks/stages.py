@@ -1,8 +1,8 @@
 """Splits a profile of running nodes into the stages of a request.
 
-    RUSTFLAGS='-C force-frame-pointers=yes' cargo build --release
-    perf record -g -C NODE_CPUS sleep 5    # while `raftsearch bench` offers a rate
-    perf script -F comm,ip,sym | python3 benchmarks/stages.py CPU_MICROSECONDS_PER_SEARCH
+RUSTFLAGS='-C force-frame-pointers=yes' cargo build --release
+perf record -g -C NODE_CPUS sleep 5    # while `raftsearch bench` offers a rate
+perf script -F comm,ip,sym | python3 benchmarks/stages.py CPU_MICROSECONDS_PER_SEARCH
 """
 
 import argparse
