@@ -65,6 +65,8 @@ def plot_timeline(report: Json, title: str, path: Path) -> None:
     draw_series(latency, list_values(phase, "write", "succeeded", "max_ms"), "write maximum")
     throughput.set(title=title, ylabel="requests/s", ylim=(0, None))
     latency.set(ylabel="ms", yscale="log")
+    latency.set_ylim(1, max(1000, latency.get_ylim()[1]))
+    latency.yaxis.set_major_formatter("{x:g}")
     for axes, name in zip(node_panels, metric_names, strict=True):
         for node in nodes:
             draw_series(axes, [second["nodes"].get(node, {}).get(name, 0) for second in seconds])
@@ -73,8 +75,9 @@ def plot_timeline(report: Json, title: str, path: Path) -> None:
         for axes in panels:
             axes.axvspan(event["start_seconds"], event["end_seconds"], color="gray", alpha=0.15)
             axes.axvline(event["start_seconds"], color="gray", linewidth=0.8)
-        position = (event["start_seconds"], 0.03)
-        throughput.annotate(event["name"], position, xycoords=("data", "axes fraction"), rotation=90, fontsize=8)
+        if event["name"] != "wait":
+            position = (event["start_seconds"], 0.03)
+            throughput.annotate(event["name"], position, xycoords=("data", "axes fraction"), rotation=90, fontsize=8)
     for axes in (throughput, latency):
         axes.legend(loc="upper left", bbox_to_anchor=(1, 1), fontsize=8)
         axes.grid(alpha=0.3)
