@@ -61,3 +61,13 @@ with writes, in one run. That run had a p99 of 276 ms and refused 3% of the sear
 ## Not done
 
 The index is not checkpointed, so a restarted node searches each shard directly until it is rebuilt.
+
+## Merges of the small shards
+
+In one cluster run on a busy machine, 18,000 searches/s were served without a failure and trials of 2 s met a p99 of 25 ms at
+13,300, but the later holds of 6 s missed it even at 9,500, and the CPU per search rose from 493 to 666 µs as the rate fell. My
+explanation, which I did not confirm with a profile: all 512 memtables reach 128 rows within the same half minute, and with a
+merge factor of 22 each seal rewrote its whole shard. That eagerness only served direct searches.
+
+Shards of up to 16,384 rows now merge with a factor of 4. On 64 such shards, the builds of 100,000 writes went from 52 to 22 µs
+per write, in one run. A direct search, as after a restart, reads up to two more segments per shard.

@@ -12,9 +12,8 @@ use crate::View;
 use crate::build::Builder;
 use crate::history::Revision;
 use crate::source::Snapshot;
+use crate::writer::MAX_SMALL_SHARD_ROWS;
 
-/// Above this mean of rows per shard, the cost per shard is too small a part of a search to justify a copy.
-const MAX_MEAN_SHARD_ROWS: u64 = 16 << 10;
 /// Following one change costs as much as searching this many shards directly.
 const SHARDS_PER_CHANGE: u64 = 10;
 /// The changes per maintenance interval that are followed even without searches.
@@ -76,7 +75,8 @@ impl CombinedIndex {
         let pays_off = change_count <= MIN_FOLLOWED_CHANGES + saved_changes;
 
         let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
-        let max_row_count = views.len() as u64 * MAX_MEAN_SHARD_ROWS;
+        // With larger shards, the cost per shard is too small a part of a search to justify a copy.
+        let max_row_count = views.len() as u64 * MAX_SMALL_SHARD_ROWS;
         // The files are in the directory of one replica. If that has left the node, there is no space.
         let directory = self.follower.lock().as_ref().map(|follower| follower.builder.directory.clone());
         let space = directory.as_ref().unwrap_or(&views[0].1.directory).get_space().ok();

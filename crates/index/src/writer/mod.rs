@@ -22,6 +22,7 @@ use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
 pub use checkpoint::{Checkpoint, CheckpointJob};
 pub use limiter::BuildLimiter;
 pub use policy::IndexOptions;
+pub(crate) use policy::MAX_SMALL_SHARD_ROWS;
 
 use crate::build::Builder;
 use crate::files::Directory;

@@ -30,6 +30,9 @@ const MEMTABLE_BYTES: RangeInclusive<u64> = 1 << 20..=16 << 20;
 /// [`crate::Backlog::High`] begins when the memtables hold this many times the bytes of a full one, or at this many memtables.
 const HIGH_BACKLOG_FACTOR: u64 = 3;
 const HIGH_BACKLOG_MEMTABLES: u64 = 24;
+/// A node with many shards up to this size searches them through a [`crate::CombinedIndex`], so eager merges gain nothing.
+pub(crate) const MAX_SMALL_SHARD_ROWS: u64 = 16 << 10;
+const SMALL_SHARD_RATIO: u64 = 4;
 /// Bounds the offsets within a partition to 31 bits.
 const MAX_SEGMENT_TOKENS: u64 = 128 << 20;
 const MAX_SEGMENT_VECTOR_BYTES: u32 = 2 << 30;
@@ -216,8 +219,10 @@ impl Policy {
 
     /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.
     pub fn select_merge(&self, sizes: &[Size], mode: MergeMode) -> Range<usize> {
+        let is_small = sizes.iter().map(|size| u64::from(size.live_rows)).sum::<u64>() <= MAX_SMALL_SHARD_ROWS;
         let (numerator, denominator) = match mode {
             MergeMode::Bulk => (1, 11),
+            MergeMode::Incremental if is_small => (self.incremental_ratio.min(SMALL_SHARD_RATIO), 1),
             MergeMode::Incremental => (self.incremental_ratio, 1),
             MergeMode::Compaction => (32, 1),
         };
