@@ -21,7 +21,7 @@ On a machine whose speed varied 2× from minute to minute, that was the only way
 | jemalloc 5.3, preloaded | 466 | 391 |
 | **mimalloc behind a stack of freed blocks per thread** | **423** | **348** |
 
-An earlier comparison had glibc 12% behind mimalloc. snmalloc was not measured, because it needs a C++ compiler.
+An earlier comparison, three alternating runs with 100,000 documents, had 289 to 311 µs for mimalloc, 295 to 304 for jemalloc with huge pages, and 325 to 350 for glibc. snmalloc was not measured, because it needs a C++ compiler.
 
 **Wrong guess:** tcmalloc and jemalloc have such a stack built in, so I expected one of them to make our own unnecessary.
 Neither gained anything. They ran without huge pages here, and mimalloc uses them, but an earlier run of jemalloc with

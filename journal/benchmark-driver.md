@@ -27,6 +27,8 @@ One node, 20,000 documents, searches with 10% writes, the driver on 4 cores of a
 
 I expected the second to save a third, because a profile showed task switches and the allocator's cross-thread frees on top. It saved 3 to 10%, and made the driver's own delay and the server's cost worse, so it was removed. The profile is flat: 36% kernel, and no function above 6% in user space.
 
+At 16,000 searches/s with writes the driver used 2.2 of its 4 cores, so it would have saturated near 29,000. A quarter of that was hyper's general client, which gives each connection a task of its own. Now the task of a request drives its connection, and the driver's threads use the allocator's stacks. Together, on an idle machine, it offers 30,000 searches/s and their writes with 3.1 cores, and 36,000 with 3.3 while a third of them are refused; the send delay stayed below 5 ms at p99.
+
 A plain thread keeps the schedule, because Tokio's timers have a resolution of 1 ms, which is as much as the median search. Its p99 lateness is 0.3 ms at 16,500 requests/s.
 
 ## What biased the first figures

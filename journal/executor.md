@@ -45,6 +45,28 @@ One cluster on 8 cores of an idle machine, 1,000,000 documents, `4ae548c` agains
 It saves 14 to 21% below saturation and costs about 1.2 ms at the median. At saturation no worker sleeps in either
 executor, and they are equal.
 
+Write-until-searchable did not change: with both versions running at the same time, its p50 differed by at most 0.2 ms in
+five runs. Three runs one after the other had shown 8 to 11 ms against 2 to 6, on a loaded machine whose disk was filling up.
+
+## Nodes that share cores
+
+At saturation three nodes keep 24 workers awake on 8 cores. A worker that waits for a core holds up its task for whole time
+slices. `--cores` sizes a node's workers, pools and search slots for its share. 1,000,000 documents, 20,000 searches/s, on a
+loaded machine, alternating:
+
+| | 8 (the default) | `--cores 3` |
+|---|---|---|
+| CPU µs per search | 360, 347 | 323, 317 |
+| p50 of a middle-sized tenant, ms | 7.4, 4.6 | 2.5, 2.5 |
+| p99, ms | 32, 38 | 10, 44 |
+| Saturated at 23,000 offered: CPU µs per search | 335, 335 | 331, 331 |
+
+**Failed: finding that share by itself** (`experiments/worker-limit`). The monitor read how long the workers waited for a
+core, lowered the limit of awake workers above 40% of their CPU time, and raised it below 15%. Searches became cheaper, 292
+to 302 µs, but the nodes used only 6.8 to 7.0 of 8 cores and served 17,200 to 18,100 of 23,000 searches/s instead of 22,500.
+Workers wait for more than 15% even while a core is idle, so the limit probably fell to its minimum of 2 and stayed there. A
+second version would also have to raise the limit whenever the workers use most of it.
+
 ## What Tokio's workers had provided
 
 - **A budget per poll.** Without it, the loop that discards a refused body would never yield while its client keeps
