@@ -1,12 +1,12 @@
 # Overload, floods and bulk loads
 
-## Problem
+## First design: a limit on requests in progress
 
 At three times its capacity, a 3-node cluster returned 234 refusals while 372,000 searches timed out in the client, and p99 was still 1.5 s after the overload had ended. An import at 70% load raised the search p99 228 times. The only queue that could refuse anything was the one before the index, but a search also waits to be parsed, to be validated and to be encoded, and writes were not limited until 16,384 were in progress.
 
 Part of this was the driver: it cancelled requests just after they had got a connection. That was fixed first, and the "before" figures below include the fix.
 
-## Options
+### Options
 
 | Option | Outcome |
 |---|---|
@@ -18,7 +18,7 @@ Part of this was the driver: it cancelled requests just after they had got a con
 
 The node's search queue also changed. It refuses only tenants with at least an average share of the waiting searches, it gives up before the deadline so that the error is `overloaded`, and it tolerates a backlog for 0.5 s instead of 0.2 s. These changes were not timed alone.
 
-## Measurements
+### Measurements
 
 3 nodes and 12 shards on 4 cores of an idle machine, 300,000 documents, capacity 10,885 searches/s, base load 70% of that. The first two columns are three alternating runs; the third is one later run, which also has other changes of the same half hour.
 
@@ -36,8 +36,56 @@ The node's search queue also changed. It refuses only tenants with at least an a
 
 Under overload the limit also refuses a third of the writes, which were all served before; that is where much of the search goodput comes from.
 
-## What failed
+### What failed
 
 **The flood is not solved, and other tenants' writes got worse.** I expected the reserved fifth of the limit to protect them. But the flooding tenant keeps up to 512 searches in progress and the cores stay saturated, so the other tenants' requests take long enough to fill the rest. The likely fix is a much smaller allowance for one tenant whenever other tenants are active, applied before its body is parsed.
 
 Refusing is not free: each refusal is read and parsed first, and a search that one replica refuses is offered to a second one.
+
+## Second design: budgets that follow the other searches' latency
+
+Any limit that keeps the cores saturated leaves every tenant in the run queues. To stay near the usual p99, a flood or an
+import has to leave cores idle.
+
+**Roofline.** A refusal took 26 µs on a busy machine: 10 in the kernel, 9 in HTTP and routing, 5 in JSON and 2 in the
+allocator. A search with its writes took 320 to 430. At three times the capacity, goodput is (1 − 3.72 r) / (1 − 1.24 r)
+of it, where r is the ratio of the two: 78% for r = 0.08, and 90% needs r = 0.036. The measured 90–97% of the peak is
+at 2.1 times the peak, with larger batches and with the costliest tenants refused first. A flood of twice the capacity
+takes about an eighth of the cores in refusals alone, whatever its budget.
+
+| Option | Outcome |
+|---|---|
+| A small concurrency limit for the flooding tenant | Not built. One request per coordinator is 9,000 searches/s on 90 nodes, so the budget has to be able to fall below one |
+| The executor's delay as the signal | Not built. It misses peers, disks, waits for tokens, and other processes on the same cores |
+| Delaying the 429 | Not built. It would hold the connections of a pool that other tenants share |
+| **A fractional concurrency, steered by the p95 of the other searches** | Chosen. The flood's p99 ratio fell from 29 to about 3, and no other tenant is refused |
+| Applying bulk entries at nice 10 | Rejected. On saturated cores the write p99 was 1.5–2 s against 70–90 ms, because writes wait behind the entry. Only parsing has the low priority |
+| `SCHED_IDLE` for builds and parsing | No gain in one noisy simultaneous run: median p99 about 19 ms against 12 |
+| A target of 1.0 instead of 1.25 times the usual latency | No difference beyond the noise in three runs; the budget was at its minimum either way |
+| **Bulk entries in parts of 32 lines** | Chosen. In one simultaneous run, entries of 333 lines gave 6.4 ms against a usual 1.6, and entries of 32 lines 3 ms against 2.4, at a similar import rate |
+| **A queue of 8 once a flood is being refused** | The flooding tenant's own p99 fell from 750 to 90 ms, and the p99 of the second after a flood from 600 to about 18 |
+| **Refusing before the JSON is parsed** | Not timed alone |
+| **Max-min fair shares of the limit** | Added after nine machines refused 27% of all searches although only three tenants were slow. Not timed alone |
+| **A lower limit after a replica's refusal** | Median latency under overload 45 ms against 230. Its effect on goodput was not separated from the noise |
+
+Splitting needs care with `Idempotency-Key`, because one attempt may be split and its retry not. The first part carries
+the key and the fingerprint of all lines, so either attempt gets the output of whichever came first, and the length of
+that output says where to continue. Later parts have fixed offsets. The history checker still expects one entry per shard
+and request, and its workloads never send enough lines to be split; two simulator scenarios cover the parts.
+
+### Wrong guesses
+
+- I counted a bulk entry like one search. Its minimum share then took three cores, so the budget now counts lines.
+- The usual latency was a moving average. Six seconds of overload taught it a value at which nothing was throttled. It now
+  rises by 1% per window and falls quickly.
+- I expected a low import rate to be enough. A single entry of 333 lines takes a core of each replica for about 10 ms,
+  which shows in the p99 however rarely it happens.
+- Part of an import's effect was the driver, which generated batches on the threads that sent the searches.
+
+### What still misses
+
+- **Flood, 2.9–3.5 times.** The refusals alone make searches late while the budget is at its minimum, which the controller
+  takes for another cause, so its target drifts upward. The first second, in which clients open over a thousand
+  connections, has a p99 of 50–70 ms.
+- **Import, 1.8–2.9 times.** Most seconds are within the target, and those with more CPU time are not. The likely cause is
+  that all replicas seal their memtables at about the same moment; this was not profiled.
