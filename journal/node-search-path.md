@@ -69,6 +69,20 @@ version; `O_DIRECT` for the WAL, and longer Raft rounds, each estimated at 1 to 
 6.0 cores. The next phase, at 25,000, had a p99 of 235 ms and refused 11% of the searches. With default settings 22,000 had a p99
 of 100 ms. 25,000 was not sustained in any of these runs.
 
+Held for 60 s, 21,000 searches/s with `--cores 3` missed too: p99 66 ms, 350 µs per search, and 0.25% refused. The p99 of single
+seconds went from 7 to 183 ms and back every few seconds. Segment builds, whose threads take about a tenth of full cores at nice 10,
+and the machine's other load are the likely causes; I did not separate them.
+
+The other targets, alternating `8770fe9`, which has the allocator but Tokio's workers, with `c146a54`, on the same loaded machine:
+
+| | `8770fe9` | `c146a54` |
+|---|---|---|
+| Bulk load, documents/s | 73,500, 74,800 | 85,600, 101,800 |
+| Durable writes/s, for 3 s | 47,700, 44,300 | 41,100, 50,500 |
+| Write until searchable, p50 ms | 2.1, 2.4 | 2.2, 1.8 |
+
+With `--cores 3` and held for 60 s, writes reached only 29,900/s, and the p50 until searchable was 3.0 ms.
+
 ## The largest tenant decided the p99
 
 Waiting searches took one turn per tenant. The largest tenant sends a tenth of all searches, so it fell behind whenever more
