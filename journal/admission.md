@@ -49,7 +49,7 @@ import has to leave cores idle.
 
 **Roofline.** A refusal took 26 µs on a busy machine: 10 in the kernel, 9 in HTTP and routing, 5 in JSON and 2 in the
 allocator. A search with its writes took 320 to 430. At three times the capacity, goodput is (1 − 3.72 r) / (1 − 1.24 r)
-of it, where r is the ratio of the two: 78% for r = 0.08, and 90% needs r = 0.036. The measured 90–97% of the peak is
+of it, where r is the ratio of the two: 78% for r = 0.08, and 90% needs r = 0.036. The measured 89.5–97% of the peak is
 at 2.1 times the peak, with larger batches and with the costliest tenants refused first. A flood of twice the capacity
 takes about an eighth of the cores in refusals alone, whatever its budget.
 
