@@ -70,4 +70,5 @@ explanation, which I did not confirm with a profile: all 512 memtables reach 128
 merge factor of 22 each seal rewrote its whole shard. That eagerness only served direct searches.
 
 Shards of up to 16,384 rows now merge with a factor of 4. On 64 such shards, the builds of 100,000 writes went from 52 to 22 µs
-per write, in one run. A direct search, as after a restart, reads up to two more segments per shard.
+per write, in one run. A direct search, as after a restart, reads up to two more segments per shard. The next cluster
+run held 10,000 searches/s for 60 s at a p99 below 9 ms, but the machine was also less busy, so that is not this change's gain alone.
