@@ -16,6 +16,16 @@ committed. A single write is a bulk request of one line.
 | Run an event loop inside the synchronous client | Breaks in notebooks, which already have one |
 | **Calls are generators that yield attempts and delays** | Chosen. Each client adds about 20 lines of I/O, and `ParamSpec` keeps the signatures typed |
 
+## Python's speed
+
+| Client CPU time, one run | `json` | Vectors through orjson |
+|---|---|---|
+| Bulk write per document, 64 dimensions | 72 µs (8,900/s) | 14 µs (28,300/s) |
+| The same with 384 dimensions | 263 µs (2,700/s) | 36 µs (14,100/s) |
+
+Only vectors go through orjson, because it writes NaN as null, and null in a patch removes a key. A search's remaining cost
+is httpx. Without `sniffio`, a fifth of an asynchronous request's profile was failing imports of it.
+
 ## Import
 
 - **Order.** Concurrent batches let an earlier row overwrite a later one of the same id. One batch at a time is safe but

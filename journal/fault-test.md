@@ -104,3 +104,17 @@ One run each, on real processes.
 | Nine wipes in turn, each as soon as the last node was ready | The metadata group kept its majority |
 | Drains of a dead node, and of too many nodes | The dead node exited with status 0 at its next start. The drain that would leave too few nodes was refused |
 | Backups, scrolls, counts and `delete_by_query` under writes, kills and pauses | 8 of 8 backups held every earlier write. No scroll lost or repeated a document. None of 185 documents that stopped matching was deleted |
+
+## Requests on many documents
+
+`count`, `scroll` and `delete_by_query` reveal no log positions, so the history checker cannot place them. Teaching it
+deletions of unknown extent would have made most of a tenant's searches undecided. Each data client instead owns a tenant
+and compares with an exact model, and never rewrites a document that an unresolved deletion could still select.
+
+122 faults gave 53,782 comparisons and no violation. Each deliberate breakage was caught within 12 faults:
+
+| Breakage | Violations |
+|---|---|
+| A quarter of the linearizable reads reuse the previous round of read indexes | 6 |
+| `delete_by_query` omits `if_version` | 49 |
+| Counts, scrolls and facets skip the read index | 27 |

@@ -26,7 +26,7 @@ therefore commits a second entry after every node has finished its rewrites, and
 
 ## Tuning
 
-`cargo run --release --example search_options` on 1M `helpdesk` documents, 12 shards, 8 cores, 8 searches in flight. The
+A closed-loop client on 1M `helpdesk` documents, 12 shards, 8 cores, 8 searches in flight. The
 machine's load average was near 100 and most variants ran once, so only ratios of about 2 or more mean much.
 
 | Fuzzy search (no link-time optimization) | Searches/s | p50 ms | p99 ms |
@@ -37,8 +37,7 @@ machine's load average was near 100 and most variants ran once, so only ratios o
 | **Signatures and the small tenant's own dictionary** | 730 | 7.3 | 42 |
 
 Sharing table rows was expected to skip most terms. With two edits it cannot rule out a term before its fourth character,
-where few terms still agree. Fuzzy search remains the slowest option, because each segment repeats the scan of nearly the
-same vocabulary. One vocabulary per node would divide that by the segment count, and is not built.
+where few terms still agree.
 
 | Change | Before | After |
 |---|---|---|
@@ -47,3 +46,25 @@ same vocabulary. One vocabulary per node would divide that by the segment count,
 
 The first was a surprise: comparing two empty keys put `memcmp` near the top of the profile. The likely cause is a
 masked vector load from the dangling pointer of an empty `Vec`.
+
+### Second round
+
+The same corpus. CPU time is that of all nodes, from two alternating runs at a load average near 90.
+
+| Change | Before | After |
+|---|---|---|
+| Fuzzy: a length difference also uses up the signature test's edits, the test is vectorized, verdicts are shared between segments, and probes are prefetched. These were measured only together | 5,530, 5,412 µs; p99 49, 40 ms | 2,727, 2,812 µs; p99 19, 18 ms |
+| Prefix: the same probes, and a binary search over each vocabulary block's first 8 bytes | 1,445, 1,310 µs | 1,152, 1,162 µs |
+| Facets: concurrent linearizable searches share a round of read indexes | 1,652, 1,592 µs | 1,645, 1,780 µs |
+
+Sharing read indexes gained nothing with 8 searches in flight over three nodes, where few searches overlap. It is kept
+because it bounds the calls to leaders by the round-trip time instead of the search rate; that gain alone is unmeasured.
+
+Skipping the rows that only frequent words match arrived together with changes to the posting lists and the request path.
+Together they took prefix searches from 10,900 to 16,100/s and fuzzy ones from 2,800 to 4,800/s. Fuzzy search remains the
+slowest option, because each segment repeats the scan of nearly the same vocabulary.
+
+Every page of a scroll read all ids of its tenant, so an export was quadratic: 400,000 documents left at 21,000/s in pages
+of 1,000. A segment now sorts a tenant's ids at the second page and keeps the order, and such a tenant left at 41,700/s
+(in another collection, on half the cores). Storing the order in the file would
+spare that sort, but would cost every build and 4 bytes per document of all tenants.
