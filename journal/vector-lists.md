@@ -85,10 +85,29 @@ Most figures come from a Zen 5 machine at load averages of 50 to 150, where one 
 | Rejected: prefetch distances of 3 to 16 KiB, into L2, or spread over the scan | 1M rows, interleaved, µs | 587 | 577–619 |
 | Rejected: follow only the node's expected share of the hits | Rows, k = 31 of 50 | 285,600 | 280,500 |
 
+## Result against the planes
+
+Both versions alternated three times on a Zen 3 machine that ran up to 11 cases at once. Each figure is a run's median pass, in µs.
+
+| Case | Planes | Lists |
+|---|---|---|
+| One tenant, 13.3M rows, k = 8 | 10,311, 9,711, 9,926 | 4,101, 3,882, 3,829 |
+| `helpdesk`, 13.3M rows, k = 8 | 339, 320, 289 | 252, 255, 237 |
+| One tenant, 1M rows, k = 50 | 1,296, 1,414, 879 | 1,048, 1,157, 868 |
+| The same, k = 1 | 564, 626, 599 | 825, 676, 641 |
+| The same, k = 1,000 | 2,447, 2,956, 2,383 | 1,891, 1,741, 1,934 |
+| The same, a filter of 0.1% | 235, 215, 199 | 87, 39, 47 |
+| `helpdesk`, 1M rows | 59, 73, 49 | 70, 63, 69 |
+| `helpdesk`, 768 dimensions, 500k rows | 221, 230, 233 | 242, 248, 244 |
+
+Lists are 2.5 times faster at 780,000 rows per segment, within the noise at 83,000, and up to a fifth slower for small k or
+small segments. They also have 1 to 2 points less recall, and take 8 bytes more per row. They stay because full nodes
+matter most, and because they serve `dot`, `l2` and centered data, which planes did not.
+
 ## Wrong guesses
 
 - Reading a third of the bytes was expected to take a third of the time. A list is 18 to 32 cache lines, with about six
-  unpredictable branches, and a core reads such pieces at 2 to 3 ns per row. Planes took 0.7 to 1.1 ns for each of four
+  unpredictable branches, and a core reads such pieces at 2 to 4 ns per row. Planes took 0.7 to 1.4 ns for each of four
   times as many rows.
 - `array::from_fn` is not always inlined into a `target_feature` function. The kernel called a baseline x86 copy for every block.
 - Two bits for a list were computed to gain nothing. They gained 16% on the busy machine, where a random read is slower.
