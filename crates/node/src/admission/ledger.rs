@@ -26,10 +26,12 @@ const BURST_TIME: Duration = Duration::from_millis(500);
 const RECOVERY_TIME: Duration = Duration::from_millis(100);
 /// The half-life of a [`RecentCount`], and the shortest time between two reductions of the limit.
 const EPOCH: Duration = Duration::from_millis(50);
-/// A tenant floods the node if it has this many requests in progress and a third of the arrivals.
+/// A tenant floods the node if it has this many requests in progress and three fifths of the arrivals.
 const FLOOD_REQUEST_COUNT: u32 = 32;
 /// With this many it needs no share of the arrivals, because each of its requests is costly.
 const COSTLY_FLOOD_REQUEST_COUNT: u32 = 256;
+/// A flood lasts while it has this many, because a client that waits for its responses arrives less once throttled.
+const THROTTLED_FLOOD_REQUEST_COUNT: u32 = 128;
 /// The requests that may wait for the throttle while a flood is being refused.
 const SHORT_QUEUE_LENGTH: u32 = 8;
 /// How long a tenant stays throttled after its flood.
@@ -200,11 +202,16 @@ impl Ledger {
         let sibling_arrival_count = self.flows[index ^ 1].arrivals.get_count(epoch);
         let flow = &mut self.flows[index];
         let (arrival_count, own_arrival_count) = (self.arrivals.get_count(epoch), flow.arrivals.get_count(epoch));
-        let has_many_arrivals = own_arrival_count * 3 > arrival_count;
-        let min_request_count = if has_many_arrivals { FLOOD_REQUEST_COUNT } else { COSTLY_FLOOD_REQUEST_COUNT };
+        let min_request_count = if own_arrival_count * 5 > arrival_count * 3 {
+            FLOOD_REQUEST_COUNT
+        } else if now < flow.flood_end {
+            THROTTLED_FLOOD_REQUEST_COUNT
+        } else {
+            COSTLY_FLOOD_REQUEST_COUNT
+        };
         let fills_node = flow.count_requests() >= min_request_count
             && flow.count_requests() * 2 > self.request_counts[Class::Normal as usize];
-        let is_overflowing = has_many_arrivals && now < flow.overflow_end;
+        let is_overflowing = own_arrival_count * 4 > arrival_count && now < flow.overflow_end;
         if (fills_node || is_overflowing)
             && arrival_count >= own_arrival_count + sibling_arrival_count + MIN_OTHER_ARRIVALS
         {
