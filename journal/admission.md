@@ -89,3 +89,13 @@ and request, and its workloads never send enough lines to be split; two simulato
   connections, has a p99 of 50–70 ms.
 - **Import, 1.8–2.9 times.** Most seconds are within the target, and those with more CPU time are not. The likely cause is
   that all replicas seal their memtables at about the same moment; this was not profiled.
+
+### After the published runs
+
+A flood's refusals no longer raise the usual latency, and lower its minimum share to 3%. In one noisy simultaneous run the
+other tenants' p99 settled at 5–10 ms against 8–11, with a usual 6, but its first three seconds were worse, at 150–250 ms.
+
+A closed-loop tenant arrives less once it is throttled, so it left the throttle and the search queue refused it: 3,944
+times in 5 s, with 256 connections beside 100 of other tenants. It now stays throttled while it has 128 requests in
+progress, and got no 429 in one run. A flood needs three fifths of the arrivals instead of a third, which had cost a
+client with one tenant in half of its searches 20–40% of its rate.
