@@ -92,7 +92,7 @@ and request, and its workloads never send enough lines to be split; two simulato
 
 ### After the published runs
 
-A flood's refusals no longer raise the usual latency, and lower its minimum share to 3%. In one noisy simultaneous run the
+Tried and left out: a flood's refusals do not raise the usual latency, and lower its minimum share to 3%. In one noisy run the
 other tenants' p99 settled at 5–10 ms against 8–11, with a usual 6, but its first three seconds were worse, at 150–250 ms.
 
 A closed-loop tenant arrives less once it is throttled, so it left the throttle and the search queue refused it: 3,944
