@@ -37,6 +37,13 @@ def list_seconds(phase: Json) -> list[Json]:
     return list(phase["timeline"][: int(phase["duration_seconds"])])
 
 
+def join_phases(report: Json) -> Json:
+    """Returns the `mixed` phases as one, for a run whose faults came from outside the driver."""
+    phases = [phase for phase in report["phases"] if phase["name"] == "mixed"]
+    timeline = [second for phase in phases for second in list_seconds(phase)]
+    return {**phases[0], "timeline": timeline, "duration_seconds": len(timeline)}
+
+
 def list_values(phase: Json, kind: str, outcome: str, field: str) -> list[float]:
     """Returns a field of each second's `succeeded` or `failed` histogram, or 0 for a second without requests."""
     requests = (second["requests"].get(kind) for second in list_seconds(phase))
@@ -48,8 +55,8 @@ def draw_series(axes: Axes, values: Sequence[float], label: str | None = None) -
         axes.stairs(values, baseline=None, label=label, linewidth=1.4)
 
 
-def plot_timeline(report: Json, title: str, path: Path) -> None:
-    phase = get_last_phase(report)
+def plot_timeline(report: Json, title: str, path: Path, joins_phases: bool = False) -> None:
+    phase = join_phases(report) if joins_phases else get_last_phase(report)
     seconds = list_seconds(phase)
     nodes = sorted({node for second in seconds for node in second["nodes"]})
     recorded = {name for second in seconds for metrics in second["nodes"].values() for name in metrics}
@@ -110,6 +117,7 @@ def main() -> None:
     parser.add_argument("inputs", nargs="+", type=Path, help="JSON files; a timeline takes one")
     parser.add_argument("--output", type=Path, required=True, help="the image file")
     parser.add_argument("--title", default="")
+    parser.add_argument("--join-phases", action="store_true", help="plot all `mixed` phases in one timeline")
     arguments = parser.parse_args()
     inputs = {path.stem: json.loads(path.read_text()) for path in arguments.inputs}
     if arguments.kind == "curves":
@@ -117,7 +125,7 @@ def main() -> None:
             {name: list_curve_points(report) for name, report in inputs.items()}, arguments.title, arguments.output
         )
     elif len(inputs) == 1:
-        plot_timeline(inputs.popitem()[1], arguments.title, arguments.output)
+        plot_timeline(inputs.popitem()[1], arguments.title, arguments.output, arguments.join_phases)
     else:
         parser.error(f"a timeline takes one report, not {len(inputs)}")
 
