@@ -39,11 +39,18 @@ pub(crate) struct OpenDirectory {
 pub(crate) fn lock_directory(runtime: &Runtime, directory: &Path) -> Result<DirectoryLock, RecoveryError> {
     let disk = &runtime.disk;
     disk.create_directory(directory)?;
-    // An earlier process may have created the ancestors and been killed before it synced them. One that cannot be
-    // synced, because it is read-only or unreadable, has no entry that this program made.
+    // An earlier process may have created the ancestors and been killed before it synced them. One that is read-only,
+    // unreadable or of a file system without syncs has no entry that this program made. After any other error, a power
+    // loss could take the whole directory.
     for parent in directory.ancestors().skip(1) {
-        if let Err(error) = disk.sync_directory(if parent.as_os_str().is_empty() { Path::new(".") } else { parent }) {
-            tracing::debug!(parent = %parent.display(), %error, "cannot sync an ancestor of the data directory");
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+        match disk.sync_directory(parent) {
+            Err(error)
+                if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput | Unsupported) =>
+            {
+                tracing::debug!(parent = %parent.display(), %error, "cannot sync an ancestor of the data directory");
+            }
+            result => result?,
         }
     }
     disk.lock_file(&directory.join("lock")).map_err(|error| match error.kind() {
@@ -142,4 +149,21 @@ fn quarantine_data(runtime: &Runtime, directory: &Path, identity: &Identity) -> 
         metrics::counter!("raftsearch_recovery_quarantined_disks_total").increment(1);
     }
     runtime.disk.sync_directory(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_simulation::{DiskOperation, Simulation};
+
+    use super::*;
+
+    #[test]
+    fn failed_sync_of_an_ancestor_stops_the_start() {
+        let host = Simulation::new(1).add_host("node1");
+        let runtime = host.start();
+        host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
+        assert!(lock_directory(&runtime, Path::new("/node")).is_err());
+        host.get_disk().set_failing_operation(None);
+        assert!(lock_directory(&runtime, Path::new("/node")).is_ok());
+    }
 }
