@@ -80,12 +80,41 @@ The runs on separate machines with real power losses are in [separate-machine-fa
 | e459247 | Mostly corruption | 49 | 33,194 | 9,670 | 20 | 0 |
 | 3216562 | The same, `--resolve-writes` | 97 | 90,364 | 29,498 | 0 | 0 |
 | 8c80489 | Default | 244 | 249,820 | 75,282 | 0 | 0 |
-| **9ad2a83** | Default, the seeds of the first run | 610 | 969,765 | 316,260 | 0 | 0 |
-| **9ad2a83** | 512 shards, `--resolve-writes` | 86 | 178,142 | 59,876 | 0 | 0 |
+| 9ad2a83 | Default, the seeds of the first run | 610 | 969,765 | 316,260 | 0 | 0 |
+| 9ad2a83 | 512 shards, `--resolve-writes` | 86 | 178,142 | 59,876 | 0 | 0 |
+| 32ac711 | Default, and one round each with 128 and 512 shards; 14 cores | 336 | 569,285 | 184,037 | 0 | 0 |
+| **2cb67df** | The same with other seeds; 8 cores | 532 | 449,256 | 126,315 | 157 | 0 |
 
-The last two runs followed the last change to a node's code, on a less loaded machine. All builds had link-time optimization
-off. The histories have small tenants, so `raftsearch bench` also ran one tenant of 200,000 documents at b6b86dc through a
+The runs from 9ad2a83 on had a less loaded machine, but at 2cb67df six clusters shared 8 cores. There 14,179 single writes ended as
+`outcome_unknown`, against 1,178 at 32ac711, and 154 of the undecided events were in the round with 512 shards. The builds up to
+9ad2a83 had link-time optimization off. The histories have small tenants, so `raftsearch bench` also ran one tenant of 200,000 documents at b6b86dc through a
 kill, an empty disk and a pause: no wrong answer in 212 searches compared with brute force and 2,889 documents read back.
+
+## Paths that the histories do not reach
+
+The recorded clients have small tenants and small bulk requests, so they build no inverted vector lists and split no bulk
+request. The data clients' collection has too few shards for a combined index. A model that wrote none of the product's code
+covered these with a script, which is not in the repository and shares no code with the oracle.
+
+Each tenant, of 30 to 30,000 documents, has one writer. It sends bulk requests of up to 2,000 lines, with conditions and repeated
+ids, and retries each under its `Idempotency-Key` through other nodes. Eight searches run beside each write. The script keeps every
+version, and recomputes each search at its reported positions. Three clusters had 2, 96 and 512 shards, with `l2`, `cosine` and `dot`.
+As a control, a run without the `Idempotency-Key` gave 604 violations in 4 s.
+
+| Checked, with no violation | 32ac711 | 2cb67df |
+|---|---|---|
+| Faults: kills of one, two or all nodes, pauses, SIGTERM, wipes, a join with a drain | 71 | 48 |
+| Searches: keyword, exact, approximate, hybrid, sorted, or with a total and a facet | 69,554 | 18,962 |
+| Searches of a node that its combined index answered, at least | 86,218 | 20,533 |
+| Lowest mean recall@10 of any tenant and filter (1% to 100% of the rows; clustered and uniform vectors) | 0.996 | 0.989 |
+| Bulk requests; those committed in parts; those also retried | 8,848; 364; 133 | 2,446; 131; 41 |
+| Keys read back | 114,960 | 114,960 |
+| Purges after which no file had a marker string that some had before | 7 | 6 |
+| Key revocations under TLS, 12 with a node that was paused, killed, wiped or rolled back and then cut off | 15 | 15 |
+| Later requests with the revoked key, none of them accepted | 3,673 | 946 |
+| `raftsearch bench --events`, 200,000 documents as one tenant and in 256 shards, through a kill, an empty disk, a pause and an isolation: searches compared with brute force; documents read back | 421; 20,753 | 376; 16,488 |
+
+The script has no network partitions, and checks a hybrid search's two scores but not its fused order.
 
 ## Probes by script
 
