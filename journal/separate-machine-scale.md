@@ -1,7 +1,7 @@
 # A tenth of the cluster on separate machines
 
 **Question.** Do nine nodes of 8 cores, each holding what it would hold in the 90-node deployment, serve 25,000
-searches/s? Not yet. Two runs found why.
+searches/s? Not yet. The runs below found why.
 
 **Method.** Nine virtual machines (8 cores of AMD EPYC, 32 GiB, 24 GB of free disk) in three zones, 51
 shards × 3 replicas, and three driver machines, started with `benchmarks/distributed.sh`. The round trip is 2 ms or
@@ -76,9 +76,37 @@ does not show what a failure costs a healthy one.
 At 15,000 offered searches/s the processes used 5.8 to 6.2 cores each, the machines 1.0 to 1.3 more, and a node hedged
 100 to 1,040 calls per second.
 
+## Third run: the compaction had never happened
+
+With inverted lists and one confirming call, commit 5c39308 served only 8,200 searches/s. The profile showed memtable
+scans, although the load had ended minutes before. The log said why: a large merge left 1/32 of the file system free, which
+was 8 GB of a 252 GB file system that had 7 GB left. Every compaction waited, and each shard kept about 26 segments. The
+second run had the same disks, so I had probably blamed its vector scan for this. Capping the reserve at 1.5 GiB, with the
+index changes of the same ten minutes, gave 18,300 searches/s.
+
+| Commit | Change | Served of 25,000 searches/s | CPU ms per search |
+|---|---|---|---|
+| 8e9eff0 | Compacted | 18,325 | 2.47 |
+| 12e56cf | Fewer refined rows in the inverted lists | 18,728 | 2.48 |
+| 2cb67df | Cheaper request path, and the busiest tenants are refused first | 20,157 | 2.26 |
+
+The hottest instructions are prefetches and loads in the list scan. These machines read 8 to 19 GB/s per core with a
+latency of 260 to 480 ns, where the prototypes had 15 to 31 GB/s and 186 ns.
+
+**The network bounds the p99.** With a corpus of only 2M documents and 2,000 searches/s, p99 was 30 ms, while bare TCP
+handshakes between the same machines had a p99 of 4 to 22 ms. Three round trips in sequence leave no room below 25 ms.
+The 90-machine run was therefore not made: it would repeat this miss at ten times the cost.
+
+## Open: a fast load can fill one node's disk
+
+In three of six loads at full speed, one node's merges fell behind its seals: it had merged 3M rows where the others had
+merged about 10M. Its small segments are uncompressed, and its WAL grew to 5.7 GB while checkpoints lagged. Once the 24 GB
+were full it could write neither a merge nor a checkpoint, so it freed nothing, and stayed so until it was wiped. The other
+replicas lost nothing. Back pressure counts only memtables, and only the leader's refuses writes. It should also count
+unmerged segments and the log that no checkpoint covers. I did not find out whether that node's disk or its cores were slow.
+
 ## Next
 
-1. The cost of a node request, which is over 1 ms here against a budget of about 0.23. Most of the index's part is the
-   vector scan of large tenants.
-2. Hedges under saturation, which add work when none can help.
-3. The calls for votes: take them from one other zone, or answer many searches with one probe of log positions.
+1. That back pressure.
+2. Inverted lists shared by a node's shards, estimated at half the vector time.
+3. Moving a part of the searches away from the slowest machines: at saturation the fastest had two cores idle.

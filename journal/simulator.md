@@ -109,3 +109,11 @@ The system was broken on purpose in 19 ways, in a scratch clone; no switch for i
 | 9ad2a83, seeds 0 to 199,999 | 200,000 | 1 | the open bug below. 2,000 of the seeds ran twice, with equal traces |
 
 A seed costs about 0.17 s of one core for 9 s of virtual time, 41,000 steps and 700 recorded reads, writes and searches.
+
+## An ignored sync error, in one of 200,000 seeds
+
+Seed 70896 at 2cb67df ended without a majority. A wiped node had started while its disk failed syncs. The sync of the data
+directory's parent failed, and that error was ignored, on the assumption that it meant a read-only ancestor. The node
+became a voter, and the next power loss took its whole directory while another node was being replaced. Only the errors of
+a read-only, unreadable or unsyncable ancestor are ignored now. The fix changes that seed's course, so a unit test guards
+it, and 210,000 seeds passed afterward.
