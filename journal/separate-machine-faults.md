@@ -44,3 +44,10 @@ Three nodes of 4 cores. `raftsearch verify --urls … --duration 175 --clients 6
 In the 29 cases a node that had just started refused a search with `shards_unreachable` and an empty list of shards,
 because it did not know the collection yet. The checker's author had meanwhile made that a documented limit, in commit
 66eb72e, which the first binary lacked. The second run has that checker; the node's behavior is the same.
+
+## After replicas began to apply entries before their own sync
+
+Commit 2cb67df, three machines of 8 cores, `verify --duration 90 --clients 64 --shards 64`: 6 power losses of all nodes and
+4 of one node. There was no violation in 218,786 events, with 66,763 acknowledged single writes, 75,291 searches equal to
+the oracle's and 20,497 keys read back. A first attempt never started, because `verify --urls` needs the `http://` that
+`bench --urls` adds by itself, and it reports only "no response".
