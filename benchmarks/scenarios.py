@@ -120,8 +120,8 @@ def create_snapshot_scenario() -> Scenario:
     """One shard of 3 GB. A follower is dead while the WAL grows past its retention, and later loses its disk."""
     targets = [
         Target("largest WAL, MiB", 384, lambda phase: max(map(max, list_node_values(phase, WAL_METRIC))) / 2**20),
-        # The return and the empty disk may each need one for the shard and one for the metadata.
-        Target("installed snapshots", 4, lambda phase: sum(map(sum, list_node_values(phase, SNAPSHOT_METRIC)))),
+        # The return needs one for the shard, and the empty disk one for the shard and one for the metadata.
+        Target("installed snapshots", 3, lambda phase: sum(map(sum, list_node_values(phase, SNAPSHOT_METRIC)))),
         Target("failed searches", 0, lambda phase: count_failures(phase, "search")),
         limit_search_p99(100),
     ]
