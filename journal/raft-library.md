@@ -48,7 +48,7 @@ give a learner two different entries at one position. Here no message of the lib
 | An unbounded scan at a campaign; the next index can fall below the matched one | The scanned range is nearly empty, for the reason above. The next index is clamped after each response |
 | `protoc` is needed on Apple Silicon | A build requirement |
 
-`crates/multiraft/tests/cluster/hazards.rs` covers the first six. Removing the clamp fails no test, because the follower's
+`crates/replication/multiraft/tests/cluster/hazards.rs` covers the first six. Removing the clamp fails no test, because the follower's
 next answer repairs the index; it stays because it costs one line.
 
 Three more turned up in the source. A probe that confirms the matched index leaves the follower in the probe state for

@@ -66,5 +66,5 @@ a later power loss would remove records that the node had already reported.
 
 ## Tests
 
-`crates/wal/tests/wal.rs`: a tail torn at every byte offset in three ways; a bit flipped at every offset; a crash at each
+`crates/replication/wal/tests/wal.rs`: a tail torn at every byte offset in three ways; a bit flipped at every offset; a crash at each
 of 120 disk operations with 12 seeds, each followed by two more crashes; 48 amounts of free space; random damage.

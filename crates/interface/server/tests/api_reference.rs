@@ -4,7 +4,7 @@
 
 use serde_json::Value;
 
-const PAGE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/api-reference.md");
+const PAGE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/api-reference.md");
 const UPDATE_COMMAND: &str = "RAFTSEARCH_UPDATE_DOCS=1 cargo test -p raftsearch-server --test api_reference";
 
 fn iterate_elements(value: &Value) -> impl Iterator<Item = &Value> {
