@@ -15,24 +15,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::member::Member;
 
-const HEALTH_SERVICE: ServiceId = 25;
+pub(crate) const HEALTH_SERVICE: ServiceId = 25;
 /// A node that does not answer within this time counts as down.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LISTED_SHARDS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
-struct ReplicaHealth {
-    replica: ReplicaId,
-    is_ready: bool,
-    is_halted: bool,
+pub(crate) struct ReplicaHealth {
+    pub replica: ReplicaId,
+    pub is_ready: bool,
+    pub is_halted: bool,
     /// Present if the replica leads with a majority.
-    led_configuration: Option<Arc<Configuration>>,
+    pub led_configuration: Option<Arc<Configuration>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct NodeReport {
-    is_disk_full: bool,
-    replicas: BTreeMap<GroupId, ReplicaHealth>,
+pub(crate) struct NodeReport {
+    pub is_disk_full: bool,
+    pub replicas: BTreeMap<GroupId, ReplicaHealth>,
 }
 
 /// A group as the metadata describes it.

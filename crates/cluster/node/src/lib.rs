@@ -19,6 +19,8 @@ mod peers;
 mod recovery;
 mod revocation;
 mod service;
+#[cfg(test)]
+mod version_1_tests;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::member::Member;
 use crate::service::{Origin, Service};
 
-const COORDINATOR_SERVICE: ServiceId = 16;
+pub(crate) const COORDINATOR_SERVICE: ServiceId = 16;
 /// Proposes a metadata command for a node that is not a member yet, and so may not reach the metadata leader.
 pub(crate) const REGISTRATION_SERVICE: ServiceId = 17;
 /// A larger proposal takes the bulk lane, so that searches do not queue behind it.

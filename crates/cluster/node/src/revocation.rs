@@ -16,7 +16,7 @@ use raftsearch_transport::{Lane, ServiceId};
 
 use crate::member::Member;
 
-const REVOCATION_SERVICE: ServiceId = 26;
+pub(crate) const REVOCATION_SERVICE: ServiceId = 26;
 const LEASE: Duration = Duration::from_secs(5);
 /// What a revocation adds to [`LEASE`] for clocks that run at different rates.
 const LEASE_MARGIN: Duration = Duration::from_millis(500);

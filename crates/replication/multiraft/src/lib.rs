@@ -39,6 +39,8 @@ mod state_machine;
 mod subscription;
 mod tail;
 mod tuning;
+#[cfg(test)]
+mod version_1_tests;
 mod wire;
 
 use std::fmt;

@@ -34,6 +34,8 @@ mod log;
 mod recovery;
 mod startup;
 mod state;
+#[cfg(test)]
+mod version_1_tests;
 
 pub use bootstrap::{Founder, Genesis};
 pub use config::RecoveryConfig;

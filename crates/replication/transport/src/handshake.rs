@@ -31,8 +31,11 @@ pub(crate) enum Answer {
 
 /// Sends `value` as a handshake frame.
 pub(crate) async fn send_handshake(connection: &mut dyn Connection, value: &impl Serialize) -> io::Result<()> {
-    let frame = postcard::to_extend(value, [&MAGIC[..], &[PROTOCOL_VERSION]].concat()).map_err(io::Error::other)?;
-    connection.send(&[frame.into()]).await
+    connection.send(&[encode_handshake(value).into()]).await
+}
+
+pub(crate) fn encode_handshake(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, [&MAGIC[..], &[PROTOCOL_VERSION]].concat()).expect("a handshake has a known length")
 }
 
 /// Receives a handshake frame. Fails with [`io::ErrorKind::InvalidData`] if the other side has another protocol.
@@ -40,7 +43,7 @@ pub(crate) async fn receive_handshake<T: DeserializeOwned>(connection: &mut dyn 
     decode_handshake(&connection.receive().await?).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))
 }
 
-fn decode_handshake<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {
+pub(crate) fn decode_handshake<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {
     match frame.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
         Some((&PROTOCOL_VERSION, body)) => {
             postcard::from_bytes(body).map_err(|error| format!("the handshake is malformed: {error}"))

@@ -28,6 +28,8 @@ mod pacer;
 mod peer;
 mod request;
 mod transport;
+#[cfg(test)]
+mod version_1_tests;
 
 pub use error::{CallError, SendError};
 pub use request::{Request, Responder};

@@ -19,28 +19,28 @@ use serde::{Deserialize, Serialize};
 use self::plan::plan_recovery;
 use crate::member::Member;
 
-const RECOVERY_SERVICE: ServiceId = 24;
+pub(crate) const RECOVERY_SERVICE: ServiceId = 24;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct ReplicaInventory {
-    replica: ReplicaId,
-    configuration: Arc<Configuration>,
-    last_term: u64,
-    last_index: LogIndex,
-    is_halted: bool,
-    is_damaged: bool,
+pub(crate) struct ReplicaInventory {
+    pub replica: ReplicaId,
+    pub configuration: Arc<Configuration>,
+    pub last_term: u64,
+    pub last_index: LogIndex,
+    pub is_halted: bool,
+    pub is_damaged: bool,
 }
 
 /// Everything that one node holds.
 #[derive(Serialize, Deserialize)]
-struct Inventory {
-    disk: DiskId,
-    state: Arc<ClusterState>,
-    replicas: BTreeMap<GroupId, ReplicaInventory>,
+pub(crate) struct Inventory {
+    pub disk: DiskId,
+    pub state: Arc<ClusterState>,
+    pub replicas: BTreeMap<GroupId, ReplicaInventory>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Call {
+pub(crate) enum Call {
     GetInventory,
     /// Makes the node's replica the only voter.
     Recover {
@@ -57,7 +57,7 @@ enum Call {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Reply {
+pub(crate) enum Reply {
     Inventory(Inventory),
     /// The last index that was kept, or the reason of a failure.
     Recovered(Result<LogIndex, String>),

@@ -7,6 +7,8 @@
 mod fetcher;
 mod files;
 mod server;
+#[cfg(test)]
+mod version_1_tests;
 
 use std::sync::Arc;
 use std::time::Duration;
