@@ -13,6 +13,7 @@ mod documents;
 mod faults;
 mod features;
 mod format;
+mod format_archive;
 mod harness;
 mod health;
 mod import;

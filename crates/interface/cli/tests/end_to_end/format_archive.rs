@@ -1,0 +1,268 @@
+//! An archive that release 0.1.0 wrote, with every file type of format version 1, and that release's responses.
+//!
+//! Its node has a segment with compressed text and vector lists, checkpoints with deletions and patches, an idempotency
+//! chunk, API keys, an alias, and a log tail. Its backup location has a full and an incremental backup.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::*;
+
+const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/complete.tar.gz");
+const TICKETS: &str = "/v1/collections/tickets";
+const ARTICLES: &str = "/v1/collections/articles";
+const TICKET_COUNT: usize = 4400;
+const DIMENSIONS: usize = 16;
+
+/// One node with credentials, and the directory of the archive's content.
+struct Fixture {
+    cluster: TestCluster,
+    directory: TempDir,
+    binary: PathBuf,
+    admin_key: String,
+}
+
+impl Fixture {
+    fn start_empty(binary: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let credentials = format!("{}/credentials", directory.path().display());
+        run_command(&["create-credentials", &credentials]).unwrap();
+        let cluster = TestCluster::start_with(1, |config| {
+            config.binary = binary.into();
+            config.node_arguments = vec![format!("--credentials={credentials}/node"), "--allow-plain-http".into()];
+        });
+        let admin_key = fs::read_to_string(format!("{credentials}/node/admin-key")).unwrap().trim().to_owned();
+        Self { cluster, directory, binary: binary.into(), admin_key }
+    }
+
+    fn open_archive() -> Self {
+        let mut fixture = Self::start_empty(BINARY);
+        fixture.run_program("tar".as_ref(), &["-xzf", ARCHIVE_PATH]);
+        fixture.cluster.kill_node(1).unwrap();
+        fixture.cluster.wipe_node(1).unwrap();
+        copy_directory(&fixture.directory.path().join("node"), &fixture.cluster.get_data_directory(1));
+        fixture.cluster.start_all().unwrap();
+        fixture
+    }
+
+    fn run_program(&self, program: &Path, arguments: &[&str]) {
+        let mut command = Command::new(program);
+        command.args(arguments).current_dir(&self.directory).env("RAFTSEARCH_API_KEY", &self.admin_key);
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    fn run_subcommand(&self, arguments: &[&str]) {
+        self.run_program(&self.binary, &[arguments, &["--url", &self.cluster.get_url(1)]].concat());
+    }
+
+    /// Sends `{"method", "path", "body", "api_key", "idempotency_key"}`, and returns the response without its timing.
+    fn send_request(&self, request: &Value) -> Value {
+        let mut reply = wait_for("a status below 500", || {
+            let method = request["method"].as_str().unwrap().parse().unwrap();
+            let mut builder = self.cluster.connect(1).build_request(method, request["path"].as_str().unwrap());
+            builder = builder.bearer_auth(request["api_key"].as_str().unwrap_or(&self.admin_key));
+            if let Some(key) = request["idempotency_key"].as_str() {
+                builder = builder.header("Idempotency-Key", key);
+            }
+            builder = match &request["body"] {
+                Value::Null => builder,
+                Value::Array(lines) => builder.body(format_lines(lines.iter().cloned())),
+                body => builder.body(body.to_string()),
+            };
+            Some(send(builder)).filter(|reply| reply.status < 500 && reply.status != 429)
+        });
+        reply.body.as_object_mut().unwrap().remove("took_ms");
+        if reply.status == 200 { reply.body } else { reply.body["error"]["code"].take() }
+    }
+
+    fn send_as_admin(&self, method: &str, path: &str, body: Value) -> Value {
+        let response = self.send_request(&json!({"method": method, "path": path, "body": body}));
+        assert!(response.is_object() && response["errors"] != true, "{method} {path}: {:.500}", response.to_string());
+        response
+    }
+
+    fn read_json(&self, name: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.directory.path().join(name)).unwrap()).unwrap()
+    }
+
+    /// Returns every document of both collections, without versions.
+    fn read_documents(&self) -> Value {
+        let scopes = [(TICKETS, json!("acme")), (TICKETS, json!("globex")), (ARTICLES, Value::Null)];
+        let read_scope = |(collection, tenant): (&str, Value)| {
+            let request = json!({"tenant": tenant, "limit": 10_000, "include_vector": true, "timeout_ms": 60_000});
+            let mut documents =
+                self.send_as_admin("POST", &format!("{collection}/scroll"), request)["documents"].take();
+            for document in documents.as_array_mut().unwrap() {
+                document.as_object_mut().unwrap().remove("version");
+            }
+            documents
+        };
+        scopes.into_iter().map(read_scope).collect()
+    }
+
+    fn check_recorded_responses(&self) {
+        for exchange in self.read_json("exchanges.json").as_array().unwrap() {
+            let (request, expected) = (&exchange["request"], &exchange["response"]);
+            let mut actual = self.send_request(request);
+            if let Some(fields) = actual.as_object_mut().filter(|_| expected.is_object()) {
+                // Later releases may add fields to a response.
+                fields.retain(|name, _| expected.get(name).is_some());
+            }
+            let [request, expected, actual] = [request, expected, &actual].map(Value::to_string);
+            assert!(actual == expected, "{request:.500}\nexpected {expected:.3000}\nactual {actual:.3000}");
+        }
+        assert!(self.read_documents() == self.read_json("documents.json"));
+    }
+}
+
+fn generate_vector(seed: usize) -> Vec<i64> {
+    let hash = |index: usize| (index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_pow(3) >> 57;
+    (0..DIMENSIONS).map(|dimension| hash(seed * DIMENSIONS + dimension) as i64 - 64).collect()
+}
+
+#[test]
+fn node_gives_the_recorded_responses_before_and_after_a_rewrite() {
+    let mut fixture = Fixture::open_archive();
+    fixture.check_recorded_responses();
+    for collection in [TICKETS, ARTICLES] {
+        fixture.send_as_admin("POST", &format!("{collection}/purge"), json!({}));
+    }
+    fixture.cluster.kill_node(1).unwrap();
+    fixture.cluster.start_all().unwrap();
+    fixture.check_recorded_responses();
+}
+
+#[test]
+fn approximate_search_finds_the_neighbors_in_vector_lists() {
+    let fixture = Fixture::open_archive();
+    let count_found = |seed| {
+        let [exact, approximate] = [true, false].map(|is_exact| {
+            let body = json!({"tenant": "acme", "vector": generate_vector(seed), "exact": is_exact});
+            get_ids(&fixture.send_as_admin("POST", &format!("{TICKETS}/search"), body))
+        });
+        exact.iter().filter(|id| approximate.contains(id)).count()
+    };
+    let found_count: usize = (10_000..10_020).map(count_found).sum();
+    assert!(found_count >= 190, "{found_count} of 200");
+}
+
+#[test]
+fn backup_restores_and_takes_an_increment() {
+    let source = Fixture::open_archive();
+    source.run_subcommand(&["backup", "backup"]);
+    let location = source.directory.path().join("backup");
+    for number in ["--backup=2", "--backup=3"] {
+        let target = Fixture::start_empty(BINARY);
+        target.run_subcommand(&["restore", location.to_str().unwrap(), number]);
+        assert!(target.read_documents() == source.read_json("documents.json"), "{number}");
+    }
+}
+
+#[test]
+#[ignore = "records the archive with the binary of release 0.1.0 in RAFTSEARCH_RELEASED_BINARY"]
+fn record_archive() {
+    let mut fixture = Fixture::start_empty(&std::env::var("RAFTSEARCH_RELEASED_BINARY").unwrap());
+    let settings = json!({"dimensions": DIMENSIONS, "shards": 1, "multi_tenant": true});
+    fixture.send_as_admin("PUT", TICKETS, settings);
+    let settings =
+        json!({"dimensions": 2, "shards": 2, "metric": "l2", "analyzer": "english", "field_weights": {"title": 2}});
+    fixture.send_as_admin("PUT", ARTICLES, settings);
+    fixture.send_as_admin("PUT", "/v1/aliases/live", json!({"collection": "tickets"}));
+    let grant = json!({"name": "portal", "actions": ["search"], "collections": ["live"], "tenants": ["acme"],
+        "filter": {"status": "open", "priority": {"$gte": 2}}, "expires_at": 32_503_680_000u64});
+    let key = fixture.send_as_admin("POST", "/v1/keys", grant);
+    let revoked_key = fixture.send_as_admin("POST", "/v1/keys", json!({"actions": ["search"]}));
+    fixture.send_as_admin("DELETE", &format!("/v1/keys/{}", revoked_key["id"].as_str().unwrap()), Value::Null);
+
+    let words = ["refund", "printer", "invoice", "login", "parcel", "返金", "café", "dana.reyes@northwind.example"];
+    let create_ticket = |number: usize| {
+        let body = format!("{} {} word{} ", words[number % 8], words[number % 7], number % 100).repeat(80 + number % 9);
+        let metadata = json!({"status": if number.is_multiple_of(5) { "open" } else { "closed" }, "priority": number % 4,
+            "score": number as f64 / 8.0, "tags": [words[number % 3], "mail"], "customer": {"vip": number.is_multiple_of(9)},
+            "created": format!("2024-03-{:02}T10:00:00Z", 1 + number % 28)});
+        json!({"tenant": if number % 100 == 99 { "globex" } else { "acme" }, "id": number.to_string(), "metadata": metadata,
+            "text": {"subject": format!("Ticket {number}"), "body": body}, "vector": generate_vector(number)})
+    };
+    let create_changes = |first: usize| {
+        json!([create_ticket(first), create_ticket(TICKET_COUNT + first), {"tenant": "acme", "id": format!("empty-{first}")},
+            {"op": "delete", "tenant": "acme", "id": (first + 1).to_string()},
+            {"op": "patch", "tenant": "acme", "id": (first + 2).to_string(), "metadata": {"status": "open", "tags": null}}])
+    };
+    let bulk_path = format!("{TICKETS}/bulk?timeout_ms=60000");
+    for first in (0..TICKET_COUNT).step_by(1100) {
+        fixture.send_as_admin("POST", &bulk_path, (first..first + 1100).map(create_ticket).collect());
+    }
+    let create_article = |number: usize| {
+        let text = json!({"title": format!("Installing the {}s", words[number % 5]), "body": "It was not received. ".repeat(number)});
+        json!({"id": number.to_string(), "text": text, "vector": [number, 1]})
+    };
+    fixture.send_as_admin("POST", &format!("{ARTICLES}/bulk"), (0..20).map(create_article).collect());
+    fixture.send_as_admin("POST", &bulk_path, create_changes(0));
+    fixture.send_as_admin("POST", &format!("{TICKETS}/purge"), json!({}));
+    fixture.run_subcommand(&["backup", "backup"]);
+
+    // The outputs of these requests fill an idempotency chunk.
+    let missing: Value =
+        (0..10_000).map(|_| json!({"op": "patch", "tenant": "acme", "id": "none", "metadata": {"a": 1}})).collect();
+    let mut requests = vec![
+        json!({"method": "POST", "path": bulk_path, "body": create_changes(10), "idempotency_key": "in-chunk"}),
+        json!({"method": "PATCH", "path": format!("{TICKETS}/documents/empty-0?tenant=acme"), "idempotency_key": "patch",
+            "body": {"text": {"subject": "Patched"}}}),
+    ];
+    requests.iter().for_each(|request| drop(fixture.send_request(request)));
+    for number in 0..30 {
+        let key = number.to_string();
+        fixture.send_request(&json!({"method": "POST", "path": bulk_path, "body": missing, "idempotency_key": key}));
+    }
+    // A purge truncates the shared WAL, which checkpoints the other collection too. Later writes stay in the log.
+    fixture.send_as_admin("POST", &format!("{ARTICLES}/purge"), json!({}));
+    let tokens = fixture.send_as_admin("POST", &bulk_path, create_changes(20))["tokens"].take();
+
+    let create_search = |collection: &str, body: Value| json!({"method": "POST", "path": format!("/v1/collections/{collection}/search"), "body": body});
+    let with_key = |key: &Value| {
+        let mut request = create_search("live", json!({"tenant": "acme", "text": "word10 word30"}));
+        request["api_key"] = key["secret"].clone();
+        request
+    };
+    let document_path = format!("{TICKETS}/documents/keyed?tenant=acme");
+    requests.extend([
+        json!({"method": "PUT", "path": document_path, "body": {"text": "refund sent"}, "idempotency_key": "in-log"}),
+        json!({"method": "PUT", "path": document_path, "body": {"text": "another body"}, "idempotency_key": "in-log"}),
+        json!({"method": "GET", "path": TICKETS}),
+        json!({"method": "GET", "path": ARTICLES}),
+        json!({"method": "GET", "path": "/v1/keys"}),
+        json!({"method": "GET", "path": format!("{TICKETS}/documents/11?tenant=acme")}),
+        json!({"method": "GET", "path": format!("{TICKETS}/documents/12?tenant=acme")}),
+        with_key(&key),
+        with_key(&revoked_key),
+        create_search("articles", json!({"text": "installation printer received"})),
+        create_search("articles", json!({"vector": [3.2, 0], "exact": true})),
+    ]);
+    let ticket_searches = [
+        json!({"text": "refund word12 返金 cafe", "tokens": tokens, "limit": 20}),
+        json!({"text": "dana.reyes"}),
+        json!({"text": "reyes"}),
+        json!({"text": "invoice word7", "vector": generate_vector(7), "exact": true, "filter": {"status": "open"}}),
+        json!({"text": "\"printer login\" -word1", "syntax": "simple", "track_total_hits": true}),
+        json!({"text": "word1", "prefix": true, "facets": ["status", "tags"]}),
+        json!({"filter": {"customer.vip": true, "score": {"$lt": 20.5}}, "sort": [{"created": "desc"}]}),
+        json!({"filter": {"tags": {"$exists": false}}}),
+    ];
+    requests.extend(ticket_searches.map(|mut body| {
+        body["tenant"] = json!("acme");
+        create_search("live", body)
+    }));
+    let exchanges: Value =
+        requests.iter().map(|request| json!({"request": request, "response": fixture.send_request(request)})).collect();
+    fixture.run_subcommand(&["backup", "backup"]);
+    fs::write(fixture.directory.path().join("exchanges.json"), exchanges.to_string()).unwrap();
+    fs::write(fixture.directory.path().join("documents.json"), fixture.read_documents().to_string()).unwrap();
+    fixture.cluster.kill_node(1).unwrap();
+    copy_directory(&fixture.cluster.get_data_directory(1), &fixture.directory.path().join("node"));
+    fixture.run_program("tar".as_ref(), &["-czf", ARCHIVE_PATH, "node", "backup", "exchanges.json", "documents.json"]);
+}
