@@ -32,6 +32,8 @@ mod membership;
 mod multi_raft;
 mod peers;
 mod record;
+#[cfg(test)]
+mod record_version_1_tests;
 mod replay;
 mod shared;
 mod snapshot;

@@ -91,15 +91,20 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
 
 impl WalRecord {
     pub fn encode_into(&self, batch: &mut Batch) {
+        self.encode(|kind, parts| batch.push(kind, parts));
+    }
+
+    /// Passes the record's kind and the parts of its payload to `consume`.
+    pub fn encode<T>(&self, consume: impl FnOnce(u8, &[&[u8]]) -> T) -> T {
         match self {
             Self::Entry(header, data) => {
                 let mut buffer = [0; MAX_ENTRY_HEADER_BYTES];
                 let header = postcard::to_slice(header, &mut buffer).expect("the buffer holds the longest header");
-                batch.push(ENTRY_KIND, &[header, data]);
+                consume(ENTRY_KIND, &[header, data])
             }
-            Self::HardState(group, state) => batch.push(HARD_STATE_KIND, &[&encode_value(&(group, state))]),
-            Self::Replica(record) => batch.push(REPLICA_KIND, &[&encode_value(record)]),
-            Self::Tombstones(tombstones) => batch.push(TOMBSTONES_KIND, &[&encode_value(tombstones)]),
+            Self::HardState(group, state) => consume(HARD_STATE_KIND, &[&encode_value(&(group, state))]),
+            Self::Replica(record) => consume(REPLICA_KIND, &[&encode_value(record)]),
+            Self::Tombstones(tombstones) => consume(TOMBSTONES_KIND, &[&encode_value(tombstones)]),
         }
     }
 
