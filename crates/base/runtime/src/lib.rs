@@ -10,6 +10,7 @@
 
 mod clock;
 mod disk;
+mod interruption;
 mod network;
 pub mod system;
 mod tasks;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 pub use clock::{Clock, Instant, TimeoutError};
 pub use disk::{Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
+pub use interruption::{CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, should_stop};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
 pub use tasks::{Pool, Tasks};
 

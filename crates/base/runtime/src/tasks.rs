@@ -19,6 +19,13 @@ pub enum Pool {
     Bulk,
     /// Long computations that nothing urgent waits for, at a low scheduling priority.
     Background,
+    /// Searches that are too costly for the shared workers, at a slightly lower scheduling priority.
+    Search,
+}
+
+impl Pool {
+    /// The threads of [`Pool::Search`] beyond one per core, so that a search can start beside other tenants' long ones.
+    pub const RESERVE_SEARCH_THREAD_COUNT: usize = 16;
 }
 
 /// An executor.

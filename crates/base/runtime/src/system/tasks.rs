@@ -41,6 +41,8 @@ pub(super) struct SystemTasks {
     compute_jobs: flume::Sender<Job>,
     bulk_jobs: flume::Sender<Job>,
     background_jobs: flume::Sender<Job>,
+    /// Started by the worker that submits the first job.
+    search_jobs: LazyLock<flume::Sender<Job>>,
 }
 
 impl SystemTasks {
@@ -52,8 +54,11 @@ impl SystemTasks {
             log_jobs: start_pool("log", 1, || ()),
             disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
             compute_jobs: start_pool("compute", parallelism, || ()),
-            bulk_jobs: start_pool("bulk", parallelism, lower_thread_priority),
-            background_jobs: start_pool("background", parallelism, lower_thread_priority),
+            bulk_jobs: start_pool("bulk", parallelism, || lower_thread_priority(10)),
+            background_jobs: start_pool("background", parallelism, || lower_thread_priority(10)),
+            search_jobs: LazyLock::new(|| {
+                start_pool("search", count_cores() + Pool::RESERVE_SEARCH_THREAD_COUNT, || lower_thread_priority(5))
+            }),
         }
     }
 }
@@ -107,9 +112,10 @@ pub(super) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
 }
 
 /// Only Linux has a nice value per thread.
-fn lower_thread_priority() {
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn lower_thread_priority(nice_increment: i32) {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(10) {
+    if let Err(error) = rustix::process::nice(nice_increment) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
@@ -139,6 +145,7 @@ impl Tasks for SystemTasks {
             Pool::Compute => &self.compute_jobs,
             Pool::Bulk => &self.bulk_jobs,
             Pool::Background => &self.background_jobs,
+            Pool::Search => &self.search_jobs,
         };
         assert!(jobs.send(job).is_ok(), "every thread of pool {pool:?} has panicked");
     }
