@@ -50,3 +50,25 @@ fn stemmers_are_unchanged_for_generated_words() {
     }
     assert_eq!(hasher.digest(), 13_186_624_433_094_710_992);
 }
+
+/// Inflected words of several languages, stop words, identifiers, markup and characters that normalization changes.
+const MIXED_TEXT: &str = "The customer's refunds are not processing; it will be as if there was no such thing. \
+    Häuser Rechnungsnummer remboursées sécurité facturación pagamentos fatture betalingen fakturorna laskujen számlák \
+    siparişlerinizi ΠΕΛΆΤΗΣ πελάτες Возвраты счёт рахунків الفواتير بازپرداخت\u{200c}ها भुगतानों கட்டணங்கள் վճարումներ \
+    Jo.Doe@example.com https://a.example/b_c?d=1 (202) 555-0143 ERR-4012 v1.2.3 1,000.50 Wi-Fi can’t Error:timeout \
+    <p>Caf&eacute;</p> 我丢了银行卡 ﾊﾟｽﾜｰﾄﾞ 환불 요청서 คืนเงิน 😡👍🏽 ＣＡＦＥ\u{301} STRAẞE ﬁn İstanbul co\u{ad}op \
+    a an and at but by for in into is of on or that their then these they this to with from have";
+
+#[test]
+fn names_terms_positions_and_offsets_are_unchanged_for_mixed_text() {
+    let text = format!("{MIXED_TEXT} {} {}", "x".repeat(300), "é".repeat(200));
+    let mut hasher = Xxh3::new();
+    for name in Analyzer::list_names() {
+        let analyzer = Analyzer::new(name, 1).unwrap();
+        analyzer.analyze(&text, &mut Scratch::default(), |term, position, range| {
+            hasher.update(format!("{name} {term} {position} {range:?}\n").as_bytes());
+        });
+        hasher.update(analyzer.analyze_query(&text).join(" ").as_bytes());
+    }
+    assert_eq!(hasher.digest(), 9_171_119_457_443_641_664);
+}
