@@ -78,8 +78,49 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write segments. Check its disk space."
       - alert: RaftsearchDiskFilling
-        expr: predict_linear(raftsearch_disk_available_bytes[1h], 6 * 3600) < 0
+        # The prediction alone would clear once the disk is full, because its usage then stops growing.
+        expr: raftsearch_disk_full > 0 or predict_linear(raftsearch_disk_headroom_bytes[1h], 6 * 3600) < 0
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "The disk of {{ $labels.instance }} will be full within 6 hours."
+          summary: "The disk of {{ $labels.instance }} is full, or will be within 6 hours."
+      - alert: RaftsearchDiskFull
+        expr: raftsearch_disk_full > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full. Delete data, enlarge the disk or add nodes."
+      - alert: RaftsearchApplyStalled
+        expr: raftsearch_raft_stalled_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped applying their logs. Check its log."
+      - alert: RaftsearchCheckpointFailing
+        expr: raftsearch_raft_failing_checkpoints > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} cannot write checkpoints. Check its log."
+      - alert: RaftsearchWalGrowing
+        expr: raftsearch_wal_growing > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The WAL of {{ $labels.instance }} is not truncated, because checkpoints fail or a follower lags."
+      - alert: RaftsearchUnrepairedReplica
+        expr: raftsearch_raft_unrepaired_replicas > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} damaged replicas on {{ $labels.instance }} have not been rebuilt from their peers."
+      - alert: RaftsearchDroppedLogLines
+        expr: increase(raftsearch_log_dropped_lines_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines, because its standard error is closed, stalled or full."
+      - alert: RaftsearchCertificateExpiring
+        expr: raftsearch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate {{ $labels.file }} of {{ $labels.instance }} expires within 30 days."

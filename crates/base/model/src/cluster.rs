@@ -76,7 +76,7 @@ pub struct ShardStatus {
 pub enum HealthStatus {
     /// Every node answers and every voting replica is ready.
     Green,
-    /// Every shard serves, but some redundancy is missing.
+    /// Every shard serves, but some redundancy is missing or a node has a problem.
     Yellow,
     /// Some shard, or the metadata group, accepts no writes.
     Red,
@@ -100,6 +100,14 @@ pub enum HealthCode {
     NodeDown,
     /// A node refuses writes for lack of space.
     DiskFull,
+    /// A replica has stopped applying its log.
+    ApplyStalled,
+    /// A replica cannot write checkpoints, so its log is not truncated.
+    CheckpointFailing,
+    /// A replica is damaged or has diverged, and waits to be rebuilt from a peer.
+    ReplicaDamaged,
+    /// A node's write-ahead log is not being truncated.
+    WalGrowing,
 }
 
 /// One cause of a cluster's status, or of a refusal to stop a node.

@@ -9,13 +9,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
-use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, ReplicaId};
+use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
 use raftsearch_transport::{Lane, ServiceId};
 use serde::{Deserialize, Serialize};
 
 use crate::member::Member;
 
 pub(crate) const HEALTH_SERVICE: ServiceId = 25;
+/// Asks for [`NodeProblems`] after the [`NodeReport`]. A node of version 1 ignores the request's content.
+const PROBLEMS_REQUEST: &[u8] = &[1];
 /// A node that does not answer within this time counts as down.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LISTED_SHARDS: usize = 8;
@@ -35,6 +37,18 @@ pub(crate) struct NodeReport {
     pub replicas: BTreeMap<GroupId, ReplicaHealth>,
 }
 
+fn encode_reply(multiraft: &MultiRaft, request: &[u8]) -> postcard::Result<Vec<u8>> {
+    let reply = postcard::to_stdvec(&create_report(multiraft))?;
+    if request == PROBLEMS_REQUEST { postcard::to_extend(&multiraft.get_problems(), reply) } else { Ok(reply) }
+}
+
+fn decode_reply(reply: &[u8]) -> postcard::Result<(NodeReport, NodeProblems)> {
+    match postcard::take_from_bytes(reply)? {
+        (report, []) => Ok((report, NodeProblems::default())),
+        (report, remainder) => Ok((report, postcard::from_bytes(remainder)?)),
+    }
+}
+
 /// A group as the metadata describes it.
 struct ExpectedGroup<'a> {
     id: GroupId,
@@ -49,13 +63,14 @@ pub(crate) struct Survey {
     /// Whether `state` is known to be current.
     is_synced: bool,
     reports: BTreeMap<NodeId, NodeReport>,
+    /// It has the same nodes as `reports`.
+    problems: BTreeMap<NodeId, NodeProblems>,
 }
 
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
     member.multiraft.get_transport().register_service(HEALTH_SERVICE, move |request| {
-        if let Some(Ok(report)) =
-            weak_member.upgrade().map(|member| postcard::to_stdvec(&create_report(&member.multiraft)))
+        if let Some(Ok(report)) = weak_member.upgrade().map(|member| encode_reply(&member.multiraft, &request.payload))
         {
             request.responder.respond(&report);
         }
@@ -82,13 +97,15 @@ impl Survey {
         let deadline = member.runtime.now() + REPORT_TIMEOUT;
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
-                return Some((node, create_report(multiraft)));
+                return Some((node, (create_report(multiraft), multiraft.get_problems())));
             }
-            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, &[], deadline).await;
-            Some((node, postcard::from_bytes(&reply.ok()?).ok()?))
+            let reply =
+                multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, PROBLEMS_REQUEST, deadline).await;
+            Some((node, decode_reply(&reply.ok()?).ok()?))
         });
-        let reports = join_all(calls).await.into_iter().flatten().collect();
-        Self { state, is_synced, reports }
+        let replies = join_all(calls).await.into_iter().flatten();
+        let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
+        Self { state, is_synced, reports, problems }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -113,6 +130,11 @@ impl Survey {
                 && configuration.iter_voters().all(|voter| is_ready(voter.node, voter.replica));
             (!is_complete).then_some(HealthCode::ReducedRedundancy)
         });
+        reasons.extend(self.list_problem_reasons(HealthCode::ApplyStalled, |problems| &problems.stalled_groups));
+        reasons.extend(
+            self.list_problem_reasons(HealthCode::CheckpointFailing, |problems| &problems.failing_checkpoint_groups),
+        );
+        reasons.extend(self.list_problem_reasons(HealthCode::ReplicaDamaged, |problems| &problems.damaged_groups));
         let mut add_nodes = |code, description: &str, is_affected: &dyn Fn(NodeId) -> bool| {
             let nodes: Vec<_> = self.state.nodes.keys().filter(|&&node| is_affected(node)).collect();
             if !nodes.is_empty() {
@@ -121,8 +143,12 @@ impl Survey {
         };
         add_nodes(HealthCode::NodeDown, "do not answer", &|node| !self.reports.contains_key(&node));
         add_nodes(HealthCode::DiskFull, "have full disks", &|node| self.is_disk_full(node));
+        add_nodes(HealthCode::WalGrowing, "cannot truncate their write-ahead logs", &|node| {
+            self.problems.get(&node).is_some_and(|problems| problems.is_wal_growing)
+        });
         let statuses = reasons.iter().map(|reason| match reason.code {
             HealthCode::Halted | HealthCode::NoLeader | HealthCode::NoWritableMajority => HealthStatus::Red,
+            HealthCode::ApplyStalled if self.has_stalled_leader() => HealthStatus::Red,
             _ => HealthStatus::Yellow,
         });
         ClusterHealth { status: statuses.max().unwrap_or(HealthStatus::Green), reasons }
@@ -138,6 +164,7 @@ impl Survey {
                 voter.node != node
                     && !self.is_disk_full(voter.node)
                     && self.is_replica_ready(group.id, voter.node, voter.replica)
+                    && !self.problems[&voter.node].stalled_groups.contains(&group.id)
             });
             (!survives && configuration.iter_voters().any(|voter| voter.node == node))
                 .then_some(HealthCode::NeededForMajority)
@@ -162,6 +189,25 @@ impl Survey {
 
     fn is_disk_full(&self, node: NodeId) -> bool {
         self.reports.get(&node).is_some_and(|report| report.is_disk_full)
+    }
+
+    fn has_stalled_leader(&self) -> bool {
+        self.reports.iter().any(|(node, report)| {
+            let mut replicas = self.problems[node].stalled_groups.iter().filter_map(|group| report.replicas.get(group));
+            replicas.any(|replica| replica.led_configuration.is_some())
+        })
+    }
+
+    /// Returns one reason with `code` for each node and collection that has one of the groups of `get_groups`.
+    fn list_problem_reasons(&self, code: HealthCode, get_groups: fn(&NodeProblems) -> &[GroupId]) -> Vec<HealthReason> {
+        let groups_by_node = self.problems.iter().map(|(node, problems)| (node, get_groups(problems)));
+        let reasons = groups_by_node.filter(|(_, groups)| !groups.is_empty()).flat_map(|(node, groups)| {
+            let reasons = self.list_group_reasons(|group| groups.contains(&group.id).then_some(code));
+            reasons
+                .into_iter()
+                .map(move |reason| HealthReason { code, message: format!("{} on node {node}", reason.message) })
+        });
+        reasons.collect()
     }
 
     /// Returns one reason for each code and collection that `assess` finds.
@@ -193,6 +239,9 @@ impl Survey {
                 HealthCode::NoLeader => "no leader with a majority",
                 HealthCode::NoWritableMajority => "too many disks are full to accept writes",
                 HealthCode::NeededForMajority => "the other ready replicas are no majority",
+                HealthCode::ApplyStalled => "the log is no longer applied",
+                HealthCode::CheckpointFailing => "checkpoints fail",
+                HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
                 _ => "a replica is down or recovering",
             };
             HealthReason { code, message: format!("{subject}: {problem}") }

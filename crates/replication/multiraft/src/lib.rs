@@ -50,6 +50,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use configuration::{Configuration, Member, Target};
+pub use driver::NodeProblems;
 pub use error::{ClosedError, ForcedRecoveryError, ProposeError, ReadError};
 pub use handle::{Applied, ReplicaHandle, TailSummary};
 pub use multi_raft::{MultiRaft, MultiRaftConfig, Startup};

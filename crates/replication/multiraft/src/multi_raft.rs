@@ -11,7 +11,7 @@ use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::driver::{Command, Driver, Inbox};
+use crate::driver::{Command, Driver, Inbox, NodeProblems};
 use crate::replay::replay_records;
 use crate::shared::{ByteBudget, Registry, Shared};
 use crate::snapshot::register_snapshot_service;
@@ -267,6 +267,11 @@ impl MultiRaft {
     /// Counts one read of the node's state machines. While reads are frequent, writes are batched to leave them the CPU.
     pub fn record_read(&self) {
         self.shared.read_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns what was wrong on this node at most one quorum timeout ago.
+    pub fn get_problems(&self) -> NodeProblems {
+        self.registry.problems.lock().clone()
     }
 
     /// Returns the groups with a local replica, in ascending order.

@@ -11,7 +11,7 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::{HashMap, HashSet, Runtime};
 use tokio::sync::mpsc;
 
-use crate::driver::{Command, Proposal};
+use crate::driver::{Command, NodeProblems, Proposal};
 use crate::subscription::Subscribers;
 use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
 
@@ -59,6 +59,7 @@ impl Shared {
 pub(crate) struct Registry {
     pub replicas: ArcSwap<HashMap<GroupId, Arc<ReplicaHandle>>>,
     pub live_peers: ArcSwap<HashSet<NodeId>>,
+    pub problems: Mutex<NodeProblems>,
     /// The nodes that the next tick probes.
     pub probed_nodes: Mutex<BTreeSet<NodeId>>,
     /// When the driver last ticked, in nanoseconds of the monotonic clock.

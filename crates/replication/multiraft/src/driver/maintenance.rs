@@ -120,6 +120,7 @@ impl Driver {
         if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
             self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
             self.update_gauges();
+            self.update_problems();
         }
     }
 

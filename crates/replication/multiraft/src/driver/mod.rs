@@ -7,6 +7,7 @@ mod forced_recovery;
 mod lifecycle;
 mod maintenance;
 mod pacing;
+mod problems;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::fetches::Fetches;
 use self::lifecycle::Tombstones;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
+pub use self::problems::NodeProblems;
 use crate::group::{Action, Context, Group, GroupMetrics};
 use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
@@ -55,6 +57,8 @@ pub(crate) struct Driver {
     maintenance: Maintenance,
     pacing: Pacing,
     next_tick_time: Instant,
+    /// The last tick at which the WAL was not too large.
+    small_wal_tick: u64,
     shutdown: Option<Shutdown>,
 }
 
@@ -91,6 +95,7 @@ impl Driver {
             maintenance: Maintenance::new(tuning),
             pacing: Pacing::new(tuning.max_batch_interval),
             next_tick_time: now,
+            small_wal_tick: 0,
             shutdown: None,
         }
     }

@@ -13,6 +13,8 @@ use crate::{Member, ReplicaId};
 
 /// A lease on a checkpoint ends after this many quorum timeouts without a read.
 const LEASE_QUORUM_TIMEOUTS: u64 = 30;
+/// A checkpoint that runs for this many quorum timeouts counts as failing.
+const CHECKPOINT_QUORUM_TIMEOUTS: u64 = 120;
 
 /// The limits of one maintenance pass. The positions are WAL byte positions.
 pub(crate) struct Horizons {
@@ -43,8 +45,9 @@ pub(super) struct Checkpoints {
     superseded: Vec<Arc<StoredCheckpoint>>,
     leases: Vec<Lease>,
     is_running: bool,
+    start_tick: u64,
     /// No checkpoint starts before this tick, because the last one failed.
-    retry_tick: u64,
+    retry_tick: Option<u64>,
     /// A checkpoint that covers this index is needed regardless of the WAL's size.
     required_index: LogIndex,
     /// The entries through this index are compacted as soon as a checkpoint covers them.
@@ -58,7 +61,8 @@ impl Checkpoints {
             superseded: Vec::new(),
             leases: Vec::new(),
             is_running: false,
-            retry_tick: 0,
+            start_tick: 0,
+            retry_tick: None,
             required_index: 0,
             unreadable_index: 0,
         }
@@ -72,6 +76,12 @@ impl Group {
 
     pub fn is_checkpoint_running(&self) -> bool {
         self.checkpoints.is_running && !self.handle.is_damaged()
+    }
+
+    pub fn is_checkpoint_failing(&self, context: &Context) -> bool {
+        let is_overdue =
+            context.tick >= self.checkpoints.start_tick + CHECKPOINT_QUORUM_TIMEOUTS * context.quorum_ticks;
+        self.checkpoints.retry_tick.is_some() || (self.is_checkpoint_running() && is_overdue)
     }
 
     pub fn get_cache_bytes(&self) -> u64 {
@@ -91,9 +101,10 @@ impl Group {
     pub fn finish_checkpoint(&mut self, context: &mut Context, checkpoint: Option<Arc<StoredCheckpoint>>) {
         self.checkpoints.is_running = false;
         let Some(checkpoint) = checkpoint else {
-            self.checkpoints.retry_tick = context.tick + context.quorum_ticks;
+            self.checkpoints.retry_tick = Some(context.tick + context.quorum_ticks);
             return self.request_cleanup();
         };
+        self.checkpoints.retry_tick = None;
         context.metrics.checkpoints.increment(1);
         self.checkpoints.superseded.push(std::mem::replace(&mut self.checkpoints.newest, checkpoint));
         self.write_replica_record(context, false);
@@ -200,9 +211,9 @@ impl Group {
                 .and_then(Option::as_ref)
                 .is_some_and(|flag| flag.load(Relaxed))
             || (checkpoint_index + 1..=applied_index).contains(&checkpoints.required_index);
-        if is_due && context.tick >= checkpoints.retry_tick && !self.handle.is_damaged() {
+        if checkpoints.retry_tick.map_or(is_due, |tick| context.tick >= tick) && !self.handle.is_damaged() {
             horizons.checkpoint_budget -= 1;
-            checkpoints.is_running = true;
+            (checkpoints.is_running, checkpoints.start_tick) = (true, context.tick);
             self.handle.is_checkpoint_requested.store(true, Release);
             self.handle.work.notify_one();
         }

@@ -131,6 +131,8 @@ pub(crate) struct Group {
     dispatched_index: LogIndex,
     /// The applied index at the previous tick.
     evictable_index: LogIndex,
+    /// The applied index and the tick of the last check at which the state machine had advanced or had no work.
+    last_progress: (LogIndex, u64),
     /// Whether the evicted entries were requested from the WAL after the replica was damaged.
     has_reloaded_entries: bool,
 }
@@ -175,6 +177,7 @@ impl Group {
             abandon_tick: None,
             dispatched_index: checkpoint.index,
             evictable_index: 0,
+            last_progress: (0, context.tick),
             has_reloaded_entries: false,
         };
         group.dispatch_committed(context);
@@ -188,6 +191,16 @@ impl Group {
 
     pub fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
+    }
+
+    /// Returns for how many ticks the state machine has applied nothing, although entries wait or it refuses them.
+    pub fn count_stalled_ticks(&mut self, context: &Context) -> u64 {
+        let (handle, applied_index) = (&self.handle, self.handle.get_applied_index());
+        let has_work = applied_index < handle.get_commit_index() || handle.is_under_pressure.load(Relaxed);
+        if !has_work || handle.is_damaged() || applied_index != self.last_progress.0 {
+            self.last_progress = (applied_index, context.tick);
+        }
+        context.tick - self.last_progress.1
     }
 
     fn get_commit_position(&self) -> Position {

@@ -6,6 +6,8 @@ mod access;
 mod bulk;
 mod durability;
 mod harness;
+mod health;
+mod loading;
 mod membership;
 mod ranking;
 mod visibility;

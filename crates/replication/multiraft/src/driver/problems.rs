@@ -1,0 +1,47 @@
+//! Finds what keeps a node's replicas from applying their logs or from truncating them.
+
+use serde::{Deserialize, Serialize};
+
+use super::Driver;
+use crate::GroupId;
+
+/// A condition is a problem once it has lasted this many quorum timeouts.
+const PROBLEM_QUORUM_TIMEOUTS: u64 = 10;
+/// The WAL is too large at this multiple of [`crate::Tuning::retained_wal_bytes`].
+const LARGE_WAL_FACTOR: u64 = 3;
+
+/// What is wrong on one node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeProblems {
+    /// The groups whose replica has long applied nothing, although entries wait or it refuses them.
+    pub stalled_groups: Vec<GroupId>,
+    /// The groups whose last checkpoint has failed or does not end.
+    pub failing_checkpoint_groups: Vec<GroupId>,
+    /// The groups whose replica waits to be rebuilt from a peer.
+    pub damaged_groups: Vec<GroupId>,
+    /// Whether the WAL has long been much larger than it should be.
+    pub is_wal_growing: bool,
+}
+
+impl Driver {
+    /// Publishes the node's problems, also as metrics.
+    pub(super) fn update_problems(&mut self) {
+        let context = &self.context;
+        let timeout_ticks = PROBLEM_QUORUM_TIMEOUTS * context.quorum_ticks;
+        if context.writer.get_log().get_byte_count() <= LARGE_WAL_FACTOR * context.shared.tuning.retained_wal_bytes {
+            self.small_wal_tick = context.tick;
+        }
+        let is_wal_growing = context.tick >= self.small_wal_tick + timeout_ticks;
+        let mut problems = NodeProblems { is_wal_growing, ..NodeProblems::default() };
+        for (&id, group) in &mut self.groups {
+            problems.stalled_groups.extend((group.count_stalled_ticks(context) >= timeout_ticks).then_some(id));
+            problems.failing_checkpoint_groups.extend(group.is_checkpoint_failing(context).then_some(id));
+            problems.damaged_groups.extend(group.handle.is_damaged().then_some(id));
+        }
+        metrics::gauge!("raftsearch_raft_stalled_replicas").set(problems.stalled_groups.len() as f64);
+        metrics::gauge!("raftsearch_raft_failing_checkpoints").set(problems.failing_checkpoint_groups.len() as f64);
+        metrics::gauge!("raftsearch_raft_unrepaired_replicas").set(problems.damaged_groups.len() as f64);
+        metrics::gauge!("raftsearch_wal_growing").set(u8::from(is_wal_growing));
+        *self.registry.problems.lock() = problems;
+    }
+}
