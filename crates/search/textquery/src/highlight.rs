@@ -1,23 +1,23 @@
 //! Marks a query's matches in a document's text, as HTML.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_model::{HighlightOptions, Highlights, PLAIN_TEXT_FIELD, Text};
+use raftsearch_analyzer::Analyzer;
+use raftsearch_model::limits::MAX_RESPONSE_BYTES;
+use raftsearch_model::{Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
 use unicode_segmentation::UnicodeSegmentation;
 
-use crate::{Role, TermMatcher, TextQuery};
+use crate::matcher::{FieldMatcher, FieldMatches, list_fields};
+use crate::{Clause, Role, TextQuery};
 
 /// Highlights the hits of one search.
 pub struct Highlighter<'a> {
-    analyzer: Analyzer,
     query: &'a TextQuery,
     options: &'a HighlightOptions,
-    /// The indexes of the patterns that are not expanded, by term.
-    exact_patterns: BTreeMap<&'a str, Vec<usize>>,
-    expanded_patterns: Vec<(usize, TermMatcher<'a>)>,
-    scratch: Scratch,
+    matcher: FieldMatcher<'a>,
+    remaining_bytes: usize,
 }
 
 /// A range of a field and the matches that it contains.
@@ -27,76 +27,107 @@ struct Fragment<'a> {
 }
 
 impl<'a> Highlighter<'a> {
-    /// Creates a highlighter for `query`, which was parsed with `analyzer`.
-    pub fn new(analyzer: Analyzer, query: &'a TextQuery, options: &'a HighlightOptions) -> Self {
-        let (mut exact_patterns, mut expanded_patterns) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (index, pattern) in query.patterns.iter().enumerate() {
-            if pattern.is_expanded() {
-                expanded_patterns.push((index, TermMatcher::new(pattern)));
-            } else {
-                exact_patterns.entry(pattern.term.as_str()).or_default().push(index);
-            }
-        }
-        Self { analyzer, query, options, exact_patterns, expanded_patterns, scratch: Scratch::default() }
+    /// Creates a highlighter for `query`, which was parsed with `analyzer`. All of its fragments together may have
+    /// `max_bytes`.
+    pub fn new(analyzer: Analyzer, query: &'a TextQuery, options: &'a HighlightOptions, max_bytes: usize) -> Self {
+        Self { query, options, matcher: FieldMatcher::new(analyzer, query), remaining_bytes: max_bytes }
     }
 
     /// Returns the fragments of each field of `text` that has a match. All of the document's text in them is escaped.
-    pub fn highlight_text(&mut self, text: &Text) -> Highlights {
-        let mut highlight_field = |name: &str, text: &str| {
-            let matches = self.find_matches(name, text);
-            let fragments = select_fragments(text, &matches, self.options);
-            let fragments: Vec<_> =
-                fragments.iter().map(|fragment| render_fragment(text, fragment, self.options)).collect();
-            (!fragments.is_empty()).then(|| (name.to_owned(), fragments))
-        };
-        match text {
-            Text::Plain(text) => highlight_field(PLAIN_TEXT_FIELD, text).into_iter().collect(),
-            Text::Fields(fields) => fields.iter().filter_map(|(name, text)| highlight_field(name, text)).collect(),
+    /// It fails as soon as the output exceeds `max_bytes`.
+    pub fn highlight_text(&mut self, text: &Text) -> Result<Highlights> {
+        let mut highlights = Highlights::new();
+        for (name, text) in list_fields(text) {
+            let fragments = self.highlight_field(name, text)?;
+            if !fragments.is_empty() {
+                highlights.insert(name.to_owned(), fragments);
+            }
         }
+        Ok(highlights)
     }
 
-    /// Returns the ascending, disjoint byte ranges of the words and phrases that match in `field`.
-    fn find_matches(&mut self, field: &str, text: &str) -> Vec<Range<usize>> {
-        let query = self.query;
-        let mut positions = vec![Vec::new(); query.patterns.len()];
-        let mut token_ranges = BTreeMap::new();
-        self.analyzer.analyze(text, &mut self.scratch, |term, position, range| {
-            let exact = self.exact_patterns.get(term).into_iter().flatten().copied();
-            let expanded = self
-                .expanded_patterns
-                .iter_mut()
-                .filter_map(|(index, matcher)| matcher.matches(term).then_some(*index));
-            for index in
-                exact.chain(expanded).filter(|&index| query.get_occurrence_weight(&query.patterns[index], field) > 0)
-            {
-                positions[index].push(u64::from(position));
-                token_ranges.insert(u64::from(position), range.clone());
+    fn highlight_field(&mut self, name: &str, text: &str) -> Result<Vec<String>> {
+        let matches = self.matcher.match_field(name, text);
+        let (mut ranges, mut clauses, mut merged_count) = (Vec::new(), Vec::new(), 0);
+        for clause in self.query.clauses.iter().filter(|clause| clause.role != Role::Excluded) {
+            let start = ranges.len();
+            ranges.extend(matches.find_ranges(clause));
+            clauses.extend(ranges.get(start).map(|first| (ranges.len() - start, Reverse(first.len()), clause)));
+            if ranges.len() > 2 * merged_count {
+                merge_ranges(&mut ranges);
+                merged_count = ranges.len();
             }
-        });
-        let mut matches = Vec::new();
-        for clause in query.clauses.iter().filter(|clause| clause.role != Role::Excluded) {
-            let last_offset = clause.words.last().map_or(0, |&(_, offset)| u64::from(offset));
-            let locate_match = |start| token_ranges[&start].start..token_ranges[&(start + last_offset)].end;
-            matches.extend(clause.find_starts(&positions).map(locate_match));
         }
-        matches.sort_unstable_by_key(|range| range.start);
-        matches.dedup_by(|later, earlier| {
-            let overlaps = later.start <= earlier.end;
-            if overlaps {
-                earlier.end = earlier.end.max(later.end);
+        merge_ranges(&mut ranges);
+        // The clause with the fewest and longest matches says most about the field.
+        clauses.sort_unstable();
+        let fragments = create_fragments(text, &ranges, self.options.fragment_size);
+        let clauses = clauses.into_iter().map(|(_, _, clause)| clause);
+        let indexes = select_fragments(&fragments, &matches, clauses, self.options.max_fragments);
+        indexes.into_iter().map(|index| self.render_fragment(text, &fragments[index])).collect()
+    }
+
+    fn render_fragment(&mut self, text: &str, fragment: &Fragment<'_>) -> Result<String> {
+        self.reserve_bytes(size_of::<String>())?;
+        let (mut html, options) = (String::new(), self.options);
+        let mut offset = fragment.range.start;
+        for found in fragment.matches {
+            self.reserve_bytes(options.pre_tag.len() + options.post_tag.len())?;
+            self.append_escaped(&text[offset..found.start], &mut html)?;
+            html.push_str(&options.pre_tag);
+            self.append_escaped(&text[found.clone()], &mut html)?;
+            html.push_str(&options.post_tag);
+            offset = found.end;
+        }
+        self.append_escaped(&text[offset..fragment.range.end], &mut html)?;
+        Ok(html)
+    }
+
+    fn append_escaped(&mut self, text: &str, html: &mut String) -> Result<()> {
+        let start = html.len();
+        for character in text.chars() {
+            match character {
+                '&' => html.push_str("&amp;"),
+                '<' => html.push_str("&lt;"),
+                '>' => html.push_str("&gt;"),
+                '"' => html.push_str("&quot;"),
+                '\'' => html.push_str("&#39;"),
+                _ => html.push(character),
             }
-            overlaps
-        });
-        matches
+        }
+        self.reserve_bytes(html.len() - start)
+    }
+
+    fn reserve_bytes(&mut self, byte_count: usize) -> Result<()> {
+        self.remaining_bytes = self.remaining_bytes.checked_sub(byte_count).ok_or_else(|| {
+            let message = format!(
+                "the documents and their highlights exceed the limit of {MAX_RESPONSE_BYTES} bytes; use a smaller \
+                 `limit`, `highlight.fragment_size` or `highlight.max_fragments`"
+            );
+            Error::new(ErrorCode::TooLarge, message)
+        })?;
+        Ok(())
     }
 }
 
-/// Covers `matches` with disjoint fragments, and returns those with the most matches, in the order of the text.
-fn select_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], options: &HighlightOptions) -> Vec<Fragment<'a>> {
+/// Sorts `ranges`, and joins those that overlap or touch.
+fn merge_ranges(ranges: &mut Vec<Range<usize>>) {
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|later, earlier| {
+        let overlaps = later.start <= earlier.end;
+        if overlaps {
+            earlier.end = earlier.end.max(later.end);
+        }
+        overlaps
+    });
+}
+
+/// Covers the ascending, disjoint `matches` with disjoint fragments.
+fn create_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], fragment_size: usize) -> Vec<Fragment<'a>> {
     let mut fragments: Vec<Fragment<'_>> = Vec::new();
     while let Some(first) = matches.first() {
         let previous_end = fragments.last().map_or(0, |fragment| fragment.range.end);
-        let mut range = match options.fragment_size {
+        let mut range = match fragment_size {
             0 => 0..text.len(),
             size => find_context(text, previous_end, first, size),
         };
@@ -105,10 +136,33 @@ fn select_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], options: &H
         fragments.push(Fragment { range, matches: inside });
         matches = later;
     }
-    fragments.sort_by_key(|fragment| std::cmp::Reverse(fragment.matches.len()));
-    fragments.truncate(options.max_fragments);
-    fragments.sort_unstable_by_key(|fragment| fragment.range.start);
     fragments
+}
+
+/// Returns the indexes of at most `limit` fragments: first one for each of `clauses` that the earlier ones do not show,
+/// then those with the most matches.
+fn select_fragments<'a>(
+    fragments: &[Fragment<'_>],
+    matches: &FieldMatches,
+    clauses: impl Iterator<Item = &'a Clause>,
+    limit: usize,
+) -> BTreeSet<usize> {
+    if fragments.len() <= limit {
+        return (0..fragments.len()).collect();
+    }
+    let get_rank = |&index: &usize| (Reverse(fragments[index].matches.len()), index);
+    let find_fragment = |found: Range<usize>| fragments[1..].partition_point(|next| next.range.start <= found.start);
+    let mut selected = BTreeSet::new();
+    for clause in clauses {
+        let iterate_indexes = || matches.find_ranges(clause).map(find_fragment);
+        if selected.len() < limit && !iterate_indexes().any(|index| selected.contains(&index)) {
+            selected.extend(iterate_indexes().min_by_key(get_rank));
+        }
+    }
+    let mut others: Vec<_> = (0..fragments.len()).filter(|index| !selected.contains(index)).collect();
+    others.sort_unstable_by_key(get_rank);
+    selected.extend(&others[..limit - selected.len()]);
+    selected
 }
 
 /// Returns a range of about `size` graphemes around `found` that starts at or after `minimum_start`. Where it cuts the
@@ -127,31 +181,4 @@ fn find_context(text: &str, minimum_start: usize, found: &Range<usize>, size: us
         after = after.rsplit_once(char::is_whitespace).map_or(after, |(words, _)| words);
     }
     start..found.end + after.trim_end().len()
-}
-
-fn render_fragment(text: &str, fragment: &Fragment<'_>, options: &HighlightOptions) -> String {
-    let mut html = String::new();
-    let mut offset = fragment.range.start;
-    for found in fragment.matches {
-        append_escaped(&text[offset..found.start], &mut html);
-        html.push_str(&options.pre_tag);
-        append_escaped(&text[found.clone()], &mut html);
-        html.push_str(&options.post_tag);
-        offset = found.end;
-    }
-    append_escaped(&text[offset..fragment.range.end], &mut html);
-    html
-}
-
-fn append_escaped(text: &str, html: &mut String) {
-    for character in text.chars() {
-        match character {
-            '&' => html.push_str("&amp;"),
-            '<' => html.push_str("&lt;"),
-            '>' => html.push_str("&gt;"),
-            '"' => html.push_str("&quot;"),
-            '\'' => html.push_str("&#39;"),
-            _ => html.push(character),
-        }
-    }
 }

@@ -1,5 +1,7 @@
 //! Splits a text in the `simple` syntax into items.
 
+use raftsearch_model::limits::MAX_FIELD_NAME_BYTES;
+
 const QUOTES: [char; 4] = ['"', '“', '”', '„'];
 
 /// A word or a quoted phrase, with its modifiers.
@@ -31,6 +33,7 @@ fn take_item<'a>(input: &mut &'a str) -> Item<'a> {
     let name_length = input.find(|next: char| !(next.is_alphanumeric() || "_-.".contains(next))).unwrap_or(input.len());
     if let Some(rest) = input[name_length..].strip_prefix(':').filter(|rest| starts_operand(rest))
         && input.starts_with(|first: char| first.is_alphabetic() || first == '_')
+        && name_length <= MAX_FIELD_NAME_BYTES
     {
         (item.field, *input) = (Some(&input[..name_length]), rest);
     }

@@ -37,8 +37,8 @@ fn describe(analyzer: &str, text: &str, options: &TextOptions) -> String {
 
 fn highlight(query: &str, text: &str, options: &HighlightOptions) -> Vec<String> {
     let query = parse("standard", query, &create_simple_options());
-    let mut highlighter = Highlighter::new(Analyzer::new("standard", 1).unwrap(), &query, options);
-    highlighter.highlight_text(&Text::Plain(text.into())).remove("text").unwrap_or_default()
+    let mut highlighter = Highlighter::new(Analyzer::new("standard", 1).unwrap(), &query, options, usize::MAX);
+    highlighter.highlight_text(&Text::Plain(text.into())).unwrap().remove("text").unwrap_or_default()
 }
 
 #[test]
@@ -109,6 +109,34 @@ fn the_fragments_with_the_most_matches_are_kept_in_order() {
         highlight("key", &text, &options),
         ["<em>key</em> one lorem ipsum", "<em>key</em> <em>key</em> three lorem"]
     );
+}
+
+#[test]
+fn a_name_that_no_field_can_have_is_text() {
+    let query = parse("standard", &format!("{}:\"late refund\"", "a".repeat(100_000)), &create_simple_options());
+    assert_eq!(query.patterns.len(), 3);
+    assert!(query.patterns.iter().all(|pattern| pattern.field.is_none()));
+}
+
+#[test]
+fn highlights_of_all_hits_share_one_size_limit() {
+    let query = parse("standard", "0", &TextOptions::default());
+    let options = HighlightOptions { pre_tag: "x".repeat(128), fragment_size: 0, ..HighlightOptions::default() };
+    let mut highlighter = Highlighter::new(Analyzer::new("standard", 1).unwrap(), &query, &options, 20_000);
+    let text = Text::Plain("0 ".repeat(100));
+    assert!(highlighter.highlight_text(&text).is_ok());
+    assert_eq!(highlighter.highlight_text(&text).unwrap_err().code, ErrorCode::TooLarge);
+}
+
+#[test]
+fn a_rare_word_gets_a_fragment_before_a_frequent_one() {
+    let text = "The agent sent the form to the bank. ".repeat(12) + &"Nothing happened. ".repeat(20) + "A chargeback.";
+    for max_fragments in [1, 3] {
+        let options = HighlightOptions { max_fragments, ..HighlightOptions::default() };
+        let fragments = highlight("the chargeback", &text, &options);
+        assert_eq!(fragments.len(), max_fragments);
+        assert!(fragments[max_fragments - 1].contains("<em>chargeback</em>"));
+    }
 }
 
 proptest! {

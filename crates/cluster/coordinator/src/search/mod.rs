@@ -105,7 +105,7 @@ impl Coordinator {
         };
         let mut search = self.begin_search(routes, request, QueryBuilder::new(routes, request, vector)?, deadline)?;
         let mut response = search.find_hits().await?;
-        response.hits = search.present_hits(response.hits).await;
+        response.hits = search.present_hits(response.hits).await?;
         Ok(search.describe_coverage(response))
     }
 

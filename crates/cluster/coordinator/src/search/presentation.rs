@@ -1,7 +1,8 @@
 //! Highlights hits, and removes the fields that a search did not ask for.
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{Content, HighlightOptions, Hit, Metadata, Text};
+use raftsearch_model::limits::MAX_RESPONSE_BYTES;
+use raftsearch_model::{Content, HighlightOptions, Hit, Metadata, Result, Text};
 use raftsearch_runtime::Pool;
 use raftsearch_textquery::{Highlighter, TextQuery};
 use serde_json::Value;
@@ -12,29 +13,35 @@ use super::Search;
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
 impl Search<'_> {
-    pub(super) async fn present_hits(&mut self, mut hits: Vec<Hit>) -> Vec<Hit> {
+    pub(super) async fn present_hits(&mut self, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
         if let Some(options) = self.request.highlight.clone() {
             let byte_count: usize =
                 hits.iter().flat_map(|hit| &hit.document.content.text).map(Text::get_byte_count).sum();
             let (analyzer, query) = (self.routes.analyzer, self.queries.text.take().unwrap_or_default());
             let job = move || highlight_hits(analyzer, &query, &options, hits);
             let runtime = &self.coordinator.runtime;
-            hits = if byte_count <= MAX_INLINE_BYTES { job() } else { runtime.run_blocking(Pool::Compute, job).await };
+            hits = if byte_count <= MAX_INLINE_BYTES { job() } else { runtime.run_blocking(Pool::Compute, job).await }?;
         }
         if let Some(paths) = &self.request.include_fields {
             hits.iter_mut().for_each(|hit| retain_fields(&mut hit.document.content, paths));
         }
-        hits
+        Ok(hits)
     }
 }
 
-fn highlight_hits(analyzer: Analyzer, query: &TextQuery, options: &HighlightOptions, mut hits: Vec<Hit>) -> Vec<Hit> {
-    let mut highlighter = Highlighter::new(analyzer, query, options);
+fn highlight_hits(
+    analyzer: Analyzer,
+    query: &TextQuery,
+    options: &HighlightOptions,
+    mut hits: Vec<Hit>,
+) -> Result<Vec<Hit>> {
+    let document_bytes = hits.iter().map(|hit| hit.document.content.get_byte_count()).sum();
+    let mut highlighter = Highlighter::new(analyzer, query, options, MAX_RESPONSE_BYTES.saturating_sub(document_bytes));
     for hit in &mut hits {
         let text = hit.document.content.text.as_ref();
-        hit.highlights = Some(text.map(|text| highlighter.highlight_text(text)).unwrap_or_default());
+        hit.highlights = Some(text.map(|text| highlighter.highlight_text(text)).transpose()?.unwrap_or_default());
     }
-    hits
+    Ok(hits)
 }
 
 fn retain_fields(content: &mut Content, paths: &[String]) {

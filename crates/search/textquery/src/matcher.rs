@@ -1,0 +1,102 @@
+//! Finds a query's matches in a document's text, without an index. Memory is linear in the text, whatever the query.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_model::{PLAIN_TEXT_FIELD, Text};
+
+use crate::{Clause, TermMatcher, TextQuery};
+
+/// Returns the name and the text of each field.
+pub(crate) fn list_fields(text: &Text) -> Vec<(&str, &str)> {
+    match text {
+        Text::Plain(text) => vec![(PLAIN_TEXT_FIELD, text)],
+        Text::Fields(fields) => fields.iter().map(|(name, text)| (name.as_str(), text.as_str())).collect(),
+    }
+}
+
+/// Matches one query against one field after another.
+pub(crate) struct FieldMatcher<'a> {
+    analyzer: Analyzer,
+    query: &'a TextQuery,
+    /// The indexes of the patterns that are not expanded, by term.
+    exact_patterns: BTreeMap<&'a str, Vec<usize>>,
+    expanded_patterns: Vec<(usize, TermMatcher<'a>)>,
+    scratch: Scratch,
+}
+
+struct MatchedToken {
+    position: u32,
+    range: Range<u32>,
+}
+
+/// The tokens of one field that match a pattern.
+pub(crate) struct FieldMatches {
+    /// The tokens of a group match the same patterns, and are in order of position.
+    groups: Vec<Vec<MatchedToken>>,
+    /// For each pattern, the indexes of its groups.
+    pattern_groups: Vec<Vec<usize>>,
+}
+
+impl<'a> FieldMatcher<'a> {
+    pub fn new(analyzer: Analyzer, query: &'a TextQuery) -> Self {
+        let (mut exact_patterns, mut expanded_patterns) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (index, pattern) in query.patterns.iter().enumerate() {
+            if pattern.is_expanded() {
+                expanded_patterns.push((index, TermMatcher::new(pattern)));
+            } else {
+                exact_patterns.entry(pattern.term.as_str()).or_default().push(index);
+            }
+        }
+        Self { analyzer, query, exact_patterns, expanded_patterns, scratch: Scratch::default() }
+    }
+
+    pub fn match_field(&mut self, field: &str, text: &str) -> FieldMatches {
+        let patterns = &self.query.patterns;
+        let is_searched: Vec<_> =
+            patterns.iter().map(|pattern| self.query.get_occurrence_weight(pattern, field) > 0).collect();
+        let mut groups = BTreeMap::<Vec<usize>, Vec<MatchedToken>>::new();
+        let mut indexes = Vec::new();
+        self.analyzer.analyze(text, &mut self.scratch, |term, position, range| {
+            let exact = self.exact_patterns.get(term).into_iter().flatten().copied();
+            let expanded = self.expanded_patterns.iter_mut();
+            let expanded = expanded.filter_map(|(index, matcher)| matcher.matches(term).then_some(*index));
+            indexes.clear();
+            indexes.extend(exact.chain(expanded).filter(|&index| is_searched[index]));
+            let token = MatchedToken { position, range: range.start as u32..range.end as u32 };
+            if let Some(tokens) = groups.get_mut(&indexes) {
+                tokens.push(token);
+            } else if !indexes.is_empty() {
+                groups.insert(indexes.clone(), vec![token]);
+            }
+        });
+        let mut pattern_groups = vec![Vec::new(); patterns.len()];
+        for (group, indexes) in groups.keys().enumerate() {
+            indexes.iter().for_each(|&index| pattern_groups[index].push(group));
+        }
+        FieldMatches { groups: groups.into_values().collect(), pattern_groups }
+    }
+}
+
+impl FieldMatches {
+    /// Returns the byte range of each match of `clause`, in any order.
+    pub fn find_ranges(&self, clause: &Clause) -> impl Iterator<Item = Range<usize>> {
+        let first_tokens = clause.words.first().into_iter().flat_map(|&(pattern, _)| self.iterate_groups(pattern));
+        first_tokens.flatten().filter_map(|first| {
+            let mut later_words = clause.words[1..].iter();
+            let last = later_words
+                .try_fold(first, |_, &(pattern, offset)| self.find_token(pattern, first.position + offset))?;
+            Some(first.range.start as usize..last.range.end.max(first.range.end) as usize)
+        })
+    }
+
+    fn iterate_groups(&self, pattern: usize) -> impl Iterator<Item = &[MatchedToken]> {
+        self.pattern_groups[pattern].iter().map(|&group| self.groups[group].as_slice())
+    }
+
+    fn find_token(&self, pattern: usize, position: u32) -> Option<&MatchedToken> {
+        self.iterate_groups(pattern)
+            .find_map(|tokens| Some(&tokens[tokens.binary_search_by_key(&position, |token| token.position).ok()?]))
+    }
+}
