@@ -29,7 +29,7 @@ mod write;
 
 use std::sync::Arc;
 
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use leader::{GroupRoute, LeaderFailure};
@@ -53,6 +53,9 @@ pub enum CallError {
 pub trait Cluster: Send + Sync {
     /// Sends `request` to `node`, which may be this node, and waits for the response until `deadline`.
     fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>>;
+
+    /// Returns a version that every member supports. It never falls.
+    fn get_version(&self) -> FormatVersion;
 
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;
@@ -96,5 +99,10 @@ impl Coordinator {
             health: NodeHealth::default(),
             search_metrics: search::SearchMetrics::new(),
         }
+    }
+
+    /// Returns the cluster version, which never falls. It costs one atomic load.
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.cluster.get_version()
     }
 }

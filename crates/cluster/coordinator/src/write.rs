@@ -62,7 +62,7 @@ impl Coordinator {
         let pending = route.pending_writes.begin_write(&self.attempt_sequence);
         let attempt =
             AttemptId { node: self.node_id, session: self.session, sequence: pending.sequence, floor: pending.floor };
-        let entry = encode_write(attempt, idempotency.as_ref(), operations);
+        let entry = encode_write(self.get_cluster_version(), attempt, idempotency.as_ref(), operations);
         let start = self.runtime.now();
         let last_offer = start + (deadline - start) / 2;
         let failure = loop {

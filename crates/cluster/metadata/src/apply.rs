@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use raftsearch_model::{CollectionId, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, get_epoch};
+use raftsearch_model::{
+    CollectionId, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result, get_epoch,
+};
 use raftsearch_multiraft::DiskId;
 
-use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
+use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome, StateExtension};
 
 impl ClusterState {
     /// Applies the entry at `index`. An error leaves the state unchanged.
@@ -36,6 +38,9 @@ impl ClusterState {
                 return Ok(self.set_alias(alias, collection, base_index, index));
             }
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
+            Command::RaiseVersion { version, prepared_nodes } => {
+                return Ok(self.raise_version(version, &prepared_nodes));
+            }
             Command::FinishRecovery => self.finish_recovery(index),
             Command::SetMetadataVoters { base_version, voters } => {
                 if base_version == self.metadata_target.version && self.are_members(&voters) {
@@ -114,6 +119,17 @@ impl ClusterState {
         collection.first_group = self.next_group.max(get_epoch(index) << EPOCH_SHIFT);
         self.next_group = collection.first_group + collection.shards.len() as u64;
         self.collections.insert(collection.name.clone(), Arc::new(collection));
+        Outcome::Done
+    }
+
+    fn raise_version(&mut self, version: FormatVersion, prepared_nodes: &[(NodeId, DiskId)]) -> Outcome {
+        if version <= self.version {
+            return Outcome::Done;
+        }
+        if !self.nodes.iter().all(|(&node, record)| prepared_nodes.contains(&(node, record.disk))) {
+            return Outcome::Outdated;
+        }
+        (self.version, self.extension) = (version, StateExtension { first_version_2_group: self.next_group });
         Outcome::Done
     }
 

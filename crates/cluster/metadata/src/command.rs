@@ -1,16 +1,14 @@
 //! The entries of the metadata log, and their encoding.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytes::Bytes;
-use raftsearch_model::{ApiKey, CollectionId, LogIndex, NodeId, Result};
+use raftsearch_model::{
+    ApiKey, CollectionId, Error, FormatVersion, LogIndex, NodeId, Result, decode_versioned, encode_versioned,
+};
 use raftsearch_multiraft::{DiskId, GroupId};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Collection;
-
-/// The version of entries, outputs, checkpoints and the descriptor.
-const FORMAT_VERSION: u8 = 1;
 
 /// A new target for one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +96,13 @@ pub enum Command {
         /// The index of the state that was planned on. A late duplicate must not undo a later change.
         base_index: LogIndex,
     },
+    /// Raises the cluster version, unless a member is missing from `prepared_nodes`.
+    RaiseVersion {
+        /// The new version.
+        version: FormatVersion,
+        /// The nodes whose disks no release without `version` opens any more, so that none ever reads this entry.
+        prepared_nodes: Vec<(NodeId, DiskId)>,
+    },
 }
 
 /// The output of a command that was not an error.
@@ -112,26 +117,22 @@ pub enum Outcome {
 }
 
 impl Command {
-    /// Returns the log entry.
+    /// Returns the log entry. It begins with the cluster version that the command needs.
     pub fn encode(&self) -> Bytes {
-        encode_versioned(self)
+        encode_versioned(FormatVersion::V1, self).into()
+    }
+
+    /// Decodes `entry` in a cluster at `cluster_version`. Every release that supports this version refuses the same
+    /// entries, whatever later commands it knows, so a refusal is an output and no sign of damage.
+    pub fn decode(entry: &[u8], cluster_version: FormatVersion) -> Result<Self> {
+        let (version, command) = decode_versioned(entry)
+            .map_err(|error| Error::invalid_request(format!("the metadata command is unknown: {error}")))?;
+        cluster_version.check_feature(version, "the metadata command")?;
+        Ok(command)
     }
 }
 
 /// Decodes the output of a [`Command`].
 pub fn decode_outcome(output: &[u8]) -> anyhow::Result<Result<Outcome>> {
-    decode_versioned(output)
-}
-
-pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("metadata types serialize").into()
-}
-
-pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
-    let (&version, body) = bytes.split_first().context("the metadata record is empty")?;
-    ensure!(
-        version == FORMAT_VERSION,
-        "the metadata record has format version {version}, but this release reads version {FORMAT_VERSION}"
-    );
-    postcard::from_bytes(body).context("the metadata record is malformed")
+    Ok(decode_versioned(output).context("cannot decode the output of a metadata command")?.1)
 }

@@ -22,7 +22,7 @@ mod voters;
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
 pub use creation::{check_equal_settings, plan_collection};
 pub use rebalance::{Liveness, plan_moves};
-pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
+pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement, StateExtension};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use topology::Topology;
 pub use voters::plan_metadata_voters;

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use raftsearch_model::{ApiKey, CollectionId, CollectionSettings, LogIndex, NodeId, get_epoch};
+use raftsearch_model::{
+    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, LogIndex, NodeId, decode_extended,
+    encode_extended, get_epoch,
+};
 use raftsearch_multiraft::{DiskId, GroupId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +117,19 @@ pub struct ClusterState {
     pub last_revocation_index: LogIndex,
     /// The membership of the metadata group. Every node that does not vote is a learner.
     pub metadata_target: Target,
+    /// The cluster version. Every member supports it.
+    #[serde(skip)]
+    pub version: FormatVersion,
+    /// The state that version 1 lacks.
+    #[serde(skip)]
+    pub extension: StateExtension,
+}
+
+/// The fields that version 2 adds to [`ClusterState`]. They have their default values at version 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StateExtension {
+    /// The groups from this one on were created at version 2.
+    pub first_version_2_group: u64,
 }
 
 impl ClusterState {
@@ -126,6 +142,22 @@ impl ClusterState {
         let voters = crate::plan_metadata_voters(&state, &crate::Liveness::default());
         state.set_metadata_voters(voters);
         state
+    }
+
+    /// Returns the state in the encoding of its version.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_extended(self.version, self, &self.extension)
+    }
+
+    /// Decodes the result of [`ClusterState::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (version, state, extension) = decode_extended(bytes)?;
+        Ok(Self { version, extension, ..state })
+    }
+
+    /// Returns the version at which the shards of `collection` began.
+    pub fn get_initial_version(&self, collection: &Collection) -> FormatVersion {
+        if collection.first_group < self.extension.first_version_2_group { FormatVersion::V1 } else { self.version }
     }
 
     /// Returns the collection called `name`, unless it is being dropped.

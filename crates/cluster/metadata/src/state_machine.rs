@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{FormatVersion, LogIndex, encode_versioned};
 use raftsearch_multiraft::{Checkpoint, Reader, StateMachine};
 use raftsearch_runtime::BoxFuture;
 
-use crate::ClusterState;
-use crate::command::{decode_versioned, encode_versioned};
+use crate::{ClusterState, Command};
 
 /// Returns the metadata group's descriptor, which is its initial state.
 pub fn encode_descriptor(initial_state: &ClusterState) -> Bytes {
-    encode_versioned(initial_state)
+    initial_state.encode().into()
 }
 
 /// The read side of a metadata replica.
@@ -35,14 +34,16 @@ pub struct MetadataStateMachine {
 impl MetadataStateMachine {
     /// Opens the state of `checkpoint`, or else the initial state in `descriptor`.
     pub fn open(descriptor: &Bytes, checkpoint: Option<&Checkpoint>) -> anyhow::Result<Self> {
-        let state: ClusterState = decode_versioned(checkpoint.map_or(descriptor, |checkpoint| &checkpoint.data))?;
+        let state = ClusterState::decode(checkpoint.map_or(descriptor, |checkpoint| &checkpoint.data))?;
         Ok(Self { reader: Arc::new(MetadataReader(ArcSwap::from_pointee(state.clone()))), state })
     }
 }
 
 impl StateMachine for MetadataStateMachine {
     fn apply(&mut self, index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes> {
-        Ok(encode_versioned(&self.state.apply_command(index, decode_versioned(data)?)))
+        let outcome =
+            Command::decode(data, self.state.version).and_then(|command| self.state.apply_command(index, command));
+        Ok(encode_versioned(FormatVersion::V1, &outcome).into())
     }
 
     fn publish(&mut self, applied_index: LogIndex) {
@@ -52,7 +53,7 @@ impl StateMachine for MetadataStateMachine {
 
     fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>> {
         let state = self.reader.get_state();
-        Box::pin(async move { Ok(Checkpoint { data: encode_versioned(&state), files: Vec::new() }) })
+        Box::pin(async move { Ok(Checkpoint { data: state.encode().into(), files: Vec::new() }) })
     }
 
     fn get_reader(&self) -> Reader {

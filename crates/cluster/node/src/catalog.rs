@@ -2,15 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use arc_swap::ArcSwap;
 use event_listener::Event;
 use raftsearch_coordinator::{CollectionRoutes, ViewSet};
 use raftsearch_index::{CombinedIndex, IndexError, View};
-use raftsearch_metadata::ClusterState;
-use raftsearch_model::{LogIndex, ShardId};
+use raftsearch_metadata::{ClusterState, Collection};
+use raftsearch_model::{FormatVersion, LogIndex, ShardId};
 use raftsearch_multiraft::{Member, ReplicaHandle};
-use raftsearch_shard::ShardReader;
+use raftsearch_shard::{ShardDescriptor, ShardReader};
+
+/// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
+pub(crate) fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> ShardDescriptor {
+    let initial_version = state.get_initial_version(collection);
+    ShardDescriptor { collection: collection.id, shard, settings: collection.settings.clone(), initial_version }
+}
 
 /// A local replica of a shard whose state machine is open.
 #[derive(Clone)]
@@ -98,9 +105,20 @@ impl Snapshot {
 pub(crate) struct Catalog {
     pub snapshot: ArcSwap<Snapshot>,
     pub replaced: Event,
+    /// It may be ahead of `snapshot`, which begins at an old state after a restart.
+    cluster_version: AtomicU8,
 }
 
 impl Catalog {
+    /// Returns a version that every member supports. It never falls.
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.cluster_version.load(Ordering::Acquire).try_into().unwrap_or_default()
+    }
+
+    pub fn raise_cluster_version(&self, version: FormatVersion) {
+        self.cluster_version.fetch_max(version.into(), Ordering::Release);
+    }
+
     pub fn get_state(&self) -> Arc<ClusterState> {
         self.snapshot.load().state.clone()
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use raftsearch_index::IndexOptions;
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 
 /// How a node starts. The same values suit a first start, a restart, and a restart on an empty or old directory.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,8 @@ pub struct NodeConfig {
     pub join: Vec<String>,
     /// The node's failure domain.
     pub zone: Option<String>,
+    /// The cluster is founded at this version at most, and rises above it only on an operator's request.
+    pub held_version: Option<FormatVersion>,
     /// Timeouts and limits.
     pub tuning: Tuning,
 }

@@ -69,6 +69,7 @@ impl Node {
             advertise_address: config.advertise_address.clone(),
             initial_cluster: config.initial_cluster.clone(),
             join_addresses: config.join.clone(),
+            max_founding_version: config.held_version,
             ..RecoveryConfig::default()
         };
         let multiraft_config = MultiRaftConfig { recovery, tuning: config.tuning.raft.clone() };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_metadata::{ClusterState, encode_descriptor};
-use raftsearch_multiraft::{GroupId, MultiRaft};
+use raftsearch_multiraft::{Genesis, GroupId, MultiRaft};
 use raftsearch_runtime::Runtime;
 
 use crate::NodeConfig;
@@ -31,15 +31,17 @@ pub(crate) struct Member {
 impl Member {
     /// Starts answering peers, and founds the metadata group if this disk is one of its first voters.
     pub fn start(runtime: Runtime, multiraft: MultiRaft, config: NodeConfig) -> Arc<Self> {
-        let founders = &multiraft.get_recovery().get_genesis().founders;
-        let initial_state = ClusterState::create_initial(
+        let Genesis { founders, format_version, .. } = multiraft.get_recovery().get_genesis();
+        let mut initial_state = ClusterState::create_initial(
             founders.iter().map(|(&node, founder)| (node, founder.address.clone(), founder.disk_id)),
         );
+        initial_state.version = *format_version;
         let voters = initial_state.metadata_target.voters.iter();
         let voters: Vec<_> = voters.map(|node| (*node, founders[node].disk_id)).collect();
         multiraft.create_group(GroupId::METADATA, encode_descriptor(&initial_state), &voters, Some(voters[0].0));
 
         let catalog = Arc::new(Catalog::default());
+        catalog.raise_cluster_version(multiraft.get_recovery().get_cluster_version());
         let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone()));
         let member = Arc::new(Self {
             coordinator: Coordinator::new(runtime.clone(), Arc::new(Peers(service.clone())), config.id),

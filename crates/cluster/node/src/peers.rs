@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use raftsearch_coordinator::protocol::{LeaderAction, Request, Response};
 use raftsearch_coordinator::{CallError, Cluster};
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::{BoxFuture, Instant};
 use raftsearch_transport::{Lane, ServiceId};
@@ -48,6 +48,10 @@ impl Cluster for Peers {
                 Err(_) => Err(CallError::NoResponse),
             }
         })
+    }
+
+    fn get_version(&self) -> FormatVersion {
+        self.0.catalog.get_cluster_version()
     }
 
     fn is_node_alive(&self, node: NodeId) -> bool {

@@ -96,6 +96,7 @@ fn create_state() -> ClusterState {
         api_keys: Arc::new([("key".into(), Arc::new(key))].into()),
         last_revocation_index: 413,
         metadata_target: create_target(),
+        ..ClusterState::default()
     }
 }
 

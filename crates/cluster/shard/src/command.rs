@@ -7,18 +7,19 @@
 //! The header has fixed offsets, so the leader stamps an entry and hit validation tests it without decoding documents.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use raftsearch_model::{NodeId, Operation};
+use raftsearch_model::{FormatVersion, NodeId, Operation};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 1;
 const STAMP_OFFSET: usize = 2;
 const HEADER_BYTES: usize = 22;
 const WRITE_KIND: u8 = 0;
 const DROP_KIND: u8 = 1;
 const COMPACT_KIND: u8 = 2;
 const PURGE_KIND: u8 = 3;
+const SWITCH_FORMAT_KIND: u8 = 4;
+const REWRITE_SEGMENT_KIND: u8 = 5;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +83,10 @@ pub enum Command {
     Compact,
     /// Rewrites every file that holds a deleted or superseded document. It changes no document.
     Purge,
+    /// Switches the shard to version 2, as any entry of that version does.
+    SwitchFormat,
+    /// Rewrites one segment of an earlier format version. It changes no document.
+    RewriteSegment,
 }
 
 impl Command {
@@ -89,22 +94,29 @@ impl Command {
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Write { attempt, idempotency, operations } => {
-                encode_write(*attempt, idempotency.as_ref(), operations)
+                encode_write(FormatVersion::V1, *attempt, idempotency.as_ref(), operations)
             }
-            Self::Drop => encode_header(DROP_KIND, &[], 0).into(),
-            Self::Compact => encode_header(COMPACT_KIND, &[], 0).into(),
-            Self::Purge => encode_header(PURGE_KIND, &[], 0).into(),
+            Self::Drop => encode_header(FormatVersion::V1, DROP_KIND, &[], 0).into(),
+            Self::Compact => encode_header(FormatVersion::V1, COMPACT_KIND, &[], 0).into(),
+            Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
+            Self::SwitchFormat => encode_header(FormatVersion::V2, SWITCH_FORMAT_KIND, &[], 0).into(),
+            Self::RewriteSegment => encode_header(FormatVersion::V2, REWRITE_SEGMENT_KIND, &[], 0).into(),
         }
     }
 }
 
-/// Returns the log entry of a [`Command::Write`].
-pub fn encode_write(attempt: AttemptId, idempotency: Option<&Idempotency>, operations: &[Operation]) -> Bytes {
+/// Returns the log entry of a [`Command::Write`]. `version` must not exceed the cluster version.
+pub fn encode_write(
+    version: FormatVersion,
+    attempt: AttemptId,
+    idempotency: Option<&Idempotency>,
+    operations: &[Operation],
+) -> Bytes {
     let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.key.compute_hash()).collect();
     key_hashes.sort_unstable();
     let body = (attempt, idempotency, operations);
     let body_bytes = postcard::experimental::serialized_size(&body).expect("a write has a known length");
-    let mut entry = encode_header(WRITE_KIND, &key_hashes, body_bytes);
+    let mut entry = encode_header(version, WRITE_KIND, &key_hashes, body_bytes);
     let body_start = entry.len();
     entry.resize(body_start + body_bytes, 0);
     postcard::to_slice(&body, &mut entry[body_start..]).expect("the entry has room for the body");
@@ -116,9 +128,9 @@ pub fn compute_fingerprint(operations: &[Operation]) -> u64 {
     xxh3_64(&postcard::to_stdvec(operations).expect("operations have a known length"))
 }
 
-fn encode_header(kind: u8, key_hashes: &[u64], body_bytes: usize) -> Vec<u8> {
+fn encode_header(version: FormatVersion, kind: u8, key_hashes: &[u64], body_bytes: usize) -> Vec<u8> {
     let mut entry = Vec::with_capacity(HEADER_BYTES + size_of_val(key_hashes) + body_bytes);
-    entry.put_slice(&[FORMAT_VERSION, kind]);
+    entry.put_slice(&[version.into(), kind]);
     entry.put_bytes(0, 2 * size_of::<u64>());
     entry.put_u32_le(key_hashes.len() as u32);
     key_hashes.iter().for_each(|&hash| entry.put_u64_le(hash));
@@ -161,11 +173,11 @@ impl Stamper {
 /// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
 /// This is true of a drop, and of any entry that this release cannot parse.
 pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
-    match Entry::parse(entry) {
+    match Entry::parse(entry).map(|(_, entry)| entry) {
         Some(Entry::Write(write)) => {
             write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
         }
-        Some(Entry::Compact | Entry::Purge) => false,
+        Some(Entry::Compact | Entry::Purge | Entry::SwitchFormat | Entry::RewriteSegment) => false,
         Some(Entry::Drop) | None => true,
     }
 }
@@ -176,6 +188,8 @@ pub(crate) enum Entry<'a> {
     Drop,
     Compact,
     Purge,
+    SwitchFormat,
+    RewriteSegment,
 }
 
 pub(crate) struct EncodedWrite<'a> {
@@ -193,19 +207,24 @@ pub(crate) struct DecodedWrite {
 
 impl<'a> Entry<'a> {
     /// Returns `None` if `entry` is truncated, or has an unknown format version or kind.
-    pub(crate) fn parse(entry: &'a [u8]) -> Option<Self> {
+    pub(crate) fn parse(entry: &'a [u8]) -> Option<(FormatVersion, Self)> {
         let (mut header, rest) = entry.split_at_checked(HEADER_BYTES)?;
-        match (header.get_u8(), header.get_u8()) {
-            (FORMAT_VERSION, WRITE_KIND) => {
+        let version = FormatVersion::try_from(header.get_u8()).ok()?;
+        let entry = match header.get_u8() {
+            WRITE_KIND => {
                 let stamp = Stamp { clock_id: header.get_u64_le(), time_ms: header.get_u64_le() };
                 let (key_hashes, body) = rest.split_at_checked(header.get_u32_le() as usize * size_of::<u64>())?;
-                Some(Self::Write(EncodedWrite { stamp, key_hashes: key_hashes.as_chunks().0, body }))
+                Self::Write(EncodedWrite { stamp, key_hashes: key_hashes.as_chunks().0, body })
             }
-            (FORMAT_VERSION, DROP_KIND) => Some(Self::Drop),
-            (FORMAT_VERSION, COMPACT_KIND) => Some(Self::Compact),
-            (FORMAT_VERSION, PURGE_KIND) => Some(Self::Purge),
-            _ => None,
-        }
+            DROP_KIND => Self::Drop,
+            COMPACT_KIND => Self::Compact,
+            PURGE_KIND => Self::Purge,
+            _ if version == FormatVersion::V1 => return None,
+            SWITCH_FORMAT_KIND => Self::SwitchFormat,
+            REWRITE_SEGMENT_KIND => Self::RewriteSegment,
+            _ => return None,
+        };
+        Some((version, entry))
     }
 }
 

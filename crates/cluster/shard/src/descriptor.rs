@@ -1,10 +1,9 @@
 //! What a replica needs to know to open without the metadata group.
 
+use anyhow::Context;
 use bytes::Bytes;
-use raftsearch_model::{CollectionId, CollectionSettings, ShardId};
+use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, ShardId, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
-
-use crate::versioned::{decode_versioned, encode_versioned};
 
 /// The immutable identity and settings of a shard. All of its replicas have the same one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,16 +14,20 @@ pub struct ShardDescriptor {
     pub shard: ShardId,
     /// The collection's settings.
     pub settings: CollectionSettings,
+    /// The shard's format version before its first entry, and that of the descriptor's encoding.
+    #[serde(skip)]
+    pub initial_version: FormatVersion,
 }
 
 impl ShardDescriptor {
     /// Returns the descriptor of the shard's Raft group.
     pub fn encode(&self) -> Bytes {
-        encode_versioned(self)
+        encode_versioned(self.initial_version, self).into()
     }
 
     /// Decodes the result of [`ShardDescriptor::encode`].
     pub fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
-        decode_versioned("shard descriptor", bytes)
+        let (initial_version, descriptor) = decode_versioned(bytes).context("cannot decode the shard descriptor")?;
+        Ok(Self { initial_version, ..descriptor })
     }
 }

@@ -5,6 +5,7 @@
 //! - The state and every output depend on the log alone: not on batching, timing, checkpoints or restarts.
 //! - An entry is visible entirely or not at all, and the version of each document that it writes is its log index.
 //! - A write is applied at most once per [`AttemptId`], and at most once per [`Idempotency`] key for 15 minutes.
+//! - The first entry of a later format version switches the shard to that version before it is applied.
 //! - Applying fails only if local data is damaged or the entry's format is unknown. A refused operation is an output.
 //!
 //! The crate knows nothing of the network.
@@ -17,7 +18,6 @@ mod operation;
 mod output;
 mod recent_writes;
 mod state_machine;
-mod versioned;
 
 pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, View};
-use raftsearch_model::{Change, LogIndex, Operation, Token};
+use raftsearch_model::{Change, FormatVersion, LogIndex, Operation, Token, decode_extended, encode_extended};
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, Pool, Runtime};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,6 @@ use crate::idempotency::{Chunk, FILE_PREFIX, IdempotencyTable, TableManifest, co
 use crate::operation::apply_operation;
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
-use crate::versioned::{decode_versioned, encode_versioned};
 
 /// The read side of a replica, which any thread may use without blocking the writer.
 pub struct ShardReader {
@@ -63,8 +62,14 @@ struct Manifest {
     index: Option<Vec<u8>>,
 }
 
+/// What version 2 adds after the [`Manifest`]. A checkpoint of version 1 yields the default value.
+#[derive(Default, Serialize, Deserialize)]
+struct ManifestExtension {}
+
 /// The state of one replica of a shard.
 pub struct ShardStateMachine {
+    /// The highest version of the descriptor and the applied entries. It selects the rules by which entries are applied.
+    format_version: FormatVersion,
     runtime: Runtime,
     directory: PathBuf,
     index: Index,
@@ -87,10 +92,11 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let manifest = match checkpoint {
-            Some(checkpoint) => decode_versioned("shard checkpoint", &checkpoint.data)?,
-            None => Manifest::default(),
+        let (format_version, manifest, ManifestExtension {}) = match checkpoint {
+            Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
+            None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
         };
+        let options = IndexOptions { initial_version: format_version, ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
         let reader = ShardReader {
             descriptor,
@@ -99,6 +105,7 @@ impl ShardStateMachine {
             recent_writes: Mutex::default(),
         };
         Ok(Self {
+            format_version,
             runtime: runtime.clone(),
             directory: directory.to_owned(),
             index,
@@ -109,6 +116,12 @@ impl ShardStateMachine {
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
         })
+    }
+
+    /// Runs at the same log index on every replica.
+    fn switch_format(&mut self, version: FormatVersion) {
+        self.format_version = version;
+        self.index.raise_format_version(version);
     }
 
     /// A retry gets the output of its first attempt even after a drop, because that attempt did take effect.
@@ -193,16 +206,24 @@ fn has_valid_vector(operation: &Operation, dimensions: usize) -> bool {
 
 impl StateMachine for ShardStateMachine {
     fn apply(&mut self, log_index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes> {
-        let entry = Entry::parse(data).with_context(|| {
+        let (version, entry) = Entry::parse(data).with_context(|| {
             format!("entry {log_index} has an unknown format (version and kind {:?})", data.get(..2))
         })?;
+        if version > self.format_version {
+            self.switch_format(version);
+        }
         let output = match entry {
             Entry::Write(write) => self.apply_write(log_index, &write)?,
             Entry::Drop => {
                 self.is_dropped = true;
                 Output::Done.encode()
             }
-            Entry::Compact | Entry::Purge if self.is_dropped => Output::Dropped.encode(),
+            Entry::Compact | Entry::Purge | Entry::RewriteSegment if self.is_dropped => Output::Dropped.encode(),
+            Entry::SwitchFormat => Output::Done.encode(),
+            Entry::RewriteSegment => {
+                self.index.rewrite_outdated_segment();
+                Output::Done.encode()
+            }
             Entry::Compact => {
                 self.index.compact();
                 Output::Done.encode()
@@ -227,6 +248,7 @@ impl StateMachine for ShardStateMachine {
         let (runtime, directory) = (self.runtime.clone(), self.directory.clone());
         let index_job = self.index.begin_checkpoint();
         let chunks = self.idempotency.get_full_chunks().clone();
+        let (format_version, extension) = (self.format_version, ManifestExtension {});
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
             attempts: self.attempts.clone(),
@@ -238,7 +260,7 @@ impl StateMachine for ShardStateMachine {
             manifest.index = Some(index_manifest);
             Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref))?;
             files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));
-            Ok(Checkpoint { data: encode_versioned(&manifest), files })
+            Ok(Checkpoint { data: encode_extended(format_version, &manifest, &extension).into(), files })
         }))
     }
 

@@ -42,7 +42,9 @@ fn open_machine(runtime: &Runtime, checkpoint: Option<&Checkpoint>) -> ShardStat
         analyzer_version: 1,
         field_weights: Default::default(),
     };
-    let descriptor = ShardDescriptor { collection: 9, shard: 3, settings }.encode();
+    let descriptor =
+        ShardDescriptor { collection: 9, shard: 3, settings, initial_version: raftsearch_model::FormatVersion::LATEST }
+            .encode();
     let options = IndexOptions { max_memtable_rows: 8, ..IndexOptions::default() };
     ShardStateMachine::open(runtime, &descriptor, Path::new(DIRECTORY), options, checkpoint).unwrap()
 }
@@ -266,7 +268,7 @@ fn malformed_writes_are_refused_and_unknown_formats_stop_the_replica() {
         replica.write_one(None, create_operation("1", Change::Put(content), None)),
         Err(ErrorCode::InvalidRequest)
     );
-    let future_entry = Bytes::from([&[2], &entry[1..]].concat());
+    let future_entry = Bytes::from([&[200], &entry[1..]].concat());
     assert_eq!(replica.stamper.stamp_time(future_entry.clone()), None);
     assert!(replica.machine.apply(9, &future_entry).is_err());
 }

@@ -36,7 +36,7 @@ fn create_descriptor(metric: Metric) -> ShardDescriptor {
         analyzer_version: 1,
         field_weights: [("title".into(), 2.5)].into(),
     };
-    ShardDescriptor { collection: 900, shard: 3, settings }
+    ShardDescriptor { collection: 900, shard: 3, settings, initial_version: raftsearch_model::FormatVersion::V1 }
 }
 
 struct Replica {

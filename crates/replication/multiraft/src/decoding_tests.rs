@@ -9,7 +9,7 @@ use proptest::sample::Index;
 
 use crate::log::LogEntry;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint, WalRecord, encode_value};
-use crate::snapshot::{Chunk, Snapshot, SnapshotCall, decode_versioned, is_plain_file_name};
+use crate::snapshot::{Chunk, Snapshot, SnapshotCall, decode_message, is_plain_file_name};
 use crate::wire::{Body, Envelope, FRAME_HEADER_BYTES, FrameHeader, Position, SnapshotAdvice};
 use crate::{Checkpoint, Configuration, GroupId};
 
@@ -139,9 +139,9 @@ proptest! {
             prop_assert!(record.descriptor.len() + record.checkpoint.get_files().len() <= bytes.len());
             let _ = record.checkpoint.configuration.validate();
         }
-        if let Ok(Some(snapshot)) = decode_versioned::<Option<Snapshot>>(&bytes) {
+        if let Ok(Some(snapshot)) = decode_message::<Option<Snapshot>>(&bytes) {
             prop_assert!(snapshot.checkpoint.configuration.iter_members().count() <= bytes.len());
         }
-        let _ = (decode_versioned::<SnapshotCall>(&bytes), decode_versioned::<Option<Chunk>>(&bytes));
+        let _ = (decode_message::<SnapshotCall>(&bytes), decode_message::<Option<Chunk>>(&bytes));
     }
 }

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,9 @@ pub struct Genesis {
     pub cluster_id: ClusterId,
     /// The nodes of the initial cluster.
     pub founders: BTreeMap<NodeId, Founder>,
+    /// The first cluster version. Greetings and identity files carry it after their version 1 fields.
+    #[serde(skip)]
+    pub format_version: FormatVersion,
 }
 
 /// The progress of a node that has no confirmed genesis.
@@ -45,8 +49,15 @@ pub(crate) struct Bootstrap {
     /// The id for a new cluster, set once [`FOUNDING_DELAY`] has passed.
     new_cluster_id: Option<ClusterId>,
     has_seen_member: bool,
-    /// Each other founder's disk id and the proposal that it has stored.
-    reports: BTreeMap<NodeId, (DiskId, Option<ClusterId>)>,
+    reports: BTreeMap<NodeId, FounderReport>,
+}
+
+/// What another founder last said.
+struct FounderReport {
+    disk_id: DiskId,
+    /// The proposal that it has stored.
+    stored_id: Option<ClusterId>,
+    founding_version: FormatVersion,
 }
 
 impl State {
@@ -82,7 +93,8 @@ impl State {
                     return Err(format!("its initial cluster is {founders:?}, but this node's is {own_founders:?}"));
                 }
                 let stored_id = proposal.as_ref().map(|genesis| genesis.cluster_id);
-                self.bootstrap.reports.insert(greeting.sender, (greeting.history.current.disk_id, stored_id));
+                let (disk_id, founding_version) = (greeting.history.current.disk_id, greeting.get_founding_version());
+                self.bootstrap.reports.insert(greeting.sender, FounderReport { disk_id, stored_id, founding_version });
                 // A proposer that lost its disk continues with its earlier proposal, which it may have confirmed.
                 let is_resumed = self.is_proposer() && self.identity.genesis.is_none();
                 let is_from_proposer = self.config.get_proposer() == Some(greeting.sender);
@@ -118,19 +130,23 @@ impl State {
         if let (None, Some(cluster_id)) = (&self.identity.genesis, self.bootstrap.new_cluster_id) {
             let own_disk_id = self.identity.history.current.disk_id;
             let founders = self.config.initial_cluster.iter().map(|(&node, address)| {
-                let disk_id = self.bootstrap.reports.get(&node).map_or(own_disk_id, |&(disk_id, _)| disk_id);
+                let disk_id = self.bootstrap.reports.get(&node).map_or(own_disk_id, |report| report.disk_id);
                 (node, Founder { disk_id, address: address.clone() })
             });
-            self.set_genesis(Some(Genesis { cluster_id, founders: founders.collect() }));
+            let versions = self.bootstrap.reports.values().map(|report| report.founding_version);
+            let format_version = versions.fold(self.get_founding_version(), Ord::min);
+            self.set_genesis(Some(Genesis { cluster_id, founders: founders.collect(), format_version }));
         }
         if let Some(genesis) = &self.identity.genesis
-            && self.bootstrap.reports.values().all(|&(_, stored_id)| stored_id == Some(genesis.cluster_id))
+            && self.bootstrap.reports.values().all(|report| report.stored_id == Some(genesis.cluster_id))
         {
             self.confirm_genesis(genesis.clone(), self.config.initial_cluster.clone());
         }
     }
 
     fn set_genesis(&mut self, genesis: Option<Genesis>) {
+        self.identity.cluster_version = genesis.as_ref().map_or(FormatVersion::V1, |genesis| genesis.format_version);
+        self.raise_disk_version(self.identity.cluster_version);
         self.identity.genesis = genesis;
         self.revision += 1;
         if self.is_proposer() || self.identity.is_confirmed {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_transport::NodeId;
 use raftsearch_wal::WalConfig;
 
@@ -23,6 +24,8 @@ pub struct RecoveryConfig {
     pub initial_cluster: BTreeMap<NodeId, String>,
     /// Addresses of members of an existing cluster. A node that has any never founds a cluster.
     pub join_addresses: Vec<String>,
+    /// The highest version at which this node founds a cluster. Default: the latest.
+    pub max_founding_version: Option<FormatVersion>,
     /// The sizes of the log's files.
     pub wal: WalConfig,
 }

@@ -3,10 +3,9 @@
 use std::io;
 use std::path::PathBuf;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_transport::NodeId;
 use raftsearch_wal::WalError;
-
-use crate::identity_file::FORMAT_VERSION;
 
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +30,7 @@ pub enum RecoveryError {
         configured: NodeId,
     },
     /// The data directory was written in another format.
-    #[error("{path} has format version {version}, but this program reads version {FORMAT_VERSION}")]
+    #[error("{path} has format version {version}, but this release supports versions up to {}", FormatVersion::LATEST)]
     UnsupportedVersion {
         /// The identity file.
         path: PathBuf,

@@ -7,6 +7,7 @@ use raftsearch_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{BootId, History, Watermark};
+use crate::version::VersionRange;
 use crate::{ClusterId, Genesis};
 
 /// How far a node has got in founding or joining a cluster.
@@ -43,14 +44,33 @@ pub(crate) struct Greeting {
     pub recipient_watermarks: Vec<Watermark>,
     /// The recipient's boot whose Raft frames the sender accepts.
     pub verified_boot: Option<BootId>,
+    /// `None` from a release of version 1.
+    #[serde(skip)]
+    pub versions: Option<VersionRange>,
 }
 
 impl Greeting {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a greeting has no value that postcard refuses").into()
+        match self.versions {
+            Some(versions) => postcard::to_stdvec(&(self, versions)),
+            None => postcard::to_stdvec(self),
+        }
+        .expect("a greeting has no value that postcard refuses")
+        .into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        let (mut greeting, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        if !rest.is_empty() {
+            greeting.versions = Some(postcard::from_bytes(rest).ok()?);
+        }
+        let format_version = greeting.get_founding_version();
+        if let ClusterStatus::Forming { proposal: Some(genesis), .. } = &mut greeting.status {
+            genesis.format_version = format_version;
+        }
+        if let Some(description) = &mut greeting.description {
+            description.genesis.format_version = format_version;
+        }
+        Some(greeting)
     }
 }

@@ -156,13 +156,15 @@ impl Boot {
             .map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, format!("node {}: {reason}", greeting.sender)))
     }
 
-    /// Returns the response to `request`, which is empty if this node cannot greet.
-    async fn answer_greeting(self: Arc<Self>, request: Bytes) -> Bytes {
-        let Some(greeting) = Greeting::decode(&request) else { return Bytes::new() };
+    /// Returns the response to `request`, which is empty if this node cannot greet. An error is a refusal, whose reason
+    /// every release logs.
+    async fn answer_greeting(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
+        let Some(greeting) = Greeting::decode(&request) else { return Ok(Bytes::new()) };
+        self.state.lock().check_versions(&greeting)?;
         if let Err(reason) = self.process_greeting(&greeting).await {
             tracing::debug!(peer = greeting.sender, address = greeting.address, reason, "refused a peer's greeting");
         }
-        self.create_greeting(Some(greeting.sender), greeting.needs_description).await.unwrap_or_default()
+        Ok(self.create_greeting(Some(greeting.sender), greeting.needs_description).await.unwrap_or_default())
     }
 
     /// Returns an encoded greeting once all that it says is durable.

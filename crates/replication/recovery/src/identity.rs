@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{FileIdentity, Runtime};
 use raftsearch_transport::NodeId;
 use raftsearch_wal::Sequence;
@@ -33,6 +34,12 @@ pub(crate) struct Identity {
     pub addresses: BTreeMap<NodeId, String>,
     /// For each peer, one watermark per disk, most recently seen last.
     pub watermarks: BTreeMap<NodeId, Vec<Watermark>>,
+    /// The version of the identity files, and the highest that the data may have.
+    #[serde(skip)]
+    pub disk_version: FormatVersion,
+    /// A lower bound of the cluster version, and at most `disk_version`.
+    #[serde(skip)]
+    pub cluster_version: FormatVersion,
 }
 
 impl Identity {
@@ -48,7 +55,27 @@ impl Identity {
             is_confirmed: false,
             addresses: BTreeMap::new(),
             watermarks: BTreeMap::new(),
+            disk_version: FormatVersion::V1,
+            cluster_version: FormatVersion::V1,
         }
+    }
+
+    /// Returns the value of an identity file of `disk_version`.
+    pub fn encode(&self) -> postcard::Result<Vec<u8>> {
+        let genesis_version = self.genesis.as_ref().map_or(FormatVersion::V1, |genesis| genesis.format_version);
+        match self.disk_version {
+            FormatVersion::V1 => postcard::to_stdvec(self),
+            FormatVersion::V2 => postcard::to_stdvec(&(self, self.cluster_version, genesis_version)),
+        }
+    }
+
+    pub fn decode(disk_version: FormatVersion, value: &[u8]) -> postcard::Result<Self> {
+        if disk_version == FormatVersion::V1 {
+            return postcard::from_bytes(value);
+        }
+        let (identity, cluster_version, format_version) = postcard::from_bytes::<(Self, _, _)>(value)?;
+        let genesis = identity.genesis.map(|genesis| Genesis { format_version, ..genesis });
+        Ok(Self { genesis, disk_version, cluster_version, ..identity })
     }
 
     /// Takes a new disk id with an empty log, and keeps what is known about the cluster.

@@ -11,12 +11,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{File, FileIdentity, Runtime};
 
 use crate::RecoveryError;
 use crate::identity::Identity;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"RSDISKID";
 const FILE_NAMES: [&str; 2] = ["identity-a", "identity-b"];
 const HEADER_BYTES: usize = 28;
@@ -57,13 +57,13 @@ impl IdentityFiles {
             file.sync()?;
             let mut content = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
             file.read_exact_at(&mut content, 0)?;
-            match verify_content(&content) {
-                Some((FORMAT_VERSION, generation, value)) if generation > files.generation => {
-                    newest = Some(postcard::from_bytes(value).map_err(io::Error::other)?);
-                    (files.generation, files.next_index) = (generation, 1 - index);
-                }
-                None | Some((FORMAT_VERSION, ..)) => {}
-                Some((version, ..)) => return Err(RecoveryError::UnsupportedVersion { path: path.clone(), version }),
+            let Some((version, generation, value)) = verify_content(&content) else { continue };
+            let known_version = u8::try_from(version).ok().and_then(|number| FormatVersion::try_from(number).ok());
+            let version =
+                known_version.ok_or_else(|| RecoveryError::UnsupportedVersion { path: path.clone(), version })?;
+            if generation > files.generation {
+                newest = Some(Identity::decode(version, value).map_err(io::Error::other)?);
+                (files.generation, files.next_index) = (generation, 1 - index);
             }
         }
         Ok((files, newest))
@@ -72,9 +72,9 @@ impl IdentityFiles {
     /// Makes `identity` durable. A failed sync aborts the process.
     pub fn save(&mut self, identity: &Identity) -> io::Result<()> {
         self.generation += 1;
-        let value = postcard::to_stdvec(identity).map_err(io::Error::other)?;
+        let value = identity.encode().map_err(io::Error::other)?;
         let mut body = Vec::new();
-        body.put_u32_le(FORMAT_VERSION);
+        body.put_u32_le(identity.disk_version as u32);
         body.put_u64_le(self.generation);
         body.put_u32_le(value.len() as u32);
         body.put_slice(&value);

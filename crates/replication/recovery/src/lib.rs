@@ -14,6 +14,8 @@
 //! - A disk that has lost state is quarantined, and its id is never used again by this directory.
 //! - A cluster is founded only if every founder reports that it has none, and is used only after every founder has
 //!   stored its genesis.
+//! - A process is verified only if its release supports the cluster version, and opens only a disk whose version it
+//!   supports.
 //!
 //! No protocol can detect a rollback while every peer that knows better is unreachable. If such a peer returns, the
 //! disk is rejected then: see [`Recovery::wait_until_disk_rejected`].
@@ -34,6 +36,7 @@ mod log;
 mod recovery;
 mod startup;
 mod state;
+mod version;
 #[cfg(test)]
 mod version_1_tests;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
+use raftsearch_model::FormatVersion;
 use raftsearch_transport::{NodeId, Transport};
 
 use crate::boot::Boot;
@@ -40,6 +41,33 @@ impl Recovery {
     /// Returns the cluster's genesis.
     pub fn get_genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Returns the highest cluster version that this disk or a peer has recorded.
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.boot.state.lock().identity.cluster_version
+    }
+
+    /// Returns the version that a release must support to open this disk.
+    pub fn get_disk_version(&self) -> FormatVersion {
+        self.boot.state.lock().identity.disk_version
+    }
+
+    /// Returns the newest format version of the release that `peer` ran at its last handshake with this process.
+    pub fn get_peer_version(&self, peer: NodeId) -> Option<u8> {
+        self.boot.state.lock().peers.get(&peer)?.newest_version
+    }
+
+    /// Makes every release without `version` refuse this disk. Returns whether that is durable.
+    pub async fn raise_disk_version(&self, version: FormatVersion) -> bool {
+        self.boot.state.lock().raise_disk_version(version);
+        self.boot.flush_identity().await
+    }
+
+    /// Refuses every release without `version` as a peer from now on. Returns whether that is durable.
+    pub async fn raise_cluster_version(&self, version: FormatVersion) -> bool {
+        self.boot.state.lock().raise_cluster_version(version);
+        self.boot.flush_identity().await
     }
 
     /// Returns the address that this node tells its peers.

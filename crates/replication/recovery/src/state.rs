@@ -23,6 +23,8 @@ pub(crate) struct PeerState {
     pub verified_by: Option<BootId>,
     /// The peer's watermarks have been compared with this disk's history.
     pub has_checked_disk: bool,
+    /// The newest format version of the release that last greeted.
+    pub newest_version: Option<u8>,
     pub needs_description: bool,
     pub has_task: bool,
     /// Wakes the task that greets the peer.
@@ -139,6 +141,7 @@ impl State {
             recipient,
             recipient_watermarks: recipient.map_or(Vec::new(), |node| self.identity.get_watermarks(node).to_vec()),
             verified_boot: peer.and_then(|peer| peer.verified).map(|(_, boot_id)| boot_id),
+            versions: Some(self.get_versions()),
         }
     }
 
@@ -151,6 +154,7 @@ impl State {
     ) -> Result<Option<Watermark>, String> {
         let (sender, own_boot, sender_boot) =
             (greeting.sender, self.identity.history.current, greeting.history.current);
+        self.check_versions(greeting)?;
         if sender == self.config.node_id && sender_boot.boot_id != own_boot.boot_id {
             return Err("it has the id of this node".to_owned());
         }
@@ -194,12 +198,14 @@ impl State {
             // The watermark stays, and the sender finds it in this node's greeting.
             return Err("its disk has lost state that this node has seen".to_owned());
         }
+        self.raise_cluster_version(greeting.get_versions().oldest.try_into().unwrap_or_default());
         self.set_peer_address(sender, &greeting.address);
         if self.identity.record_boot(sender, sender_boot) {
             self.revision += 1;
         }
         let peer = self.track_peer(sender, &greeting.address);
         peer.has_checked_disk = true;
+        peer.newest_version = Some(greeting.get_versions().newest);
         if greeting.verified_boot == Some(own_boot.boot_id) {
             peer.verified_by = Some(sender_boot.boot_id);
         }

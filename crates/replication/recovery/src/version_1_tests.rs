@@ -1,6 +1,7 @@
 //! Pins the bytes of the greetings of format version 1.
 
 use raftsearch_fixture::assert_encodings;
+use raftsearch_model::FormatVersion;
 
 use crate::greeting::{ClusterDescription, ClusterStatus, Greeting};
 use crate::history::{History, Watermark};
@@ -10,6 +11,7 @@ use crate::{Founder, Genesis};
 fn greetings_keep_their_bytes() {
     let genesis = Genesis {
         cluster_id: u64::MAX,
+        format_version: FormatVersion::V1,
         founders: [(1, Founder { disk_id: 301, address: "node1:7701".into() })].into(),
     };
     let mut history = History::new(302);
@@ -29,6 +31,7 @@ fn greetings_keep_their_bytes() {
         recipient: Some(6),
         recipient_watermarks: vec![Watermark { disk_id: 308, boot_number: 7, boot_id: 309, sequence: 310 }],
         verified_boot: Some(311),
+        versions: None,
     };
     let create_forming = |proposal| Greeting {
         status: ClusterStatus::Forming { founders: vec![1, 2], proposal },

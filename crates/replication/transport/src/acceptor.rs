@@ -46,7 +46,7 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Answer::Refused(error.to_string()),
         Err(error) => return Err(error),
         Ok(Hello::AddressCall(payload)) => match shared.address_handler.load_full() {
-            Some(handler) => Answer::Response(handler(payload).await),
+            Some(handler) => handler(payload).await.map_or_else(Answer::Refused, Answer::Response),
             None => Answer::Refused(format!("node {} is starting", shared.node_id)),
         },
         Ok(Hello::Lane { recipient, .. }) if recipient != shared.node_id => {

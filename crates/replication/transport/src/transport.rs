@@ -19,7 +19,7 @@ use crate::peer::{Peer, TICK_INTERVAL};
 use crate::{CallError, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
-type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync>;
 type EventListener = Arc<dyn Fn(PeerEvent) + Send + Sync>;
 
 /// What the handles and the tasks of a transport share.
@@ -176,9 +176,10 @@ impl Transport {
     }
 
     /// Sets the handler of [`Self::call_address`]. Its future runs on the I/O thread and may be dropped at any point.
+    /// An error reaches the caller as the reason of a refusal.
     pub fn register_address_handler(
         &self,
-        handler: impl Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync + 'static,
+        handler: impl Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync + 'static,
     ) {
         self.shared.address_handler.store(Some(Arc::new(Box::new(handler))));
     }

@@ -242,7 +242,7 @@ fn other_cluster_and_removed_peer_reach_only_the_address_handler() {
     cluster.simulation.block_on(async {
         let [first, second] = cluster.start_pair().await;
         let foreign = cluster.start_node(2, CLUSTER_ID + 1).await;
-        first.transport.register_address_handler(|request| Box::pin(async { request }));
+        first.transport.register_address_handler(|request| Box::pin(async { Ok(request) }));
         first.transport.remove_peer(1);
         cluster.simulation.sleep(5 * SECOND).await;
         for node in [second, foreign] {

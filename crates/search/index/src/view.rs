@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{Document, DocumentKey, LogIndex};
+use raftsearch_model::{Document, DocumentKey, FormatVersion, LogIndex};
 use raftsearch_vector::VectorSpace;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -37,6 +37,8 @@ pub struct View {
     /// Ordered by age.
     pub(crate) snapshots: SmallVec<[Snapshot; 4]>,
     pub(crate) needs_compaction: bool,
+    pub(crate) format_version: FormatVersion,
+    pub(crate) outdated_segment_count: u32,
     pub(crate) last_bulk_index: LogIndex,
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
@@ -50,6 +52,21 @@ impl View {
     /// Returns the index of the last log entry that the view reflects.
     pub fn get_log_index(&self) -> LogIndex {
         self.log_index
+    }
+
+    /// Returns the index's format version.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.format_version
+    }
+
+    /// Returns the segments of earlier format versions whose rewrite the log has not called for.
+    pub fn get_outdated_segment_count(&self) -> u32 {
+        self.outdated_segment_count
+    }
+
+    /// Returns whether a build that the log has called for has not finished.
+    pub fn has_pending_builds(&self) -> bool {
+        self.has_pending_builds
     }
 
     /// Returns the live documents of all tenants.
@@ -135,6 +152,8 @@ impl IndexReader {
             revision: 0,
             snapshots: SmallVec::new(),
             needs_compaction: false,
+            format_version: FormatVersion::V1,
+            outdated_segment_count: 0,
             last_bulk_index: 0,
             space,
             analyzer,

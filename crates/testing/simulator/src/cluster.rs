@@ -73,6 +73,7 @@ impl Cluster {
     fn add_member(&self, initial_cluster: BTreeMap<NodeId, String>, join: Vec<String>) -> Rc<Member> {
         let id = self.members.borrow().len() as NodeId + 1;
         let config = NodeConfig {
+            held_version: None,
             id,
             data_directory: "/node".into(),
             peer_address: format_address(id),

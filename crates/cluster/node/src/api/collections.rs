@@ -6,8 +6,8 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_metadata::{Command, Outcome, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
-    check_collection_name,
+    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
+    ShardStatus, check_collection_name,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
@@ -94,8 +94,11 @@ impl Context<'_> {
                 Some(existing) => return check_equal_settings(existing, &request),
                 None => {
                     let is_alive = |node| member.multiraft.is_node_alive(node);
-                    let collection =
-                        plan_collection(&state, id, name, request.clone(), Analyzer::CURRENT_VERSION, is_alive)?;
+                    let analyzer_version = match state.version {
+                        FormatVersion::V1 => 1,
+                        FormatVersion::V2 => Analyzer::CURRENT_VERSION,
+                    };
+                    let collection = plan_collection(&state, id, name, request.clone(), analyzer_version, is_alive)?;
                     let command = Command::CreateCollection { collection, base_index: state.index };
                     if member.propose_command(command, deadline).await? == Outcome::Done {
                         return Ok(());

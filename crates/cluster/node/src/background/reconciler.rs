@@ -10,9 +10,8 @@ use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
 use raftsearch_model::NodeId;
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
-use raftsearch_shard::ShardDescriptor;
 
-use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot};
+use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
 use crate::member::Member;
 
 pub(super) async fn follow_changes(member: &Member) -> Infallible {
@@ -48,6 +47,7 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
 
 fn publish_state(member: &Member, state: Arc<ClusterState>) {
     let previous = member.catalog.snapshot.load_full();
+    member.catalog.raise_cluster_version(state.version);
     let have_nodes_changed = state.nodes != previous.state.nodes;
     if have_nodes_changed {
         follow_nodes(member, &state);
@@ -68,7 +68,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
         let old_collection = previous.state.collections.get(&collection.name);
         if have_nodes_changed || !old_collection.is_some_and(|old| Arc::ptr_eq(old, collection)) {
             set_placements(&entry.routes, collection, &topology, member.config.id);
-            create_groups(member, collection);
+            create_groups(member, &state, collection);
             follow_replicas(member, &entry, collection);
         }
         entries.insert(collection.first_group, entry);
@@ -162,12 +162,11 @@ fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: 
     routes.set_placements(collection.shards.iter().map(convert).collect(), get_distance);
 }
 
-fn create_groups(member: &Member, collection: &Collection) {
+fn create_groups(member: &Member, state: &ClusterState, collection: &Collection) {
     let identity = (member.config.id, member.multiraft.get_recovery().get_disk_id());
     for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
         if placement.initial_members.contains(&identity) && member.multiraft.get_replica(group).is_none() {
-            let descriptor =
-                ShardDescriptor { collection: collection.id, shard, settings: collection.settings.clone() };
+            let descriptor = create_descriptor(state, collection, shard);
             let preferred_leader = placement.target.preferred_leader;
             member.multiraft.create_group_in_epoch(
                 group,

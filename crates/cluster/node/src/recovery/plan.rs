@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use raftsearch_metadata::{Collection, ShardPlacement};
+use raftsearch_metadata::{ClusterState, Collection, ShardPlacement};
 use raftsearch_model::{Error, GroupRecovery, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch};
 use raftsearch_multiraft::{DiskId, GroupId};
-use raftsearch_shard::ShardDescriptor;
 
 use super::{Call, Inventory, ReplicaInventory};
+use crate::catalog::create_descriptor;
 
 struct Planner<'a> {
     request: &'a RecoveryRequest,
+    state: &'a ClusterState,
     /// The nodes that answered.
     inventories: &'a BTreeMap<NodeId, Inventory>,
 }
@@ -45,7 +46,7 @@ pub(super) fn plan_recovery(
             "the nodes {undecided_nodes:?} do not answer; start them, or list them in `lost_nodes` if their disks never return"
         )));
     }
-    let planner = Planner { request, inventories };
+    let planner = Planner { request, state, inventories };
     let mut steps = Vec::from_iter(planner.plan_group(GroupId::METADATA, None)?);
     for collection in state.collections.values() {
         for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
@@ -93,8 +94,7 @@ impl Planner<'_> {
                 && placement.initial_members.iter().any(|&(node, disk)| self.has_disk(node, disk));
             let mut nodes = placement.target.voters.iter().chain(self.inventories.keys());
             let node = nodes.find(|node| self.inventories.contains_key(node)).filter(|_| !is_being_created);
-            let descriptor =
-                ShardDescriptor { collection: collection.id, shard, settings: collection.settings.clone() };
+            let descriptor = create_descriptor(self.state, collection, shard);
             let call =
                 Call::Recreate { group, epoch, descriptor: descriptor.encode(), target: placement.target.clone() };
             return Ok(node.map(|&node| (describe(RecoveryCause::AllReplicasLost, node, 0), call)));

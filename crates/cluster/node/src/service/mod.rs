@@ -37,7 +37,7 @@ pub(crate) struct Service {
     pub pins: PinTable,
     pub exports: ExportTable,
     pub stamper: Stamper,
-    catalog: Arc<Catalog>,
+    pub catalog: Arc<Catalog>,
     search_queues: SearchQueues,
 }
 

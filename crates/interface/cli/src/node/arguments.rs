@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use raftsearch_credentials::Credentials;
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_node::{NodeConfig, Tuning};
 use raftsearch_server::{Security, ServerConfig};
 
@@ -48,6 +48,9 @@ pub struct Arguments {
     /// How long another node must be down before its replicas are rebuilt elsewhere.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().replacement_delay.as_secs() as u32)]
     replacement_delay: u32,
+    /// Keep the cluster at this version, so that nodes can be rolled back, until `raftsearch upgrade --finish`.
+    #[arg(long, value_name = "VERSION", value_parser = parse_version)]
+    hold_cluster_version: Option<FormatVersion>,
     /// The `node` directory that `raftsearch create-credentials` wrote. Peers then use mutual TLS, and clients
     /// need HTTPS and an API key.
     #[arg(long, value_name = "DIR")]
@@ -133,6 +136,7 @@ impl Arguments {
             initial_cluster,
             join: self.join.clone(),
             zone: self.zone.clone(),
+            held_version: self.hold_cluster_version,
             tuning: Tuning {
                 replacement_delay: Duration::from_secs(self.replacement_delay.into()),
                 ..Tuning::default()
@@ -158,6 +162,10 @@ fn parse_dial_address(text: &str) -> Result<String> {
     let (host, port) = address.rsplit_once(':').unwrap_or_default();
     ensure!(!host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok(), "expected HOST:PORT");
     Ok(address.to_owned())
+}
+
+fn parse_version(text: &str) -> Result<FormatVersion> {
+    Ok(text.parse::<u8>()?.try_into()?)
 }
 
 fn parse_member(text: &str) -> Result<(NodeId, String)> {

@@ -11,7 +11,7 @@ use raftsearch_transport::{Lane, Transport};
 use serde::de::DeserializeOwned;
 
 use super::files::{PARTIAL_SUFFIX, is_plain_file_name, open_partial_file, prepare_incoming_directory};
-use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_versioned, encode_versioned};
+use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_message, encode_message};
 use crate::record::StoredCheckpoint;
 use crate::shared::Shared;
 use crate::wire::{Position, SNAPSHOT_SERVICE};
@@ -154,12 +154,12 @@ impl Fetcher {
         source: NodeId,
         operation: Operation,
     ) -> anyhow::Result<T> {
-        let payload = encode_versioned(&SnapshotCall { group: fetch.group, replica: fetch.replica, operation });
+        let payload = encode_message(&SnapshotCall { group: fetch.group, replica: fetch.replica, operation });
         let mut timeout: Duration = self.shared.tuning.quorum_timeout;
         for _ in 0..CALL_ATTEMPT_COUNT {
             let deadline = self.shared.runtime.now() + timeout;
             match self.transport.call(source, Lane::Bulk, SNAPSHOT_SERVICE, &payload, deadline).await {
-                Ok(response) => return decode_versioned::<Option<T>>(&response)?.context("the source has refused"),
+                Ok(response) => return decode_message::<Option<T>>(&response)?.context("the source has refused"),
                 Err(raftsearch_transport::CallError::Timeout) => timeout *= 2,
                 Err(error) => return Err(error.into()),
             }

@@ -13,10 +13,9 @@ mod version_1_tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{FormatVersion, LogIndex, decode_versioned, encode_versioned};
 use raftsearch_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,8 +25,7 @@ pub(crate) use self::fetcher::{Fetch, Fetcher, LocalFiles};
 pub(crate) use self::files::is_plain_file_name;
 pub(crate) use self::files::move_received_files;
 pub(crate) use self::server::register_snapshot_service;
-use crate::record::{StoredCheckpoint, encode_value};
-use crate::wire::WIRE_VERSION;
+use crate::record::StoredCheckpoint;
 use crate::{DiskId, GroupId, ReplicaId};
 
 /// Everything that is needed to create a replica, except the checkpoint's files.
@@ -62,14 +60,13 @@ pub(crate) struct Chunk {
     data: Bytes,
 }
 
-fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
-    encode_value(&(WIRE_VERSION, value))
+/// Snapshot messages have not changed since version 1.
+fn encode_message(value: &impl Serialize) -> Vec<u8> {
+    encode_versioned(FormatVersion::V1, value)
 }
 
-pub(crate) fn decode_versioned<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
-    let (&version, body) = payload.split_first().context("the payload is empty")?;
-    ensure!(version == WIRE_VERSION, "the payload has version {version}, expected {WIRE_VERSION}");
-    Ok(postcard::from_bytes(body)?)
+pub(crate) fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> anyhow::Result<T> {
+    Ok(decode_versioned(payload)?.1)
 }
 
 /// Spaces out the chunks of all transfers in one direction.

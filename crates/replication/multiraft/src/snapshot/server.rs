@@ -7,7 +7,7 @@ use raftsearch_transport::{Request, Transport};
 use tokio::sync::oneshot;
 
 use super::files::read_chunk;
-use super::{Chunk, Operation, RateLimiter, SnapshotCall, decode_versioned, encode_versioned};
+use super::{Chunk, Operation, RateLimiter, SnapshotCall, decode_message, encode_message};
 use crate::driver::Command;
 use crate::shared::Shared;
 use crate::wire::SNAPSHOT_SERVICE;
@@ -31,7 +31,7 @@ pub(crate) fn register_snapshot_service(shared: Arc<Shared>, transport: &Transpo
 impl Server {
     async fn serve(self: Arc<Self>, request: Request) {
         let node = request.sender;
-        let SnapshotCall { group, replica, operation } = match decode_versioned(&request.payload) {
+        let SnapshotCall { group, replica, operation } = match decode_message(&request.payload) {
             Ok(call) => call,
             Err(error) => return tracing::warn!(node, "a snapshot call is invalid: {error:#}"),
         };
@@ -40,10 +40,10 @@ impl Server {
                 let (sender, receiver) = oneshot::channel();
                 let recipient = Member { replica, node, disk };
                 self.shared.send(Command::LeaseSnapshot { group, recipient, min_index, sender });
-                encode_versioned(&receiver.await.ok())
+                encode_message(&receiver.await.ok())
             }
-            Operation::Read { file, offset } => encode_versioned(&self.read_file(group, replica, file, offset).await),
-            Operation::Verify { file } => encode_versioned(&self.verify_file(group, replica, file).await),
+            Operation::Read { file, offset } => encode_message(&self.read_file(group, replica, file, offset).await),
+            Operation::Verify { file } => encode_message(&self.verify_file(group, replica, file).await),
         };
         request.responder.respond(&response);
     }

@@ -7,7 +7,7 @@ use crate::Checkpoint;
 use crate::version_1_tests::{FIXTURES, create_configuration};
 
 fn assert_messages<T: Serialize + DeserializeOwned>(set_name: &str, values: impl IntoIterator<Item = T>) {
-    assert_encodings(FIXTURES, set_name, values, encode_versioned, |bytes| decode_versioned(bytes).unwrap());
+    assert_encodings(FIXTURES, set_name, values, encode_message, |bytes| decode_message(bytes).unwrap());
 }
 
 #[test]

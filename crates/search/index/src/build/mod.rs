@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_model::FormatVersion;
 use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
 
 pub(crate) use order::NO_ROW;
@@ -23,7 +24,7 @@ use crate::Result;
 use crate::files::{Directory, SegmentFile, TemporaryFile};
 use crate::posting::CHUNK_ROWS;
 use crate::segment::Segment;
-use crate::segment::format::{FORMAT_VERSION, Header, section};
+use crate::segment::format::{Header, section};
 use crate::segment::vocabulary::write_vocabulary;
 use crate::source::Snapshot;
 use inversion::Inversion;
@@ -38,6 +39,8 @@ pub(crate) struct Builder {
     pub directory: Arc<Directory>,
     pub space: VectorSpace,
     pub analyzer: Analyzer,
+    /// The version of the output. The inputs may have earlier ones.
+    pub format_version: FormatVersion,
     /// The collection's shard count, if the segments are those of a combined index. Their documents have no text.
     pub combined_shard_count: Option<u32>,
 }
@@ -62,8 +65,10 @@ impl Builder {
         let order = RowOrder::new(inputs)?;
         let mut partitions = order.list_partitions();
         let (temporary, mut writer) = TemporaryFile::create(&self.directory)?;
-        writer
-            .write_section(section::HEADER, &[Header { version: FORMAT_VERSION, row_count: order.get_row_count() }])?;
+        writer.write_section(
+            section::HEADER,
+            &[Header { version: self.format_version as u32, row_count: order.get_row_count() }],
+        )?;
 
         let mut rows = RowsWriter::new(&order, self.combined_shard_count.is_none(), compresses_text, &mut writer)?;
         for (tenant, partition) in &mut partitions {

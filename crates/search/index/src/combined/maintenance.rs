@@ -125,6 +125,7 @@ impl CombinedIndex {
         }
         let View { space, analyzer, directory, .. } = view;
         let builder = Builder {
+            format_version: raftsearch_model::FormatVersion::LATEST,
             directory: directory.share_path(),
             space: *space,
             analyzer: *analyzer,

@@ -2,7 +2,6 @@
 
 use bytemuck::{Pod, Zeroable};
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The most rows of a segment.
 pub(crate) const MAX_SEGMENT_ROWS: u32 = 1 << 20;
 /// The length byte of a name or id that is too long to be inline.

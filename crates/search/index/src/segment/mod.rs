@@ -18,14 +18,14 @@ use std::sync::OnceLock;
 
 use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch_lines};
 use raftsearch_columns::ColumnsReader;
-use raftsearch_model::ShardId;
+use raftsearch_model::{FormatVersion, ShardId};
 use raftsearch_vector::{SegmentVectors, VectorSpace};
 
 use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
-use format::{FORMAT_VERSION, Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
+use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
 use id_order::IdOrders;
 use list::PostingList;
 use vocabulary::Vocabulary;
@@ -60,8 +60,8 @@ impl Segment {
         let blocks = BlockFile::open(file.get_name(), file.get_bytes())?;
         let header = blocks.get_section(section::HEADER)?;
         let Header { version, row_count } = header.read_value(0)?;
-        if version != FORMAT_VERSION {
-            return Err(header.create_error(format_args!("segment format version {version} is not {FORMAT_VERSION}")));
+        if !(1..=FormatVersion::LATEST as u32).contains(&version) {
+            return Err(header.create_error(format_args!("segment format version {version} is unknown")));
         }
         let (rows, partitions) = (blocks.get_section(section::ROWS)?, blocks.get_section(section::PARTITIONS)?);
         if row_count > MAX_SEGMENT_ROWS || rows.len() != (row_count as usize + 1) * size_of::<RowHeader>() {

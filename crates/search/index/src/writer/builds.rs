@@ -12,7 +12,7 @@ use raftsearch_runtime::{Pool, Runtime};
 use super::limiter::Refusal;
 use super::state::{PendingBuild, State};
 use crate::IndexError;
-use crate::build::{BuiltSegment, NO_ROW};
+use crate::build::{Builder, BuiltSegment, NO_ROW};
 use crate::source::Snapshot;
 
 /// The delay after the first failure. It doubles with each further one, up to `MAX_RETRY_DELAY`.
@@ -104,7 +104,9 @@ impl BuildJob {
             let snapshots = state.snapshots[state.get_snapshot_range(index..index + 1)].iter().zip(&build.input_counts);
             let inputs: Vec<_> =
                 snapshots.map(|(snapshot, &counts)| Snapshot { source: snapshot.source.clone(), counts }).collect();
-            (state.builder.clone(), state.options.clone(), inputs, build.compresses_text)
+            let builder =
+                Builder { format_version: state.layout.segments[index].format_version, ..state.builder.clone() };
+            (builder, state.options.clone(), inputs, build.compresses_text)
         };
         let runtime = &builder.directory.runtime;
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_blockfile::{BlockFile, Corruption};
-use raftsearch_model::{Document, LogIndex, Metadata};
+use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
 use serde::{Deserialize, Serialize};
 
 use super::check_content;
@@ -21,7 +21,6 @@ use crate::posting::CHUNK_ROWS;
 use crate::segment::Segment;
 use crate::source::{Counts, Snapshot, Source};
 
-const FORMAT_VERSION: u32 = 1;
 /// A state up to this size is part of the manifest, which saves a file and its `fdatasync`.
 const MAX_INLINE_STATE_BYTES: usize = 16 << 10;
 const STATE_SECTION: &str = "state";
@@ -40,6 +39,13 @@ pub struct Checkpoint {
 enum Manifest {
     Inline(Vec<u8>),
     File(String),
+}
+
+/// What version 2 adds after the [`Manifest`]. It is never in a file, so it must be small.
+#[derive(Default, Serialize, Deserialize)]
+struct ManifestExtension {
+    /// The format version of each logical segment.
+    segment_versions: Vec<FormatVersion>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +70,7 @@ enum SavedRows {
 
 /// A captured state that is not durable yet.
 pub struct CheckpointJob {
+    format_version: FormatVersion,
     directory: Arc<Directory>,
     log_index: LogIndex,
     layout: Layout,
@@ -88,6 +95,8 @@ impl CheckpointJob {
             files.push(segment.file.get_name().to_owned());
         }
         let sources = self.snapshots.iter().map(save_source).collect::<Result<_, _>>()?;
+        let segment_versions = self.layout.segments.iter().map(|segment| segment.format_version).collect();
+        let extension = ManifestExtension { segment_versions };
         let state = SavedState { log_index: self.log_index, layout: self.layout, sources };
         let state = postcard::to_stdvec(&state).map_err(io::Error::other)?;
         let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
@@ -102,7 +111,7 @@ impl CheckpointJob {
         }
         files.sort_unstable();
         files.dedup();
-        Ok(Checkpoint { manifest: postcard::to_stdvec(&(FORMAT_VERSION, manifest)).map_err(io::Error::other)?, files })
+        Ok(Checkpoint { manifest: encode_extended(self.format_version, &manifest, &extension), files })
     }
 }
 
@@ -133,6 +142,7 @@ impl State {
         self.snapshots.iter().for_each(Snapshot::mark_checkpointed);
         self.obsolete_bytes = 0;
         CheckpointJob {
+            format_version: self.builder.format_version,
             request: self.checkpoint_request.swap(false, Ordering::Relaxed).then(|| self.checkpoint_request.clone()),
             directory: self.builder.directory.clone(),
             log_index: self.log_index,
@@ -144,11 +154,10 @@ impl State {
 
     /// Loads `manifest` into an empty state and restarts its pending builds.
     pub(super) fn restore_checkpoint(&mut self, manifest: &[u8]) -> Result<()> {
-        let (version, manifest) = postcard::take_from_bytes::<u32>(manifest).map_err(create_error)?;
-        if version != FORMAT_VERSION {
-            return Err(create_error(format_args!("its format version {version} is not {FORMAT_VERSION}")).into());
-        }
-        let state: SavedState<'_> = match postcard::from_bytes(manifest).map_err(create_error)? {
+        let (version, manifest, extension): (_, _, ManifestExtension) =
+            decode_extended(manifest).map_err(create_error)?;
+        self.builder.format_version = version;
+        let state: SavedState<'_> = match manifest {
             Manifest::Inline(state) => postcard::from_bytes(&state),
             Manifest::File(name) => {
                 let file = BlockFile::open(&name, self.builder.directory.map_file(&name)?)?;
@@ -163,6 +172,9 @@ impl State {
             self.snapshots.push(snapshot);
         }
         (self.log_index, self.layout) = (state.log_index, state.layout);
+        for (segment, version) in self.layout.segments.iter_mut().zip(extension.segment_versions) {
+            segment.format_version = version;
+        }
         if !self.is_layout_consistent() {
             return Err(create_error("its layout does not match its memtables and segments").into());
         }

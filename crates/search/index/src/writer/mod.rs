@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
-use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, LogIndex, Metadata};
+use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, FormatVersion, LogIndex, Metadata};
 use raftsearch_runtime::Runtime;
 use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
 
@@ -71,6 +71,7 @@ impl Index {
             )));
         }
         let builder = Builder {
+            format_version: options.initial_version,
             analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric),
@@ -176,6 +177,23 @@ impl Index {
     /// Rewrites every memtable and segment that holds a deleted or superseded document or superseded metadata.
     pub fn purge(&mut self) {
         self.state.lock().purge();
+    }
+
+    /// Returns the version of the checkpoints and of the segments that the log calls for from now on.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.state.lock().builder.format_version
+    }
+
+    /// Raises the format version to `version`. The builds that the log has already called for keep theirs.
+    pub fn raise_format_version(&mut self, version: FormatVersion) {
+        let mut state = self.state.lock();
+        state.has_unpublished_changes = true;
+        state.builder.format_version = state.builder.format_version.max(version);
+    }
+
+    /// Rewrites the oldest segment of an earlier format version, if there is one.
+    pub fn rewrite_outdated_segment(&mut self) {
+        self.state.lock().rewrite_outdated_segment();
     }
 
     /// Ends the entry at `log_index`, and starts the builds that it calls for. It may be skipped for an entry that

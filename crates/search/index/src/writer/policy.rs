@@ -6,8 +6,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use raftsearch_model::CollectionSettings;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
+use raftsearch_model::{CollectionSettings, FormatVersion};
 use serde::{Deserialize, Serialize};
 
 use super::BuildLimiter;
@@ -44,6 +44,8 @@ const METADATA_BYTES_PER_WEIGHT: usize = 256;
 /// What all indexes of a node share. Tests and the simulator lower the limits.
 #[derive(Clone, Debug)]
 pub struct IndexOptions {
+    /// The version of an index that is opened without a checkpoint.
+    pub initial_version: FormatVersion,
     /// A memtable is sealed at this many rows at the latest. It must be equal on all replicas.
     pub max_memtable_rows: u32,
     /// A segment with at least this many tokens is compressed. A smaller one is soon merged, and rather saves the time.
@@ -61,6 +63,7 @@ pub struct IndexOptions {
 impl Default for IndexOptions {
     fn default() -> Self {
         Self {
+            initial_version: FormatVersion::LATEST,
             max_memtable_rows: 8192,
             min_compressed_tokens: 1 << 20,
             large_build_bytes: 64 << 20,

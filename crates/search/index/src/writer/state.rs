@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::{Content, DocumentKey, LogIndex, Metadata};
+use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata};
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
@@ -37,6 +37,9 @@ pub(super) struct PendingBuild {
 pub(super) struct LogicalSegment {
     pub size: Size,
     pub build: Option<PendingBuild>,
+    /// The index's version when the log called for the segment. A checkpoint has it in its extension.
+    #[serde(skip)]
+    pub format_version: FormatVersion,
 }
 
 impl LogicalSegment {
@@ -136,7 +139,7 @@ impl State {
         let lengths = segment.iterate_tenants().map(|partition| Ok(partition?.total_length));
         let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
         let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;
-        self.layout.segments.push(LogicalSegment { size, build: None });
+        self.layout.segments.push(LogicalSegment { size, build: None, format_version: self.builder.format_version });
         self.snapshots.insert(snapshot_index, Snapshot::from_segment(segment));
         Ok(())
     }
@@ -195,6 +198,17 @@ impl State {
         self.rewrite_segments(|_, size| size.garbage > 0);
     }
 
+    pub fn rewrite_outdated_segment(&mut self) {
+        self.has_unpublished_changes = true;
+        if let Some(index) = self.layout.segments.iter().position(|segment| self.is_outdated(segment)) {
+            self.merge_segments(index..index + 1);
+        }
+    }
+
+    fn is_outdated(&self, segment: &LogicalSegment) -> bool {
+        segment.format_version < self.builder.format_version
+    }
+
     pub fn publish(&mut self) {
         let Layout { memtable, previous_memtable, .. } = &self.layout;
         let needs_compaction = previous_memtable.is_some_and(|usage| usage.is_bulk())
@@ -205,6 +219,9 @@ impl State {
             revision: self.revision,
             snapshots,
             needs_compaction,
+            format_version: self.builder.format_version,
+            outdated_segment_count: self.layout.segments.iter().filter(|segment| self.is_outdated(segment)).count()
+                as u32,
             last_bulk_index: self.last_bulk_index,
             space: self.builder.space,
             analyzer: self.builder.analyzer,
@@ -259,7 +276,11 @@ impl State {
     fn seal_memtable(&mut self, mode: Option<MergeMode>) {
         let Some(usage) = self.layout.memtable.take() else { return };
         self.layout.previous_memtable = Some(usage);
-        self.layout.segments.push(LogicalSegment { size: usage.size, build: None });
+        self.layout.segments.push(LogicalSegment {
+            size: usage.size,
+            build: None,
+            format_version: self.builder.format_version,
+        });
         let default_mode = if usage.is_bulk() { MergeMode::Bulk } else { MergeMode::Incremental };
         self.merge_segments(self.select_merge(mode.unwrap_or(default_mode)));
     }
@@ -292,6 +313,9 @@ impl State {
             is_cancelled: Arc::default(),
         };
         self.start_build(&build);
-        self.layout.segments.insert(segments.start, LogicalSegment { size, build: Some(build) });
+        self.layout.segments.insert(
+            segments.start,
+            LogicalSegment { size, build: Some(build), format_version: self.builder.format_version },
+        );
     }
 }

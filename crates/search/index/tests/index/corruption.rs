@@ -166,8 +166,8 @@ fn malformed_manifest_causes_no_panic() {
         }
     }
     assert!(opened_count > 0, "no mutation reached a reader");
-    let error = subject.replica.restart(&[2]).unwrap_err().to_string();
-    assert!(error.contains("format version 2 is not 1"), "{error}");
+    let error = subject.replica.restart(&[200]).unwrap_err().to_string();
+    assert!(error.contains("the format version is 200"), "{error}");
 }
 
 #[test]

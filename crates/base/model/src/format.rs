@@ -1,0 +1,117 @@
+//! Format versions, and the encoding that begins with one.
+
+use std::fmt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// The version of all files, log entries, peer messages and rules of applying an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub enum FormatVersion {
+    /// The first release. It is the default, because its data names no version in some places.
+    #[default]
+    V1 = 1,
+    /// The second release.
+    V2 = 2,
+}
+
+impl FormatVersion {
+    /// The newest version that this release reads and writes.
+    pub const LATEST: Self = Self::V2;
+
+    /// Fails with a message that names `feature` if this cluster version is below `required`.
+    pub fn check_feature(self, required: Self, feature: impl fmt::Display) -> Result<()> {
+        if self >= required {
+            return Ok(());
+        }
+        Err(Error::invalid_request(format!(
+            "{feature} needs cluster version {required}, but the cluster is at version {self}; finish the upgrade of \
+             all nodes"
+        )))
+    }
+}
+
+impl From<FormatVersion> for u8 {
+    fn from(version: FormatVersion) -> Self {
+        version as u8
+    }
+}
+
+impl TryFrom<u8> for FormatVersion {
+    type Error = FormatError;
+
+    fn try_from(number: u8) -> Result<Self, FormatError> {
+        match number {
+            1 => Ok(Self::V1),
+            2 => Ok(Self::V2),
+            _ => Err(FormatError::UnknownVersion(number)),
+        }
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        u8::from(*self).fmt(formatter)
+    }
+}
+
+/// Why bytes cannot be decoded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    /// A later release wrote them.
+    #[error("the format version is {0}, but this release supports versions 1 to {latest}", latest = FormatVersion::LATEST)]
+    UnknownVersion(u8),
+    /// They are no value of their version.
+    #[error("the encoding is malformed: {0}")]
+    Malformed(postcard::Error),
+}
+
+/// Returns `version` as one byte, followed by `value` in `postcard` encoding.
+pub fn encode_versioned(version: FormatVersion, value: &impl Serialize) -> Vec<u8> {
+    encode_extended(version, value, &())
+}
+
+/// Decodes the result of [`encode_versioned`].
+pub fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<(FormatVersion, T), FormatError> {
+    decode_extended(bytes).map(|(version, value, ())| (version, value))
+}
+
+/// Like [`encode_versioned`], but from version 2 on `extension` follows `value`.
+pub fn encode_extended(version: FormatVersion, value: &impl Serialize, extension: &impl Serialize) -> Vec<u8> {
+    match version {
+        FormatVersion::V1 => postcard::to_stdvec(&(version, value)),
+        FormatVersion::V2 => postcard::to_stdvec(&(version, value, extension)),
+    }
+    .expect("a versioned value has a known length")
+}
+
+/// Decodes the result of [`encode_extended`]. At version 1 the extension has its default value.
+pub fn decode_extended<T: DeserializeOwned, E: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Result<(FormatVersion, T, E), FormatError> {
+    let (number, body) = postcard::take_from_bytes::<u8>(bytes).map_err(FormatError::Malformed)?;
+    let version = FormatVersion::try_from(number)?;
+    let (value, extension) = match version {
+        FormatVersion::V1 => postcard::from_bytes(body).map(|value| (value, E::default())),
+        FormatVersion::V2 => postcard::from_bytes(body),
+    }
+    .map_err(FormatError::Malformed)?;
+    Ok((version, value, extension))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extension_exists_from_version_2_on() {
+        assert_eq!(encode_extended(FormatVersion::V1, &7u8, &9u8), [1, 7]);
+        assert_eq!(encode_extended(FormatVersion::V2, &7u8, &9u8), [2, 7, 9]);
+        assert_eq!(decode_extended(&[1, 7]), Ok((FormatVersion::V1, 7u8, 0u8)));
+        assert_eq!(decode_extended(&[2, 7, 9]), Ok((FormatVersion::V2, 7u8, 9u8)));
+        assert_eq!(decode_versioned::<u8>(&[3, 7]), Err(FormatError::UnknownVersion(3)));
+    }
+}

@@ -1,0 +1,77 @@
+//! Which format versions a node exchanges with its peers and stores on its disk.
+//!
+//! A greeting ends with the sender's range of versions. Version 1 sends none, and ignores bytes after a greeting. The
+//! range begins at the cluster version, so a release that lacks that version is refused before any lane connects.
+
+use raftsearch_model::FormatVersion;
+use serde::{Deserialize, Serialize};
+
+use crate::greeting::Greeting;
+use crate::state::State;
+
+/// The format versions that a greeting states. They are numbers, because a later release has unknown ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VersionRange {
+    /// The cluster version, as far as the sender knows it.
+    pub oldest: u8,
+    /// The newest version of the sender's release.
+    pub newest: u8,
+    /// The version of the sender's genesis or, without one, the highest version that it agrees to found a cluster at.
+    pub founding: u8,
+}
+
+impl Greeting {
+    pub fn get_versions(&self) -> VersionRange {
+        self.versions.unwrap_or(VersionRange { oldest: 1, newest: 1, founding: 1 })
+    }
+
+    /// Returns [`VersionRange::founding`], limited to the versions of this release.
+    pub fn get_founding_version(&self) -> FormatVersion {
+        self.get_versions().founding.try_into().unwrap_or(FormatVersion::LATEST)
+    }
+}
+
+impl State {
+    pub fn get_founding_version(&self) -> FormatVersion {
+        let stored = self.identity.genesis.as_ref().map(|genesis| genesis.format_version);
+        stored.or(self.config.max_founding_version).unwrap_or(FormatVersion::LATEST)
+    }
+
+    pub fn get_versions(&self) -> VersionRange {
+        VersionRange {
+            oldest: self.identity.cluster_version.into(),
+            newest: FormatVersion::LATEST.into(),
+            founding: self.get_founding_version().into(),
+        }
+    }
+
+    /// Fails unless the sender of `greeting` and this node have a version in common.
+    pub fn check_versions(&self, greeting: &Greeting) -> Result<(), String> {
+        let sides = [(self.config.node_id, self.get_versions()), (greeting.sender, greeting.get_versions())];
+        let cluster_version = sides[0].1.oldest.max(sides[1].1.oldest);
+        match sides.iter().find(|(_, range)| range.newest < cluster_version) {
+            Some((node, VersionRange { newest, .. })) => Err(format!(
+                "the cluster is at version {cluster_version}, but the release of node {node} supports versions up to \
+                 {newest}; install a later release on it"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Lets the disk hold data of `version`. Earlier releases then refuse to open it.
+    pub fn raise_disk_version(&mut self, version: FormatVersion) {
+        if version > self.identity.disk_version {
+            self.identity.disk_version = version;
+            self.revision += 1;
+        }
+    }
+
+    /// Records that the cluster has reached `version`.
+    pub fn raise_cluster_version(&mut self, version: FormatVersion) {
+        self.raise_disk_version(version);
+        if version > self.identity.cluster_version {
+            self.identity.cluster_version = version;
+            self.revision += 1;
+        }
+    }
+}
