@@ -40,8 +40,8 @@ spec:
   replicas: 3
   # The founders become ready only together.
   podManagementPolicy: Parallel
-  # Gives a restarted node's replicas time to catch up before the next node stops.
-  minReadySeconds: 30
+  # A node is ready once its replicas have caught up. This delay lets its leaderships return before the next one stops.
+  minReadySeconds: 10
   selector:
     matchLabels: { app: raftsearch }
   template:

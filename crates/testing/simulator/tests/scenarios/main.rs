@@ -10,4 +10,5 @@ mod health;
 mod loading;
 mod membership;
 mod ranking;
+mod readiness;
 mod visibility;

@@ -1,0 +1,76 @@
+//! Decides when a node has rejoined its cluster, so that an operator may stop the next one.
+
+use std::time::Duration;
+
+use raftsearch_coordinator::protocol::LeaderAction;
+use raftsearch_coordinator::{GroupRoute, LeaderFailure, Placement};
+use raftsearch_metadata::{ClusterState, ShardPlacement};
+use raftsearch_multiraft::GroupId;
+
+use super::{PROPOSAL_TIMEOUT, registration};
+use crate::catalog::LocalReplica;
+use crate::member::Member;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a node waits for the registration of the other founders.
+const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node that follows the metadata waits for a shard that has no leader. Such a shard may be lost for good,
+/// and must not keep every restarted node from serving the other collections.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) async fn wait_until_rejoined(member: &Member) {
+    let start_time = member.runtime.now();
+    let mut leader_deadline = start_time + LEADER_TIMEOUT;
+    loop {
+        let (state, now) = (member.catalog.get_state(), member.runtime.now());
+        let awaits_founders =
+            now < start_time + FOUNDER_TIMEOUT && !state.nodes.values().all(|record| record.is_registered);
+        if awaits_founders || !has_rejoined_metadata_group(member, &state) {
+            leader_deadline = now + LEADER_TIMEOUT;
+        } else {
+            let shards = list_recovering_shards(member, &state);
+            if shards.is_empty() {
+                return;
+            }
+            if now >= leader_deadline {
+                let checks = shards.into_iter().map(|(group, placement)| is_leaderless(member, group, placement));
+                if !futures::future::join_all(checks).await.contains(&false) {
+                    return;
+                }
+                leader_deadline = now + LEADER_TIMEOUT;
+            }
+        }
+        member.runtime.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// While an earlier disk of this node still counts in the group's majority, replacing another node's disk would lose
+/// that majority.
+fn has_rejoined_metadata_group(member: &Member, state: &ClusterState) -> bool {
+    let Some(handle) = member.multiraft.get_replica(GroupId::METADATA) else { return false };
+    let configuration = handle.get_configuration();
+    let mut own_voters = configuration.iter_voters().filter(|voter| voter.node == member.config.id);
+    handle.is_ready()
+        && state.index >= handle.get_applied_index()
+        && registration::is_registered(member, state)
+        && own_voters.all(|voter| voter.replica == handle.get_replica_id())
+}
+
+/// Returns the shards that count on a replica of this node which is not a ready voter yet.
+fn list_recovering_shards<'a>(member: &Member, state: &'a ClusterState) -> Vec<(GroupId, &'a ShardPlacement)> {
+    let collections = state.collections.values().filter(|collection| !collection.is_dropping);
+    let is_recovering = |&(group, placement): &(GroupId, &ShardPlacement)| {
+        let replica = member.multiraft.get_replica(group).and_then(LocalReplica::new);
+        [&placement.current_nodes, &placement.target.voters].iter().all(|nodes| nodes.contains(&member.config.id))
+            && !replica.is_some_and(|replica| replica.is_ready() && replica.is_full_voter())
+    };
+    collections.flat_map(|collection| collection.iter_groups()).filter(is_recovering).collect()
+}
+
+async fn is_leaderless(member: &Member, group: GroupId, placement: &ShardPlacement) -> bool {
+    let route = GroupRoute::new(group.0);
+    route.set_placement(Placement { nodes: placement.iter_nodes().collect(), ..Placement::default() });
+    let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
+    let result = member.coordinator.call_leader(&route, LeaderAction::ReadIndex, deadline).await;
+    matches!(result, Err(LeaderFailure::NoQuorum))
+}
