@@ -12,18 +12,19 @@ pub struct Arguments {
     #[arg(value_name = "DIR")]
     output_directory: PathBuf,
     /// The DNS names (also *.DOMAIN) and IP addresses that clients use for the nodes, separated by commas. Loopback is
-    /// always included.
+    /// always included [default: those of the certificate that is renewed].
     #[arg(long, value_name = "HOST", value_delimiter = ',')]
     host: Vec<String>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let hosts: Vec<_> = arguments.host.iter().map(|host| host.trim().to_owned()).collect();
-    create_credentials(&arguments.output_directory, &hosts)?;
+    let hosts = Vec::from_iter(create_credentials(&arguments.output_directory, &hosts)?).join(", ");
     let node_directory = arguments.output_directory.join(NODE_DIRECTORY);
     writeln!(
         std::io::stdout(),
-        "Copy {} to every node and pass it to `raftsearch node --credentials`.\n\
+        "The certificate is valid for {hosts}.\n\
+         Copy {} to every node and pass it to `raftsearch node --credentials`.\n\
          Clients trust {} and send an API key; the first one is in {}.\n\
          Keep {} private: running this command on it again renews the certificates.",
         node_directory.display(),

@@ -1,5 +1,6 @@
 //! Creating and renewing credentials.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -14,7 +15,7 @@ use rcgen::{
 use rustls::pki_types::ServerName;
 use time::{Duration, OffsetDateTime};
 
-use crate::{ADMIN_KEY_FILE, AUTHORITY_FILE, HTTP_FILES, NODE_DIRECTORY, PEER_FILES};
+use crate::{ADMIN_KEY_FILE, AUTHORITY_FILE, Credentials, HTTP_FILES, NODE_DIRECTORY, PEER_FILES};
 
 const AUTHORITY_KEY_FILE: &str = "authority-key.pem";
 const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
@@ -31,8 +32,10 @@ const PUBLIC_MODE: u32 = 0o644;
 /// Writes a cluster's credentials to `directory`. Clients can reach the nodes under `hosts` and on loopback.
 ///
 /// If `directory` has credentials already, the authority and the admin key are kept and the nodes' certificates are
-/// issued again, so old and new files work together.
-pub fn create_credentials(directory: &Path, hosts: &[String]) -> Result<()> {
+/// issued again, so old and new files work together. Without `hosts`, those of the last certificate are kept.
+///
+/// Returns the hosts of the new certificate.
+pub fn create_credentials(directory: &Path, hosts: &[String]) -> Result<BTreeSet<String>> {
     for host in hosts {
         let is_valid = ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok();
         ensure!(is_valid, "host {host:?} is neither a DNS name nor an IP address; give it without a scheme or port");
@@ -47,8 +50,12 @@ pub fn create_credentials(directory: &Path, hosts: &[String]) -> Result<()> {
 
     let mut peer = create_parameters("raftsearch peer", vec![TlsNetwork::PEER_NAME.to_owned()], PEER_VALIDITY)?;
     peer.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let http_hosts = hosts.iter().cloned().chain(LOOPBACK_HOSTS.map(str::to_owned)).collect();
-    let mut http = create_parameters("raftsearch node", http_hosts, HTTP_VALIDITY)?;
+    let mut http_hosts: BTreeSet<_> = hosts.iter().cloned().chain(LOOPBACK_HOSTS.map(str::to_owned)).collect();
+    if hosts.is_empty() && node_directory.join(HTTP_FILES.certificate).exists() {
+        let previous_hosts = Credentials::new(directory).list_http_hosts();
+        http_hosts.extend(previous_hosts.context("cannot keep the previous hosts; give them with --host")?);
+    }
+    let mut http = create_parameters("raftsearch node", http_hosts.iter().cloned().collect(), HTTP_VALIDITY)?;
     http.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     for (files, mut parameters) in [(PEER_FILES, peer), (HTTP_FILES, http)] {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -66,7 +73,7 @@ pub fn create_credentials(directory: &Path, hosts: &[String]) -> Result<()> {
         let admin_key = format!("rs_{}\n", base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(secret));
         write_file(&admin_key_path, &admin_key, SECRET_MODE)?;
     }
-    Ok(())
+    Ok(http_hosts)
 }
 
 /// Loads the authority's key or creates one, and writes its certificate to `certificate_path` if that is missing.

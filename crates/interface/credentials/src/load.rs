@@ -1,5 +1,6 @@
 //! Reading a node's credentials.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -7,6 +8,7 @@ use raftsearch_runtime::system::{TlsNetwork, create_crypto_provider};
 use rustls::pki_types::pem::{Error as PemError, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{RootCertStore, ServerConfig};
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 use crate::{ADMIN_KEY_FILE, AUTHORITY_FILE, HTTP_FILES, KeyPairFiles, NODE_DIRECTORY, PEER_FILES};
 
@@ -62,6 +64,36 @@ impl Credentials {
             self.directory.join(ADMIN_KEY_FILE).display(),
         );
         Ok(key)
+    }
+
+    /// Returns the name of each certificate file, and the Unix time in seconds at which its first certificate expires.
+    pub fn list_expiry_times(&self) -> Result<Vec<(&'static str, i64)>> {
+        let read_expiry = |name| {
+            self.inspect_certificate(name, |certificate| Ok((name, certificate.validity().not_after.timestamp())))
+        };
+        [AUTHORITY_FILE, PEER_FILES.certificate, HTTP_FILES.certificate].into_iter().map(read_expiry).collect()
+    }
+
+    /// Returns the DNS names and IP addresses of the HTTP certificate.
+    pub(crate) fn list_http_hosts(&self) -> Result<Vec<String>> {
+        let format_host = |name: &GeneralName| match *name {
+            GeneralName::DNSName(name) => Some(name.to_owned()),
+            GeneralName::IPAddress(bytes) => {
+                let address = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+                Some(address.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+            }
+            _ => None,
+        };
+        self.inspect_certificate(HTTP_FILES.certificate, |certificate| {
+            let extension = certificate.subject_alternative_name()?;
+            Ok(extension.iter().flat_map(|extension| &extension.value.general_names).filter_map(format_host).collect())
+        })
+    }
+
+    fn inspect_certificate<T>(&self, name: &str, inspect: impl FnOnce(X509Certificate) -> Result<T>) -> Result<T> {
+        let certificates = self.read_certificates(name)?;
+        let parse = || inspect(X509Certificate::from_der(&certificates[0])?.1);
+        parse().with_context(|| format!("{} has an invalid certificate", self.directory.join(name).display()))
     }
 
     fn read_key_pair(&self, files: &KeyPairFiles) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {

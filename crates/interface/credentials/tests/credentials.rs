@@ -113,8 +113,10 @@ async fn renewed_credentials_work_with_the_old_ones() {
 }
 
 #[tokio::test]
-async fn http_certificate_names_the_hosts_and_loopback() {
+async fn http_certificate_names_the_hosts_and_loopback_after_a_renewal_without_hosts() {
     let directory = create_directory();
+    let hosts = Vec::from_iter(create_credentials(directory.path(), &[]).unwrap());
+    assert_eq!(hosts, ["*.example.test", "10.0.0.1", "127.0.0.1", "::1", "localhost"]);
     let acceptor = TlsAcceptor::from(Arc::new(Credentials::new(directory.path()).load_http_config().unwrap()));
     let connector = create_anonymous_connector(directory.path());
     for (host, expected) in [("a.example.test", true), ("10.0.0.1", true), ("localhost", true), ("other.test", false)] {

@@ -46,6 +46,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         tracing::warn!(%error, "cannot start the memory holder, so peers may notice a crash of this node late");
     }
     let recorder = MetricsRecorder::install()?;
+    if let Some(credentials) = &credentials {
+        for (file, expiry) in credentials.list_expiry_times()? {
+            metrics::gauge!("raftsearch_certificate_expiry_timestamp_seconds", "file" => file).set(expiry as f64);
+        }
+    }
     let mut signals = StopSignals::install()?;
     let (id, http_address) = (node_config.id, arguments.http_addr);
     let listener = raftsearch_server::bind_listener(http_address)

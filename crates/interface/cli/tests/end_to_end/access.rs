@@ -216,3 +216,13 @@ fn web_pages_of_other_origins_are_refused_without_credentials() {
     }
     cluster.connect(1).post("/v1/keys", json!({"actions": ["search"]})).expect_invalid("--credentials");
 }
+
+#[test]
+fn metrics_report_the_expiry_of_the_http_certificate() {
+    let metrics = SecureCluster::start(1).send_as_admin(Method::GET, "/metrics", "");
+    let prefix = "raftsearch_certificate_expiry_timestamp_seconds{file=\"http.pem\"} ";
+    let expiry: f64 =
+        metrics.as_str().unwrap().lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap();
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+    assert_eq!(((expiry - now) / 86_400.0).round(), 823.0);
+}
