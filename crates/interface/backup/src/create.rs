@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,10 +12,12 @@ use raftsearch_client::{Client, ClientError, Collection};
 use crate::chunk::{ChunkBuilder, EncodedObject, encode_fingerprints, get_fingerprint};
 use crate::manifest::{Chunk, ObjectReference, ShardBackup};
 use crate::repository::create_backup_id;
-use crate::{CollectionBackup, Manifest, Progress, Repository, run_blocking};
+use crate::{CollectionBackup, Manifest, Progress, Repository, list_aliases, run_blocking};
 
 /// How often a shard's export starts again because its node has failed.
 const MAX_EXPORT_ATTEMPTS: u32 = 5;
+/// An idle export expires, so a page is requested again at this interval while a slow upload lasts.
+const EXPORT_RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 /// A shard is stored anew once its chunks hold this many times its live documents.
 const MAX_STORED_PER_LIVE_DOCUMENT: u64 = 2;
 /// It is also stored anew once it has this many chunks more than one per thousand documents.
@@ -102,7 +105,8 @@ impl Writer<'_> {
         let is_same_collection = shards.iter().all(|shard| shard.position.collection == shards[0].position.collection)
             && client.get_collection(name).await?.settings == settings;
         ensure!(is_same_collection, "the name has passed to another collection during the backup");
-        Ok(CollectionBackup { settings, shards })
+        let aliases = list_aliases(client).await?.into_iter().flatten().filter(|(_, target)| target == name);
+        Ok(CollectionBackup { settings, aliases: aliases.map(|(alias, _)| alias).collect(), shards })
     }
 
     fn is_usable_base(&self, base: &ShardBackup) -> bool {
@@ -156,7 +160,16 @@ impl Writer<'_> {
             })
             .await?;
             if builder.is_full() || page.next.is_none() {
-                chunks.extend(self.write_chunk(std::mem::take(&mut builder)).await?);
+                let mut upload = std::pin::pin!(self.write_chunk(std::mem::take(&mut builder)));
+                let chunk = loop {
+                    if let Ok(chunk) = tokio::time::timeout(EXPORT_RENEWAL_INTERVAL, &mut upload).await {
+                        break chunk?;
+                    }
+                    if cursor.is_some() && page.next.is_some() {
+                        collection.export_shard(shard, since, cursor.as_deref()).await?;
+                    }
+                };
+                chunks.extend(chunk);
             }
             cursor = page.next;
             if cursor.is_none() {

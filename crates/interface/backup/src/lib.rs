@@ -26,11 +26,16 @@ mod read;
 mod repository;
 mod restore;
 
+use std::collections::BTreeMap;
+
+use raftsearch_client::Client;
+use raftsearch_client::model::ErrorCode;
+
 pub use create::{BackupOptions, create_backup};
 pub use manifest::{CollectionBackup, Manifest};
 pub use read::check_backup;
 pub use repository::Repository;
-pub use restore::{RestoreOptions, restore_collection};
+pub use restore::{RestoreOptions, restore_aliases, restore_collection};
 
 /// Receives the number of documents that have just been processed.
 pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);
@@ -40,4 +45,12 @@ async fn run_blocking<T: Send + 'static>(
     job: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
     tokio::task::spawn_blocking(job).await?
+}
+
+/// Returns the collection of each alias, or `None` if the API key is limited to some collections and so sees no alias.
+async fn list_aliases(client: &Client) -> anyhow::Result<Option<BTreeMap<String, String>>> {
+    match client.list_aliases().await {
+        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => Ok(None),
+        result => Ok(Some(result?)),
+    }
 }

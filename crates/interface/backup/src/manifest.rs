@@ -9,7 +9,8 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 differs only in having no aliases.
+const FORMAT_VERSION: u32 = 2;
 
 /// A stored object, whose name is the SHA-256 of its content.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +50,9 @@ impl ShardBackup {
 pub struct CollectionBackup {
     /// The collection's settings.
     pub settings: CollectionSettings,
+    /// The aliases that named the collection.
+    #[serde(default)]
+    pub aliases: Vec<String>,
     pub(crate) shards: Vec<ShardBackup>,
 }
 
@@ -93,7 +97,10 @@ impl Manifest {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let file: ManifestFile = serde_json::from_slice(bytes).context("it is damaged")?;
         let version = file.format_version;
-        ensure!(version == FORMAT_VERSION, "it has format version {version}, but this program reads {FORMAT_VERSION}");
+        ensure!(
+            (1..=FORMAT_VERSION).contains(&version),
+            "it has format version {version}, but this program reads 1 to {FORMAT_VERSION}"
+        );
         ensure!(file.checksum == compute_checksum(file.backup.get().as_bytes()), "it is damaged: its checksum differs");
         Ok(serde_json::from_str(file.backup.get())?)
     }

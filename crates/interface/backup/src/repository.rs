@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::Manifest;
 use crate::manifest::ObjectReference;
@@ -19,6 +20,10 @@ const MANIFESTS: &str = "manifests";
 const OBJECTS: &str = "objects";
 const MANIFEST_SUFFIX: &str = ".json";
 const CHECKSUM_LENGTH: usize = 64;
+/// The default of `AWS_TIMEOUT`, which bounds the transfer of a whole object. TCP detects a dead server much sooner.
+const S3_REQUEST_TIMEOUT: &str = "30m";
+/// The time after a request's first attempt within which it is retried.
+const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Returns the SHA-256 of `bytes` in hexadecimal.
 pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
@@ -34,14 +39,9 @@ pub struct Repository {
 impl Repository {
     /// Opens `s3://BUCKET/PREFIX`, with the settings of the `AWS_*` environment variables, or else a directory. With
     /// `should_create`, a missing directory is created, for its owner alone.
-    pub fn open(location: &str, should_create: bool) -> Result<Self> {
-        let store: Arc<dyn ObjectStore> = match location.split_once("://") {
-            Some((scheme, path)) if scheme.eq_ignore_ascii_case("s3") => {
-                // An error means that the process has a provider already.
-                Arc::unwrap_or_clone(raftsearch_runtime::system::create_crypto_provider()).install_default().ok();
-                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                Arc::new(PrefixStore::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build()?, prefix))
-            }
+    pub async fn open(location: &str, should_create: bool) -> Result<Self> {
+        match location.split_once("://") {
+            Some((scheme, path)) if scheme.eq_ignore_ascii_case("s3") => Self::open_bucket(location, path).await,
             Some((scheme, _)) => bail!("the location has the scheme {scheme}; give a directory or s3://BUCKET/PREFIX"),
             None => {
                 if should_create {
@@ -50,10 +50,29 @@ impl Repository {
                     created.with_context(|| format!("cannot create {location}"))?;
                 }
                 ensure!(std::path::Path::new(location).is_dir(), "{location} is not a directory");
-                Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true))
+                let store = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
+                Ok(Self { store, location: location.to_owned() })
             }
+        }
+    }
+
+    async fn open_bucket(location: &str, path: &str) -> Result<Self> {
+        // An error means that the process has a provider already.
+        Arc::unwrap_or_clone(raftsearch_runtime::system::create_crypto_provider()).install_default().ok();
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let timeout = std::env::var("AWS_TIMEOUT").unwrap_or_else(|_| S3_REQUEST_TIMEOUT.to_owned());
+        let bucket = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
+            .with_retry(RetryConfig { retry_timeout: S3_RETRY_TIMEOUT, ..RetryConfig::default() })
+            .build()?;
+        let open_prefix = |prefix: Path| Self {
+            store: Arc::new(PrefixStore::new(bucket.clone(), prefix)),
+            location: location.to_owned(),
         };
-        Ok(Self { store, location: location.to_owned() })
+        // Format version 1 percent-encoded the prefix. A series that it began continues there.
+        let encoded = open_prefix(Path::from(prefix));
+        Ok(if encoded.list_backups().await?.is_empty() { open_prefix(Path::parse(prefix)?) } else { encoded })
     }
 
     /// Returns the ids of the backups, oldest first.
@@ -65,15 +84,25 @@ impl Repository {
         Ok(ids)
     }
 
-    /// Returns the backup whose id or sequence number is `selection`, or else the newest one.
-    pub async fn find_backup(&self, selection: Option<&str>) -> Result<Manifest> {
+    /// Returns the backup whose id or sequence number is `selection`. Without one, returns the newest backup that
+    /// holds `collection`, or the newest of all.
+    pub async fn find_backup(&self, selection: Option<&str>, collection: Option<&str>) -> Result<Manifest> {
         let is_selected = |id: &&String| {
             selection.is_none_or(|selection| selection == *id || selection.parse().ok() == parse_sequence_number(id))
         };
-        let ids = self.list_backups().await?;
-        let name = selection.map_or(String::new(), |selection| format!(" {selection}"));
-        let id = ids.iter().rfind(is_selected).with_context(|| format!("{} has no backup{name}", self.location))?;
-        self.read_manifest(id).await
+        let mut other_names = BTreeSet::new();
+        for id in self.list_backups().await?.iter().rev().filter(is_selected) {
+            let manifest = self.read_manifest(id).await?;
+            if collection.is_none_or(|name| manifest.collections.contains_key(name)) {
+                return Ok(manifest);
+            }
+            other_names.extend(manifest.collections.into_keys());
+        }
+        let selection = selection.map_or(String::new(), |selection| format!(" {selection}"));
+        let collection = collection.filter(|_| !other_names.is_empty());
+        let content =
+            collection.map_or(String::new(), |name| format!(" of collection \"{name}\", only of {other_names:?}"));
+        bail!("{} has no backup{selection}{content}", self.location)
     }
 
     /// Returns the backup `id`.
@@ -82,18 +111,35 @@ impl Repository {
         read.await.with_context(|| format!("cannot read the manifest of backup {id}"))
     }
 
-    /// Deletes all but the newest `kept_count` backups, and the objects that these do not need. Returns how many
-    /// backups it deleted.
-    pub async fn delete_old_backups(&self, kept_count: usize) -> Result<usize> {
-        let ids = self.list_backups().await?;
-        let (old_ids, kept_ids) = ids.split_at(ids.len().saturating_sub(kept_count));
+    /// Removes each of `collections` from all but the newest `kept_count` backups that hold it. Then deletes the
+    /// backups that hold nothing and the objects that no backup needs. Returns how many backups it deleted.
+    pub async fn delete_old_backups(&self, collections: &[String], kept_count: usize) -> Result<usize> {
         let mut unused_names: BTreeSet<String> = self.list_objects().await?.into_keys().collect();
-        for id in kept_ids {
-            self.read_manifest(id).await?.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
+        let mut backup_counts: HashMap<&String, usize> = collections.iter().map(|name| (name, 0)).collect();
+        let (mut reduced_manifests, mut empty_paths) = (Vec::new(), Vec::new());
+        for (age, id) in self.list_backups().await?.iter().rev().enumerate() {
+            let mut manifest = self.read_manifest(id).await?;
+            let collection_count = manifest.collections.len();
+            manifest.collections.retain(|name, _| {
+                backup_counts.get_mut(name).is_none_or(|count| {
+                    *count += 1;
+                    *count <= kept_count
+                })
+            });
+            manifest.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
+            if manifest.collections.is_empty() && age > 0 {
+                empty_paths.push(get_manifest_path(id));
+            } else if manifest.collections.len() < collection_count {
+                reduced_manifests.push(manifest);
+            }
         }
-        self.delete_paths(old_ids.iter().map(|id| get_manifest_path(id)).collect()).await?;
+        for manifest in &reduced_manifests {
+            self.write_manifest(manifest).await?;
+        }
+        let deleted_count = empty_paths.len();
+        self.delete_paths(empty_paths).await?;
         self.delete_paths(unused_names.iter().map(|name| get_object_path(name)).collect()).await?;
-        Ok(old_ids.len())
+        Ok(deleted_count)
     }
 
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {

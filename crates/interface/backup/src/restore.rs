@@ -9,7 +9,7 @@ use raftsearch_client::model::{
 use raftsearch_client::{Client, Collection};
 
 use crate::read::read_collection;
-use crate::{CollectionBackup, Progress, Repository, run_blocking};
+use crate::{CollectionBackup, Progress, Repository, list_aliases, run_blocking};
 
 /// A bulk request ends before it would exceed this size, unless it has only one document.
 const BULK_BYTES: usize = 4 << 20;
@@ -51,6 +51,16 @@ pub async fn restore_collection(
                 "it exists with other `dimensions` or `multi_tenant` than the backup's {:?}",
                 get_shape(&backup.settings),
             );
+            for (option, requested, actual) in [
+                ("shards", options.shards, existing.settings.shards),
+                ("replicas", options.replicas, existing.settings.replicas),
+            ] {
+                if let Some(requested) = requested.filter(|&requested| requested != actual) {
+                    bail!(
+                        "it exists with {actual} {option}, which --{option} {requested} cannot change; restore under another name"
+                    );
+                }
+            }
         }
         Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
             client.create_collection(name, &create_request(client, backup, options).await?).await?;
@@ -65,6 +75,20 @@ pub async fn restore_collection(
         ensure!(document_count > 0, "the backup has no document of tenant \"{tenant}\"");
     }
     Ok(document_count)
+}
+
+/// Points the aliases of `backup` to the collection `name`. Returns those that it left alone, because they name
+/// another collection now or the API key may not manage aliases.
+pub async fn restore_aliases<'a>(client: &Client, backup: &'a CollectionBackup, name: &str) -> Result<Vec<&'a String>> {
+    let Some(targets) = list_aliases(client).await? else { return Ok(backup.aliases.iter().collect()) };
+    let collections = client.list_collections().await?;
+    let is_taken =
+        |alias: &&String| collections.contains(alias) || targets.get(*alias).is_some_and(|target| target != name);
+    let (taken, available): (Vec<_>, Vec<_>) = backup.aliases.iter().partition(is_taken);
+    for alias in available {
+        client.set_alias(alias, name).await.with_context(|| format!("cannot restore alias \"{alias}\""))?;
+    }
+    Ok(taken)
 }
 
 async fn create_request(

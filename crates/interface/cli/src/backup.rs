@@ -3,10 +3,11 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use raftsearch_backup::{
-    BackupOptions, Manifest, Repository, RestoreOptions, check_backup, create_backup, restore_collection,
+    BackupOptions, Manifest, Repository, RestoreOptions, check_backup, create_backup, restore_aliases,
+    restore_collection,
 };
 
 use crate::connection::ConnectionArguments;
@@ -40,7 +41,7 @@ pub struct BackupArguments {
     /// Store every document again instead of relying on earlier backups.
     #[arg(long)]
     full: bool,
-    /// Afterwards, delete all but this many of the newest backups.
+    /// Afterwards, keep only this many of the newest backups of each collection that was backed up.
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
     #[command(flatten)]
@@ -51,7 +52,7 @@ pub struct BackupArguments {
 pub struct CheckArguments {
     #[command(flatten)]
     transfer: TransferArguments,
-    /// The backup's id or number [default: the newest].
+    /// The backup's id or number [default: the newest; with --collection, the newest that holds it].
     #[arg(long, value_name = "ID")]
     backup: Option<String>,
 }
@@ -83,9 +84,9 @@ pub struct RestoreArguments {
 }
 
 impl CheckArguments {
-    async fn open_backup(&self) -> Result<(Repository, Manifest)> {
-        let repository = Repository::open(&self.transfer.repository.location, false)?;
-        let manifest = repository.find_backup(self.backup.as_deref()).await?;
+    async fn open_backup(&self, collection: Option<&str>) -> Result<(Repository, Manifest)> {
+        let repository = Repository::open(&self.transfer.repository.location, false).await?;
+        let manifest = repository.find_backup(self.backup.as_deref(), collection).await?;
         Ok((repository, manifest))
     }
 }
@@ -93,20 +94,22 @@ impl CheckArguments {
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let BackupArguments { transfer, collection: collections, full: is_full, keep, connection } = arguments;
     let client = connection.create_client(RETRY_TIMEOUT)?;
-    let repository = Repository::open(&transfer.repository.location, true)?;
+    let repository = Repository::open(&transfer.repository.location, true).await?;
     let options = BackupOptions { collections, is_full, concurrency: transfer.concurrency.get() };
     let progress_bar = create_progress_bar()?;
     let manifest = create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
     drop(progress_bar);
     print_line(format_backups([&manifest]))?;
     if let Some(kept_count) = keep {
-        print_line(format_args!("Deleted {} older backups.", repository.delete_old_backups(kept_count.get()).await?))?;
+        let names = Vec::from_iter(manifest.collections.into_keys());
+        let deleted_count = repository.delete_old_backups(&names, kept_count.get()).await?;
+        print_line(format_args!("Deleted {deleted_count} older backups."))?;
     }
     Ok(())
 }
 
 pub async fn run_list(arguments: ListArguments) -> Result<()> {
-    let repository = Repository::open(&arguments.location, false)?;
+    let repository = Repository::open(&arguments.location, false).await?;
     let (mut manifests, mut result) = (Vec::new(), Ok(()));
     for id in repository.list_backups().await? {
         match repository.read_manifest(&id).await {
@@ -119,7 +122,7 @@ pub async fn run_list(arguments: ListArguments) -> Result<()> {
 }
 
 pub async fn run_check(arguments: CheckArguments) -> Result<()> {
-    let (repository, manifest) = arguments.open_backup().await?;
+    let (repository, manifest) = arguments.open_backup(None).await?;
     let progress_bar = create_progress_bar()?;
     check_backup(&repository, &manifest, arguments.transfer.concurrency.get(), &|count| progress_bar.inc(count))
         .await?;
@@ -131,12 +134,8 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let RestoreArguments { source, collection, new_name, tenant, shards, replicas, merge: may_merge, connection } =
         arguments;
-    let (repository, mut manifest) = source.open_backup().await?;
-    if let Some(name) = &collection {
-        let names: Vec<_> = manifest.collections.keys().collect();
-        ensure!(names.contains(&name), "backup {} has no collection \"{name}\", only {names:?}", manifest.id);
-        manifest.collections.retain(|other, _| other == name);
-    }
+    let (repository, mut manifest) = source.open_backup(collection.as_deref()).await?;
+    manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
     let client = connection.create_client(RETRY_TIMEOUT)?;
     let options =
         RestoreOptions { tenant, shards, replicas, may_merge, concurrency: source.transfer.concurrency.get() };
@@ -148,6 +147,13 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
                 .with_context(|| format!("cannot restore collection \"{name}\""))?;
         drop(progress_bar);
         print_line(format_args!("Restored {document_count} documents of backup {} to \"{name}\".", manifest.id))?;
+        if new_name.is_none() && options.tenant.is_none() {
+            for alias in restore_aliases(&client, backup, name).await? {
+                print_line(format_args!(
+                    "Alias \"{alias}\" was not restored: it names another collection, or the API key may not manage aliases."
+                ))?;
+            }
+        }
     }
     Ok(())
 }

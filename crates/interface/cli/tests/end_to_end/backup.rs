@@ -2,8 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -110,13 +115,113 @@ fn incremental_backups_restore_to_a_cluster_of_another_size() {
     assert!(sizes[1] - sizes[0] < 3_000 * 16 + 2_000 && sizes[2] < sizes[1], "{sizes:?}");
 }
 
-/// Needs `RAFTSEARCH_TEST_S3=s3://BUCKET` and the `AWS_*` variables of a server that may be written to.
+/// Returns a new prefix in the bucket that `scripts/with-s3` serves, as `BUCKET/PREFIX`.
+fn generate_s3_path() -> String {
+    format!("{}/{:x}", std::env::var("RAFTSEARCH_TEST_BUCKET").unwrap(), rand::random::<u64>())
+}
+
 #[test]
-fn backups_round_trip_through_s3() {
-    match std::env::var("RAFTSEARCH_TEST_S3") {
-        Ok(bucket) => check_incremental_round_trip(&format!("{bucket}/test/{:x}", rand::random::<u64>()), || {}),
-        Err(_) => eprintln!("skipped, because RAFTSEARCH_TEST_S3 is not set"),
+#[ignore = "needs an S3 server: run it through scripts/with-s3"]
+fn s3_holds_incremental_backups() {
+    check_incremental_round_trip(&format!("s3://{}", generate_s3_path()), || {});
+}
+
+#[test]
+#[ignore = "needs an S3 server: run it through scripts/with-s3"]
+fn s3_backup_is_found_under_a_literal_prefix_and_under_the_encoded_prefix_of_version_1() {
+    let (cluster, directory) = (TestCluster::get_shared(), tempfile::tempdir().unwrap());
+    let collection = create_tickets(&cluster, 1, 30);
+    run_on(&cluster, &["backup", directory.path().to_str().unwrap(), "--collection", collection.get_name()]).unwrap();
+    let server = Resource { url: std::env::var("AWS_ENDPOINT").unwrap() };
+    for prefix_in_url in ["copi%C3%A9", "copi%25C3%25A9"] {
+        let s3_path = generate_s3_path();
+        for path in list_files(directory.path()).iter().flat_map(|subdirectory| list_files(subdirectory)) {
+            let name = path.strip_prefix(&directory).unwrap().display();
+            let url_path = format!("/{s3_path}/{prefix_in_url}/{name}");
+            server.send_raw(reqwest::Method::PUT, &url_path, fs::read(&path).unwrap()).expect_success();
+        }
+        assert!(run_command(&["check-backup", &format!("s3://{s3_path}/copié/")]).unwrap().contains("30 documents"));
     }
+}
+
+#[test]
+#[ignore = "needs an S3 server: run it through scripts/with-s3"]
+fn s3_upload_may_outlast_the_timeout_of_an_export() {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", proxy.local_addr().unwrap());
+    std::thread::spawn(move || {
+        static DELAY: Once = Once::new();
+        for mut client in proxy.incoming().flatten() {
+            let mut server = TcpStream::connect(std::env::var("AWS_ENDPOINT").unwrap().replace("http://", "")).unwrap();
+            let (mut client_writer, mut server_reader) = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            std::thread::spawn(move || {
+                io::copy(&mut server_reader, &mut client_writer).ok();
+                client_writer.shutdown(Shutdown::Both)
+            });
+            std::thread::spawn(move || {
+                if io::copy(&mut (&client).take(20_000), &mut server)? == 20_000 {
+                    DELAY.call_once(|| {
+                        for _ in 0..130 {
+                            io::copy(&mut (&client).take(100), &mut server).unwrap();
+                            std::thread::sleep(Duration::from_secs(1));
+                        }
+                    });
+                }
+                io::copy(&mut client, &mut server)
+            });
+        }
+    });
+    let cluster = TestCluster::start(1);
+    create_tickets(&cluster, 1, 10_000);
+    let location = format!("s3://{}", generate_s3_path());
+    let mut command = Command::new(BINARY);
+    command.args(["backup", &location, "--url", &cluster.get_url(1)]).env("AWS_ENDPOINT", endpoint);
+    assert!(command.status().unwrap().success());
+    assert!(run_command(&["check-backup", &location]).unwrap().contains("10000 documents"));
+    let metrics = cluster.connect(1).get("/metrics").expect_success();
+    assert!(!metrics.as_str().unwrap().contains("status=\"404\""), "the export has expired");
+}
+
+#[test]
+fn retention_applies_to_each_collection_that_was_backed_up() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let location = directory.path().to_str().unwrap();
+    let (first, second) = (create_tickets(&cluster, 1, 20), create_tickets(&cluster, 1, 30));
+    let count_backups = || {
+        let listing = run_command(&["list-backups", location]).unwrap();
+        [&first, &second]
+            .map(|collection| listing.split([' ', ',']).filter(|&word| word == collection.get_name()).count())
+    };
+    run_on(&cluster, &["backup", location]).unwrap();
+    run_on(&cluster, &["backup", location, "--collection", first.get_name()]).unwrap();
+    run_on(&cluster, &["backup", location, "--collection", second.get_name(), "--keep=1"]).unwrap();
+    assert_eq!(count_backups(), [2, 1]);
+    let expected = read_documents(&first);
+    first.delete("").expect_success();
+    run_on(&cluster, &["backup", location, "--keep=1"]).unwrap();
+    assert_eq!(count_backups(), [2, 1]);
+    assert!(run_command(&["check-backup", location, "--backup=1"]).unwrap().contains("20 documents"));
+    run_on(&cluster, &["restore", location, "--collection", first.get_name()]).unwrap();
+    assert_eq!(read_documents(&first), expected);
+}
+
+#[test]
+fn restore_recreates_unused_aliases_and_refuses_settings_that_it_cannot_apply() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let location = directory.path().to_str().unwrap();
+    let (collection, other, node) =
+        (create_tickets(&cluster, 2, 30), create_tickets(&cluster, 1, 1), cluster.connect(1));
+    for alias in ["live", "moved"] {
+        node.put(&format!("/v1/aliases/{alias}"), json!({"collection": collection.get_name()})).expect_success();
+    }
+    run_on(&cluster, &["backup", location, "--collection", collection.get_name()]).unwrap();
+    let error = run_on(&cluster, &["restore", location, "--merge", "--shards=48"]).unwrap_err();
+    assert!(error.contains("2 shards, which --shards 48 cannot change"), "{error}");
+    node.put("/v1/aliases/moved", json!({"collection": other.get_name()})).expect_success();
+    collection.delete("").expect_success();
+    assert!(run_on(&cluster, &["restore", location]).unwrap().contains("\"moved\" was not restored"));
+    let expected = json!({"live": collection.get_name(), "moved": other.get_name()});
+    assert_eq!(node.get("/v1/aliases").expect_success()["aliases"], expected);
 }
 
 #[test]

@@ -16,13 +16,9 @@ fn compute_ndcg(ids: &[String], relevant_ids: &HashSet<&str>) -> f64 {
     gain / (0..relevant_ids.len().min(10)).map(compute_gain).sum::<f64>()
 }
 
-/// Returns the mean nDCG@10 of the queries of `data_set` in `language`, or `None` if the data set is absent.
-fn measure_ndcg(data_set: &str, language: Option<&str>, analyzer: &str, shard_count: u32) -> Option<f64> {
-    let directory = std::env::var_os(DATA_VARIABLE).map(|directory| PathBuf::from(directory).join(data_set));
-    let Some(directory) = directory.filter(|directory| directory.is_dir()) else {
-        eprintln!("skipped: {DATA_VARIABLE} does not name a directory that holds `{data_set}`");
-        return None;
-    };
+/// Returns the mean nDCG@10 of the queries of `data_set` in `language`.
+fn measure_ndcg(data_set: &str, language: Option<&str>, analyzer: &str, shard_count: u32) -> f64 {
+    let directory = PathBuf::from(std::env::var_os(DATA_VARIABLE).expect(DATA_VARIABLE)).join(data_set);
     let read_file = |name| std::fs::read_to_string(directory.join(name)).unwrap();
     let read_lines = |name| {
         let is_selected = |line: &Value| language.is_none_or(|language| line["metadata"]["language"] == language);
@@ -49,10 +45,11 @@ fn measure_ndcg(data_set: &str, language: Option<&str>, analyzer: &str, shard_co
     let ndcg = scores.sum::<f64>() / queries.len() as f64;
     nodes[0].delete("").expect_success();
     println!("nDCG@10 on {data_set} {}, `{analyzer}`, {shard_count} shards: {ndcg:.4}", language.unwrap_or(""));
-    Some(ndcg)
+    ndcg
 }
 
 #[test]
+#[ignore = "needs the data sets in RAFTSEARCH_TEST_DATA"]
 fn keyword_ndcg_reaches_the_reference_figures_with_any_shard_count() {
     for (data_set, language, analyzer, minimum) in [
         ("scifact", None, "standard", 0.655),
@@ -61,8 +58,8 @@ fn keyword_ndcg_reaches_the_reference_figures_with_any_shard_count() {
         ("xquad", Some("zh"), "standard", 0.95),
         ("xquad", Some("th"), "standard", 0.93),
     ] {
-        let Some(ndcg) = measure_ndcg(data_set, language, analyzer, 1) else { continue };
+        let ndcg = measure_ndcg(data_set, language, analyzer, 1);
         assert!(ndcg >= minimum, "nDCG@10 on {data_set} {language:?} is {ndcg}");
-        assert_eq!(measure_ndcg(data_set, language, analyzer, 512), Some(ndcg));
+        assert_eq!(measure_ndcg(data_set, language, analyzer, 512), ndcg);
     }
 }
