@@ -17,14 +17,12 @@ mod hedging;
 mod leader;
 mod pacing;
 mod penalty;
-pub mod protocol;
 mod purge;
 mod read;
 mod read_indexes;
 mod routes;
 mod search;
 mod status;
-mod views;
 mod write;
 
 use std::sync::Arc;
@@ -34,8 +32,8 @@ use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use leader::{GroupRoute, LeaderFailure};
 pub use pacing::{Throttle, Turn};
+pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
-pub use views::ViewSet;
 
 use crate::health::NodeHealth;
 use crate::protocol::{Request, Response};

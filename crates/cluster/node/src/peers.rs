@@ -1,28 +1,23 @@
-//! Carries the coordinator's requests over the transport. The transport's handshake versions their encoding.
+//! Carries the coordinator's requests over the transport.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_coordinator::protocol::{LeaderAction, Request, Response};
 use raftsearch_coordinator::{CallError, Cluster};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::GroupId;
+use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_service};
+use raftsearch_protocol::{LeaderAction, Request, Response, decode_message, encode_message};
 use raftsearch_runtime::{BoxFuture, Instant};
-use raftsearch_transport::{Lane, ServiceId};
-use serde::Serialize;
+use raftsearch_transport::{Lane, Responder};
 
 use crate::member::Member;
 use crate::service::{Origin, Service};
 
-pub(crate) const COORDINATOR_SERVICE: ServiceId = 16;
-/// Proposes a metadata command for a node that is not a member yet, and so may not reach the metadata leader.
-pub(crate) const REGISTRATION_SERVICE: ServiceId = 17;
 /// A larger proposal takes the bulk lane, so that searches do not queue behind it.
 const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;
 /// A call for more documents leaves the task that reads its connection.
 const MAX_INLINE_DOCUMENTS: usize = 16;
-/// The buffer size that most messages fit in.
-const MESSAGE_CAPACITY: usize = 1 << 10;
 
 /// The coordinator's view of the cluster. A request to this node is a function call.
 pub(crate) struct Peers(pub Arc<Service>);
@@ -40,10 +35,16 @@ impl Cluster for Peers {
             Request::Export(_) => Lane::Bulk,
             _ => Lane::Request,
         };
-        let call = service.multiraft.get_transport().call(node, lane, COORDINATOR_SERVICE, &encode(&request), deadline);
+        let version = self.get_version();
+        let Some(payload) = encode_message(version, &request) else {
+            tracing::error!("a request cannot be encoded at version {version}");
+            return Box::pin(async { Err(CallError::NotSent) });
+        };
+        let call =
+            service.multiraft.get_transport().call(node, lane, get_coordinator_service(version), &payload, deadline);
         Box::pin(async move {
             match call.await {
-                Ok(response) => postcard::from_bytes(&response).map_err(|_| CallError::NoResponse),
+                Ok(response) => decode_message(version, &response).ok_or(CallError::NoResponse),
                 Err(raftsearch_transport::CallError::NotSent(_)) => Err(CallError::NotSent),
                 Err(_) => Err(CallError::NoResponse),
             }
@@ -71,35 +72,44 @@ impl Cluster for Peers {
     }
 }
 
-fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(message, Vec::with_capacity(MESSAGE_CAPACITY)).expect("a message to a peer holds no local pin")
+fn send_response(responder: Responder, version: FormatVersion, response: &Response) {
+    match encode_message(version, response) {
+        Some(payload) => responder.respond(&payload),
+        None => tracing::error!("a response cannot be encoded at version {version}"),
+    }
 }
 
 /// Answers peers. The handlers hold weak references, because the member owns the transport.
 pub(crate) fn register_services(member: &Arc<Member>) {
-    let transport = member.multiraft.get_transport();
+    register_coordinator_service(member, FormatVersion::V1);
+    register_coordinator_service(member, FormatVersion::V2);
+    register_registration_service(member);
+}
 
+fn register_coordinator_service(member: &Member, version: FormatVersion) {
     let service = Arc::downgrade(&member.service);
-    transport.register_service(COORDINATOR_SERVICE, move |call| {
+    member.multiraft.get_transport().register_service(get_coordinator_service(version), move |call| {
         let (Some(service), Some(deadline)) = (service.upgrade(), call.responder.get_deadline()) else { return };
-        match postcard::from_bytes(&call.payload) {
+        match decode_message(version, &call.payload) {
             // Votes and a few documents cost less than a task would.
-            Ok(Request::Confirm(confirm)) if confirm.count_documents() <= MAX_INLINE_DOCUMENTS => {
-                call.responder.respond(&encode(&service.handle_confirm_call(&confirm)));
+            Some(Request::Confirm(confirm)) if confirm.count_documents() <= MAX_INLINE_DOCUMENTS => {
+                send_response(call.responder, version, &service.handle_confirm_call(&confirm));
             }
-            Ok(request) => service.runtime.tasks.spawn(Box::pin({
+            Some(request) => service.runtime.tasks.spawn(Box::pin({
                 let service = service.clone();
                 async move {
                     let response = service.handle_request(request, Origin::Remote, deadline).await;
-                    call.responder.respond(&encode(&response));
+                    send_response(call.responder, version, &response);
                 }
             })),
-            Err(error) => tracing::warn!(peer = call.sender, "cannot decode a request: {error}"),
+            None => tracing::warn!(peer = call.sender, "cannot decode a request of version {version}"),
         }
     });
+}
 
+fn register_registration_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
-    transport.register_service(REGISTRATION_SERVICE, move |call| {
+    member.multiraft.get_transport().register_service(REGISTRATION_SERVICE, move |call| {
         let (Some(member), Some(deadline)) = (weak_member.upgrade(), call.responder.get_deadline()) else { return };
         member.runtime.clone().spawn(async move {
             let action = LeaderAction::Propose(Bytes::copy_from_slice(&call.payload));

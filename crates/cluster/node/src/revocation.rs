@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, LogIndex, Result};
+use raftsearch_protocol::services::REVOCATION_SERVICE;
 use raftsearch_runtime::Instant;
-use raftsearch_transport::{Lane, ServiceId};
+use raftsearch_transport::Lane;
 
 use crate::member::Member;
 
-pub(crate) const REVOCATION_SERVICE: ServiceId = 26;
 const LEASE: Duration = Duration::from_secs(5);
 /// What a revocation adds to [`LEASE`] for clocks that run at different rates.
 const LEASE_MARGIN: Duration = Duration::from_millis(500);

@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::{ClusterState, Collection, NodeRecord, ShardPlacement};
-use raftsearch_model::{Action, ApiKey, CollectionSettings, Filter, Grant, Metric, Predicate};
+use raftsearch_model::{Action, ApiKey, CollectionSettings, Filter, FormatVersion, Grant, Metric, Predicate};
 use raftsearch_multiraft::{Configuration, GroupId, Member, Target};
+use raftsearch_protocol::services::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::health::{HEALTH_SERVICE, NodeReport, ReplicaHealth};
-use crate::peers::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
-use crate::recovery::{Call, Inventory, RECOVERY_SERVICE, ReplicaInventory, Reply};
-use crate::revocation::REVOCATION_SERVICE;
+use crate::recovery::{Call, Inventory, ReplicaInventory, Reply};
 
 fn assert_messages<T: Serialize + DeserializeOwned>(set_name: &str, values: impl IntoIterator<Item = T>) {
     let fixtures = include_str!("../fixtures/messages-1.hex");
@@ -102,7 +101,13 @@ fn create_state() -> ClusterState {
 
 #[test]
 fn services_keep_their_ids() {
-    let ids = [COORDINATOR_SERVICE, REGISTRATION_SERVICE, RECOVERY_SERVICE, HEALTH_SERVICE, REVOCATION_SERVICE];
+    let ids = [
+        get_coordinator_service(FormatVersion::V1),
+        REGISTRATION_SERVICE,
+        RECOVERY_SERVICE,
+        HEALTH_SERVICE,
+        REVOCATION_SERVICE,
+    ];
     assert_eq!(ids, [16, 17, 24, 25, 26]);
 }
 

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use raftsearch_coordinator::protocol::LeaderAction;
 use raftsearch_metadata::{ClusterState, Command, Outcome, decode_outcome};
 use raftsearch_multiraft::GroupId;
+use raftsearch_protocol::LeaderAction;
+use raftsearch_protocol::services::REGISTRATION_SERVICE;
 use raftsearch_transport::Lane;
 
 use super::PROPOSAL_TIMEOUT;
 use crate::member::Member;
-use crate::peers::REGISTRATION_SERVICE;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);

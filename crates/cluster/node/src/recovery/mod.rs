@@ -12,14 +12,13 @@ use futures::future::join_all;
 use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, RecoveryReport, RecoveryRequest, Result};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
+use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
-use raftsearch_transport::{Lane, ServiceId};
+use raftsearch_transport::Lane;
 use serde::{Deserialize, Serialize};
 
 use self::plan::plan_recovery;
 use crate::member::Member;
-
-pub(crate) const RECOVERY_SERVICE: ServiceId = 24;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReplicaInventory {

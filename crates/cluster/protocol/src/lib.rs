@@ -1,0 +1,44 @@
+//! Peer messages, service ids and their versions.
+//!
+//! Invariants:
+//!
+//! - A request is encoded at the cluster version, which every member supports, and a response at its request's version.
+//! - The latest version is the `postcard` encoding of the types themselves. `version_1` lists what version 1 has of
+//!   them, so they may gain fields and variants without changing its bytes.
+//! - A service id keeps its meaning in every release.
+//!
+//! The messages of Raft and of the handshakes belong to the replication crates, which know nothing of documents.
+
+mod messages;
+pub mod services;
+mod version_1;
+mod views;
+
+use raftsearch_model::FormatVersion;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use messages::*;
+pub use views::ViewSet;
+
+use crate::version_1::Frozen;
+
+/// The buffer size that most messages fit in.
+const MESSAGE_CAPACITY: usize = 1 << 10;
+
+/// Encodes a [`Request`] or a [`Response`]. Returns `None` if it holds a local pin, or a variant that `version` lacks.
+pub fn encode_message(version: FormatVersion, message: &(impl Serialize + Frozen)) -> Option<Vec<u8>> {
+    let mut output = Vec::with_capacity(MESSAGE_CAPACITY);
+    match version {
+        FormatVersion::V1 => message.write_to(&mut output).map(|()| output),
+        FormatVersion::V2 => postcard::to_extend(message, output).ok(),
+    }
+}
+
+/// Decodes the result of [`encode_message`]. Returns `None` if `bytes` are malformed.
+pub fn decode_message<T: DeserializeOwned + Frozen>(version: FormatVersion, mut bytes: &[u8]) -> Option<T> {
+    match version {
+        FormatVersion::V1 => T::read_from(&mut bytes),
+        FormatVersion::V2 => postcard::from_bytes(bytes).ok(),
+    }
+}
