@@ -12,7 +12,7 @@ from conftest import LocalCluster
 from raftsearch import ApiError, AsyncClient, BulkError, BulkLine, Client, Document, VersionConflictError
 
 
-@pytest.mark.parametrize("id", ["1", "..", "a/b?c=%20 é"])
+@pytest.mark.parametrize("id", ["1", "...", "a/b?c=%20 é"])
 def test_documents_round_trip(client: Client, name: str, id: str) -> None:
     client.create_collection(name, 2, shards=1, multi_tenant=True)
     collection, tenant = client.open_collection(name), "a&b +c"

@@ -20,6 +20,18 @@ pub fn check_collection_name(name: &str) -> Result<()> {
     Ok(())
 }
 
+impl DocumentKey {
+    /// Returns the name and the value of a part that has the path segment `.` or `..`. Browsers also split at `\`.
+    pub fn find_dot_segment(&self) -> Option<(&'static str, &str)> {
+        let has_dot_segment = |value: &str| {
+            value.as_bytes().split(|byte| matches!(byte, b'/' | b'\\')).any(|segment| matches!(segment, b"." | b".."))
+        };
+        [("id", self.id.as_str()), ("tenant", self.tenant.as_str())]
+            .into_iter()
+            .find(|(_, value)| has_dot_segment(value))
+    }
+}
+
 impl CollectionRequest {
     /// Checks the settings that depend on neither the cluster's size nor the available analyzers.
     pub fn check(&self) -> Result<()> {

@@ -114,6 +114,9 @@ async fn create_request(
 
 async fn write_documents(collection: &Collection, documents: Vec<Document>, progress: Progress<'_>) -> Result<()> {
     let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: None };
+    // Nodes of the first release refuse the parameter, so it is sent only where it is needed.
+    let has_dot_segments = documents.iter().any(|document| document.key.find_dot_segment().is_some());
+    let collection = if has_dot_segments { &collection.allow_dot_segments() } else { collection };
     for body in run_blocking(|| Ok(encode_bulk_bodies(documents))).await? {
         let outcomes = collection.write_bulk_lines(body.into(), &options).await?;
         progress(outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len() as u64);

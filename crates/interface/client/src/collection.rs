@@ -27,16 +27,22 @@ pub struct Collection {
     pub(crate) path: String,
     /// The newest token of each shard, if this handle is a session.
     session_tokens: Option<Arc<Mutex<BTreeMap<ShardId, Token>>>>,
+    allows_dot_segments: bool,
 }
 
 impl Collection {
     pub(crate) fn new(transport: Arc<Transport>, path: String) -> Self {
-        Self { transport, path, session_tokens: None }
+        Self { transport, path, session_tokens: None, allows_dot_segments: false }
     }
 
     /// Returns a new session: a handle whose searches reflect all writes that were made through it.
     pub fn start_session(&self) -> Self {
         Self { session_tokens: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Returns a handle whose bulk writes may put ids and tenants that have the path segment `.` or `..`.
+    pub fn allow_dot_segments(&self) -> Self {
+        Self { allows_dot_segments: true, ..self.clone() }
     }
 
     /// Returns the session's newest token of each shard, for example to continue the session in another process.
@@ -105,7 +111,8 @@ impl Collection {
         lines: Bytes,
         options: &WriteOptions,
     ) -> Result<Vec<raftsearch_model::Result<WriteResult>>> {
-        let target = format!("{}/bulk?timeout_ms={}", self.path, options.timeout.as_millis());
+        let permission = if self.allows_dot_segments { "&allow_dot_segments=true" } else { "" };
+        let target = format!("{}/bulk?timeout_ms={}{permission}", self.path, options.timeout.as_millis());
         let request = Request::new(Method::POST, target, lines, options.timeout);
         self.send_write(request, options, json::decode_bulk_response).await
     }

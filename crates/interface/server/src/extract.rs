@@ -7,7 +7,9 @@ use percent_encoding::percent_decode_str;
 use raftsearch_model::limits::{MAX_IDEMPOTENCY_KEY_BYTES, check_limit};
 use raftsearch_model::{Error, Result, WriteOptions, json};
 use serde::de::DeserializeOwned;
+use utoipa::openapi::{Object, ObjectBuilder, Type};
 
+use crate::body::RequestBody;
 use crate::response::ApiError;
 
 /// The percent-decoded parameters of the route's path.
@@ -25,6 +27,12 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathPar
             }
         }
     }
+}
+
+/// Returns the schema of an id or tenant in a path. Generated clients that validate it send no `.` or `..` segment.
+pub(crate) fn describe_path_segment() -> Object {
+    let segment = r"((\.\.?)?[^./\\][^/\\]*|\.\.\.[^/\\]*)?";
+    ObjectBuilder::new().schema_type(Type::String).pattern(Some(format!(r"^{segment}([/\\]{segment})*$"))).build()
 }
 
 /// The parameters of the query string.
@@ -46,6 +54,16 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryParameter
                 let reason = std::error::Error::source(&rejection).map(ToString::to_string).unwrap_or_default();
                 Err(Error::invalid_request(format!("the query string `{query:.200}` is invalid: {reason:.300}")).into())
             }
+        }
+    }
+}
+
+/// Refuses the body of a request that takes none, because it may be meant to narrow a deletion.
+pub(crate) fn check_empty_body(body: &RequestBody) -> Result<()> {
+    match body.get_bytes().trim_ascii() {
+        b"" | b"{}" | b"null" => Ok(()),
+        bytes => {
+            Err(Error::invalid_request(format!("the request has a body of {} bytes, but takes none", bytes.len())))
         }
     }
 }

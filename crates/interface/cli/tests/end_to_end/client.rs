@@ -19,7 +19,7 @@ async fn session_writes_reads_and_deletes_while_a_node_dies() {
     let content =
         Content { text: Some(Text::Plain("ticket".into())), vector: Some(vec![0.1, 2.0]), ..Content::default() };
     let selection = SearchRequest { tenant: "a&b".into(), text: Some("ticket".into()), ..SearchRequest::default() };
-    for (count, id) in (1..).zip(["..", "a/b", "c?d", "e f", "é"]) {
+    for (count, id) in (1..).zip(["...", "a/b", "c?d", "e f", "é"]) {
         if count == 3 {
             cluster.kill_node(1).unwrap();
         }

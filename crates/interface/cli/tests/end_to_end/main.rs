@@ -22,6 +22,7 @@ mod operation;
 mod ranking;
 mod recovery;
 mod relevance;
+mod routes;
 mod search;
 mod system;
 mod verify;

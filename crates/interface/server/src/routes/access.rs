@@ -7,10 +7,9 @@ use axum::http::request::Parts;
 use raftsearch_model::{Action, Result, SearchRequest};
 
 use super::collections::CollectionPath;
-use super::search::EmptyQuery;
 use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
-use crate::extract::{PathParameters, QueryParameters};
+use crate::extract::PathParameters;
 use crate::response::ApiError;
 use crate::state::ServerState;
 
@@ -54,7 +53,6 @@ impl FromRequest<Arc<ServerState>> for ReadCall {
         let caller = Caller::from_request_parts(&mut parts, state).await?;
         let PathParameters(CollectionPath { collection }) =
             PathParameters::from_request_parts(&mut parts, state).await?;
-        QueryParameters::<EmptyQuery>::from_request_parts(&mut parts, state).await?;
         caller.authorize_collection(&[Action::Search], &collection)?;
         let body = RequestBody::from_request(Request::from_parts(parts, body), state).await?;
         Ok(Self { state: state.clone(), caller, collection, body })

@@ -6,7 +6,7 @@ use utoipa::IntoParams;
 
 use super::access::{ClusterAdmin, ClusterMonitor};
 use crate::body::RequestBody;
-use crate::extract::PathParameters;
+use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 
 #[derive(Deserialize, IntoParams)]
@@ -42,7 +42,9 @@ pub(super) async fn set_alias(
 pub(super) async fn remove_alias(
     ClusterAdmin(state): ClusterAdmin,
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
+    body: RequestBody,
 ) -> ApiResult {
+    check_empty_body(&body)?;
     state.node.remove_alias(&alias).await?;
     Ok(JsonBody::encode_success())
 }

@@ -5,7 +5,7 @@ use raftsearch_model::{ClusterHealth, RecoveryReport, RecoveryRequest, StopSafet
 
 use super::access::{ClusterAdmin, ClusterMonitor};
 use crate::body::RequestBody;
-use crate::extract::PathParameters;
+use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 
 /// Lists the nodes with their zones and states.
@@ -40,7 +40,9 @@ pub(super) async fn get_stop_safety(
 pub(super) async fn drain_node(
     ClusterAdmin(state): ClusterAdmin,
     PathParameters(id): PathParameters<u64>,
+    body: RequestBody,
 ) -> ApiResult {
+    check_empty_body(&body)?;
     state.node.drain_node(id).await?;
     Ok(JsonBody::encode_success())
 }

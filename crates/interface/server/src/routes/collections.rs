@@ -8,7 +8,7 @@ use utoipa::IntoParams;
 
 use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
-use crate::extract::{PathParameters, QueryParameters};
+use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
 
@@ -74,8 +74,10 @@ pub(super) async fn drop_collection(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    body: RequestBody,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
+    check_empty_body(&body)?;
     state.node.drop_collection(&collection).await?;
     Ok(JsonBody::encode_success())
 }

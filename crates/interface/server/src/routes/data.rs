@@ -15,7 +15,8 @@ use utoipa::IntoParams;
 use super::access::ReadCall;
 use super::collections::CollectionPath;
 use crate::authorization::{Caller, INSPECTION};
-use crate::extract::{PathParameters, QueryParameters};
+use crate::body::RequestBody;
+use crate::extract::{PathParameters, QueryParameters, check_empty_body, describe_path_segment};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
 
@@ -27,6 +28,7 @@ pub(super) struct TenantPath {
     /// The collection's name.
     collection: String,
     /// The tenant's name, percent-encoded.
+    #[param(schema_with = describe_path_segment)]
     tenant: String,
 }
 
@@ -138,9 +140,11 @@ pub(super) async fn delete_tenant(
     caller: Caller,
     PathParameters(TenantPath { collection, tenant }): PathParameters<TenantPath>,
     QueryParameters(query): QueryParameters<DeletionQuery>,
+    body: RequestBody,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Write], &collection)?;
     caller.authorize_tenant(&tenant)?;
+    check_empty_body(&body)?;
     let deletion = state.node.delete_tenant(&collection, tenant, query.parse_timeout()?).await?;
     Ok(JsonBody::encode(&DeletionJson::from(deletion)))
 }
@@ -154,8 +158,10 @@ pub(super) async fn purge_collection(
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<DeletionQuery>,
+    body: RequestBody,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
+    check_empty_body(&body)?;
     state.node.purge(&collection, query.parse_timeout()?).await?;
     Ok(JsonBody::encode_success())
 }

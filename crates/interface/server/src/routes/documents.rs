@@ -19,7 +19,7 @@ use utoipa::IntoParams;
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::body::RequestBody;
-use crate::extract::{PathParameters, QueryParameters, parse_write_options};
+use crate::extract::{PathParameters, QueryParameters, check_empty_body, describe_path_segment, parse_write_options};
 use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::{ServerState, SharedState};
 
@@ -33,6 +33,7 @@ pub(super) struct DocumentPath {
     /// The collection's name.
     collection: String,
     /// The document's id, percent-encoded.
+    #[param(schema_with = describe_path_segment)]
     id: String,
 }
 
@@ -64,6 +65,8 @@ struct WriteQuery {
 pub(super) struct BulkQuery {
     /// How long to wait for the commits, in milliseconds; by default 5000.
     timeout_ms: Option<u64>,
+    /// Whether a put may have an id or tenant with the path segment `.` or `..`, as a restore needs; by default false.
+    allow_dot_segments: Option<bool>,
 }
 
 #[derive(IntoParams)]
@@ -112,6 +115,7 @@ impl WriteTarget {
 
     async fn write(self, state: &ServerState, change: Change) -> ApiResult {
         let operation = Operation { key: self.key, change, if_version: self.if_version };
+        check_dot_segments(&operation)?;
         let result = state.node.write(&self.collection, operation, self.options).await?;
         Ok(JsonBody::encode(&WriteResultJson::from(result)))
     }
@@ -139,7 +143,8 @@ pub(super) async fn patch_document(State(state): SharedState, target: WriteTarge
 #[utoipa::path(delete, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
     params(DocumentPath, WriteQuery, IdempotencyHeader),
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
-pub(super) async fn delete_document(State(state): SharedState, target: WriteTarget) -> ApiResult {
+pub(super) async fn delete_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
+    check_empty_body(&body)?;
     target.write(&state, Change::Delete).await
 }
 
@@ -186,8 +191,12 @@ pub(super) async fn write_bulk(
     let options = caller.isolate_bulk_options(parse_write_options(query.timeout_ms, &headers)?);
     let lines = body.parse_lines(&state.bodies).await?;
     let mut operations = Vec::with_capacity(lines.len());
-    let mut accept_operation =
-        |operation: Operation| caller.authorize_tenant(&operation.key.tenant).map(|()| operations.push(operation));
+    let mut accept_operation = |operation: Operation| {
+        if query.allow_dot_segments != Some(true) {
+            check_dot_segments(&operation)?;
+        }
+        caller.authorize_tenant(&operation.key.tenant).map(|()| operations.push(operation))
+    };
     let line_errors: Vec<Option<Error>> =
         lines.into_iter().map(|line| line.and_then(&mut accept_operation).err()).collect();
     let outcomes = state.node.write_bulk(&collection, operations, options).await?;
@@ -201,6 +210,17 @@ pub(super) async fn write_bulk(
         json::encode_bulk_response(items.collect())
     };
     Ok(JsonBody(state.bodies.run_job(Pool::Bulk, byte_count, encode_response).await))
+}
+
+/// Refuses to store a document whose later deletion a client or a proxy could send to another route.
+fn check_dot_segments(operation: &Operation) -> Result<()> {
+    match (&operation.change, operation.key.find_dot_segment()) {
+        (Change::Put(_), Some((field, value))) => Err(Error::invalid_request(format!(
+            "`{field}` is \"{value:.64}\", but it must not have `.` or `..` as a path segment, which clients and proxies \
+             resolve in a URL"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Returns the conflict if every line failed because the idempotency key was used with another body.

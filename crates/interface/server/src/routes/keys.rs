@@ -7,7 +7,7 @@ use super::access::ClusterAdmin;
 use crate::authentication::generate_key;
 use crate::body::RequestBody;
 use crate::config::Security;
-use crate::extract::PathParameters;
+use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 
 /// Creates an API key. Only this response has its secret.
@@ -37,7 +37,9 @@ pub(super) async fn list_keys(ClusterAdmin(state): ClusterAdmin) -> ApiResult {
 pub(super) async fn revoke_key(
     ClusterAdmin(state): ClusterAdmin,
     PathParameters(id): PathParameters<String>,
+    body: RequestBody,
 ) -> ApiResult {
+    check_empty_body(&body)?;
     state.node.revoke_key(&id).await?;
     Ok(JsonBody::encode_success())
 }

@@ -5,10 +5,12 @@ mod aliases;
 mod cluster;
 mod collections;
 mod console;
+mod contract;
 mod data;
 mod documents;
 mod export;
 mod keys;
+mod resource_header;
 mod search;
 mod system;
 
@@ -16,9 +18,11 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::map_request_with_state;
 use raftsearch_model::json::ErrorResponseJson;
 use raftsearch_model::{Error, ErrorCode};
 use utoipa::OpenApi;
+use utoipa::openapi::path::{Operation, PathItem};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -73,6 +77,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
 
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(declare_routes())
+        .route_layer(map_request_with_state(state.clone(), contract::check_request))
         .merge(console::create_console_router())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
@@ -88,13 +93,21 @@ pub fn generate_openapi() -> utoipa::openapi::OpenApi {
     document.components.get_or_insert_default().add_security_scheme("api_key", scheme);
     // The empty requirement stands for a cluster without credentials.
     document.security = Some(vec![SecurityRequirement::new("api_key", [""; 0]), SecurityRequirement::default()]);
-    for path in document.paths.paths.values_mut() {
-        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
-        for operation in operations.into_iter().flatten() {
+    for (template, item) in &mut document.paths.paths {
+        for (method, operation) in list_operations(item) {
             operation.responses.responses.insert("default".to_owned(), error.clone().into());
+            if method == Method::DELETE {
+                operation.parameters.get_or_insert_default().push(resource_header::describe_header(template));
+            }
         }
     }
     document
+}
+
+fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut Operation)> {
+    let methods = [Method::GET, Method::PUT, Method::POST, Method::PATCH, Method::DELETE];
+    let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
+    methods.into_iter().zip(operations).filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
 async fn refuse_path(uri: Uri) -> ApiError {

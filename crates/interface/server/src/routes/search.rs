@@ -10,23 +10,17 @@ use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
 use raftsearch_model::{Action, Consistency, SearchRequest};
 use raftsearch_node::Access;
 use raftsearch_runtime::Pool;
-use serde::Deserialize;
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::body::{RequestBody, RequestStream};
-use crate::extract::{PathParameters, QueryParameters};
+use crate::extract::PathParameters;
 use crate::request_log::LogEntry;
 use crate::response::ApiError;
 use crate::state::{ServerState, SharedState};
 
 /// Encoding this many bytes of documents takes about as long as parsing one byte of a request.
 const ENCODED_BYTES_PER_PARSED_BYTE: usize = 8;
-
-/// Refuses every query parameter, so that an option that belongs in the body is not ignored.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct EmptyQuery {}
 
 /// Runs a keyword, vector or hybrid search over all shards.
 #[utoipa::path(post, path = "/v1/collections/{collection}/search", tag = "search",
@@ -36,7 +30,6 @@ pub(super) async fn search_documents(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    _: QueryParameters<EmptyQuery>,
     body: RequestBody,
 ) -> Result<Response, ApiError> {
     run_search(&state, caller, &collection, body).await
