@@ -53,7 +53,7 @@ enum Command {
     Bench(Box<raftsearch_bench::Arguments>),
     /// Record requests while nodes fail, and check the record against every guarantee.
     Verify(raftsearch_verify::Arguments),
-    /// Load a JSON Lines or CSV file, which may be gzipped, into a collection.
+    /// Load a JSON, JSON Lines, CSV or Parquet file into a collection.
     Import(import::Arguments),
     /// Back up collections to a directory or to S3, storing only what has changed since the last backup there.
     Backup(backup::BackupArguments),

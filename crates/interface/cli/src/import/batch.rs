@@ -1,12 +1,13 @@
 //! Groups rows into the bodies of bulk requests.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 
 use anyhow::Result;
 use tokio::sync::mpsc;
 
 use super::mapping::Mapping;
-use super::source::{Row, Rows};
+use super::source::{Row, Source};
 
 /// A batch ends with the row that takes its text past this size.
 const TARGET_BATCH_BYTES: usize = 4 << 20;
@@ -19,47 +20,48 @@ pub struct Batch {
     pub body: Vec<u8>,
     /// The hashes of the lines' document keys.
     pub key_hashes: HashSet<u64>,
+    /// The size of `rows`.
+    row_byte_count: usize,
 }
 
-/// Reads the rows after the first `skipped_count` on a thread of its own. An error is the last item.
+impl Batch {
+    fn add_row(&mut self, mut row: Row, row_index: u64, mapping: &Mapping) {
+        match mapping.append_line(&row, row_index, &mut self.body) {
+            Ok(key_hash) => drop(self.key_hashes.insert(key_hash)),
+            Err(error) => row.defect = Some(format!("{error:#}")),
+        }
+        self.row_byte_count += row.json.len();
+        self.rows.push(row);
+    }
+}
+
+/// Reads the rows after the first `skipped_count` on a thread of its own. The last item is an error or `None`.
 pub fn read_batches(
-    mut rows: Rows,
+    source: Source,
     mapping: Mapping,
     skipped_count: u64,
     max_rows: usize,
-) -> mpsc::Receiver<Result<Batch>> {
+) -> mpsc::Receiver<Result<Option<Batch>>> {
     let (sender, receiver) = mpsc::channel(2);
     std::thread::spawn(move || {
-        let mut send_batches = || -> Result<()> {
-            rows.by_ref().take(skipped_count as usize).try_for_each(|row| row.map(drop))?;
-            loop {
-                let batch = read_batch(&mut rows, &mapping, max_rows)?;
-                if batch.rows.is_empty() || sender.blocking_send(Ok(batch)).is_err() {
-                    return Ok(());
-                }
+        let (mut batch, mut row_count) = (Batch::default(), 0);
+        let result = source.read_rows(&mut |row| {
+            if row_count >= skipped_count {
+                batch.add_row(row, row_count, &mapping);
             }
-        };
-        if let Err(error) = send_batches() {
+            row_count += 1;
+            let is_full =
+                batch.rows.len() >= max_rows || batch.row_byte_count.max(batch.body.len()) >= TARGET_BATCH_BYTES;
+            if is_full && sender.blocking_send(Ok(Some(std::mem::take(&mut batch)))).is_err() {
+                return ControlFlow::Break(());
+            }
+            ControlFlow::Continue(())
+        });
+        let last_batch = (!batch.rows.is_empty()).then_some(Ok(Some(batch)));
+        for item in last_batch.into_iter().chain([result.map(|()| None)]) {
             // A failure means that the import has already ended with another error.
-            let _ = sender.blocking_send(Err(error));
+            let _ = sender.blocking_send(item);
         }
     });
     receiver
-}
-
-fn read_batch(rows: &mut Rows, mapping: &Mapping, max_rows: usize) -> Result<Batch> {
-    let (mut batch, mut byte_count) = (Batch::default(), 0);
-    for row in rows.take(max_rows) {
-        let mut row = row?;
-        match mapping.append_line(&row, &mut batch.body) {
-            Ok(key_hash) => drop(batch.key_hashes.insert(key_hash)),
-            Err(error) => row.defect = Some(format!("{error:#}")),
-        }
-        byte_count += row.json.len();
-        batch.rows.push(row);
-        if byte_count.max(batch.body.len()) >= TARGET_BATCH_BYTES {
-            break;
-        }
-    }
-    Ok(batch)
 }

@@ -1,25 +1,41 @@
 //! Maps the columns of a row to the fields of a bulk line.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use raftsearch_model::{DocumentKey, json};
+use raftsearch_model::DocumentKey;
+use regex::Regex;
 use serde::Serialize;
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::cell::{ColumnType, parse_column_type};
+use super::compile_pattern;
+use super::object::{Json, Object, is_same_name, normalize_name, parse_array};
 use super::source::{MAX_ROW_BYTES, Row};
 
 const DEFAULT_TEXT_COLUMN: &str = "text";
+/// The keys under which help desks keep the text of a comment, in order of preference.
+const COMMENT_TEXT_KEYS: [&str; 7] = ["plain_body", "body_text", "body", "text", "content", "message", "comment"];
+/// Names of columns that probably identify their rows.
+static ID_COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    let subjects = "ticket|issue|case|conversation|incident|request|article|document|doc|record";
+    compile_pattern(&format!("^({subjects})?_?(id|uuid|guid|key|number|no|#)$"))
+});
 
-type Columns<'a> = BTreeMap<String, &'a RawValue>;
-
-/// Names are compared without regard to case, and with spaces and hyphens as underscores.
+/// Names are compared without regard to case, and with spaces and hyphens as underscores. A name such as
+/// _source.subject reaches into nested objects.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Columns")]
 pub struct Mapping {
-    /// The column or key of the id.
-    #[arg(long, value_name = "NAME", default_value = "id")]
-    pub id_column: String,
+    /// The column or key of the id [default: id].
+    #[arg(long, value_name = "NAME")]
+    id_column: Option<String>,
+    /// Derive each id from its row's content and position. It is the default if no column is named like an id.
+    #[arg(long, conflicts_with = "id_column")]
+    generate_ids: bool,
     /// The column of the tenant [default: tenant].
     #[arg(long, value_name = "NAME")]
     tenant_column: Option<String>,
@@ -32,9 +48,16 @@ pub struct Mapping {
     /// The column of the vector [default: vector].
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
+    /// The column of an object whose keys become metadata keys, such as _source [default: metadata].
+    #[arg(long, value_name = "NAME")]
+    metadata_column: Option<String>,
     /// Columns to leave out, separated by commas. All other columns become metadata.
     #[arg(long = "ignore-column", value_name = "NAME", value_delimiter = ',')]
     ignored_columns: Vec<String>,
+    /// The type of a column: string, number, decimal-comma, boolean, json, list, list:SEPARATOR, date:dmy, date:mdy,
+    /// date:ymd, or date:FORMAT as in date:%d/%m/%Y. Can be repeated [default: in CSV, inferred from all rows].
+    #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_column_type)]
+    types: Vec<(String, ColumnType)>,
     /// Skip rows whose documents exist, so that a backfill does not overwrite live edits.
     #[arg(long, help_heading = None)]
     pub no_overwrite: bool,
@@ -57,143 +80,252 @@ pub enum Role {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum ValueOrObject<'a> {
-    Value(&'a RawValue),
-    Object(Columns<'a>),
+    Value(Json<'a>),
+    Object(Object<'a>),
 }
 
 /// A bulk line whose values are copied from the row unparsed. The server checks them.
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct BulkLine<'a> {
-    op: Option<&'a RawValue>,
-    id: Option<String>,
-    tenant: Option<String>,
+    op: Option<Json<'a>>,
+    id: &'a str,
+    tenant: Option<&'a str>,
     if_version: Option<u64>,
     text: Option<ValueOrObject<'a>>,
-    vector: Option<&'a RawValue>,
+    vector: Option<Json<'a>>,
     metadata: Option<ValueOrObject<'a>>,
 }
 
-/// Returns the characters of a column name in the form in which names are compared.
-pub fn normalize_name(name: &str) -> impl Iterator<Item = char> {
-    let characters = name.trim().chars().flat_map(char::to_lowercase);
-    characters.map(|character| if character.is_whitespace() || character == '-' { '_' } else { character })
-}
-
-pub fn is_same_name(first: &str, second: &str) -> bool {
-    // Most pairs differ in their first letter, which is much cheaper to compare.
-    if let (Some(a), Some(b)) = (first.bytes().next(), second.bytes().next())
-        && a.is_ascii_alphabetic()
-        && b.is_ascii_alphabetic()
-        && !a.eq_ignore_ascii_case(&b)
-    {
-        return false;
-    }
-    first == second || normalize_name(first).eq(normalize_name(second))
-}
-
 impl Mapping {
+    pub fn get_id_column(&self) -> Option<&str> {
+        (!self.generate_ids).then(|| self.id_column.as_deref().unwrap_or("id"))
+    }
+
+    fn get_tenant_column(&self) -> &str {
+        self.tenant_column.as_deref().unwrap_or("tenant")
+    }
+
+    fn get_vector_column(&self) -> &str {
+        self.vector_column.as_deref().unwrap_or("vector")
+    }
+
+    fn get_metadata_column(&self) -> &str {
+        self.metadata_column.as_deref().unwrap_or("metadata")
+    }
+
+    fn iter_text_columns(&self) -> impl Iterator<Item = &str> {
+        let default_column = self.text_columns.is_empty().then_some(DEFAULT_TEXT_COLUMN);
+        self.text_columns.iter().map(String::as_str).chain(default_column)
+    }
+
+    /// Returns the columns of the text and of the vector.
+    pub fn iter_content_columns(&self) -> impl Iterator<Item = &str> {
+        self.iter_text_columns().chain([self.get_vector_column()])
+    }
+
     pub fn get_role(&self, column: &str) -> Role {
         let matches = |name: &str| is_same_name(name, column);
         if self.ignored_columns.iter().any(|name| matches(name)) {
             Role::Ignored
-        } else if matches(&self.id_column) {
+        } else if self.get_id_column().is_some_and(matches) {
             Role::Id
-        } else if self.text_columns.iter().any(|name| matches(name))
-            || (self.text_columns.is_empty() && matches(DEFAULT_TEXT_COLUMN))
-        {
+        } else if self.iter_text_columns().any(matches) {
             Role::Text
-        } else if matches(self.vector_column.as_deref().unwrap_or("vector")) {
+        } else if matches(self.get_vector_column()) {
             Role::Vector
-        } else if matches(self.tenant_column.as_deref().unwrap_or("tenant")) {
+        } else if matches(self.get_tenant_column()) {
             Role::Tenant
-        } else if matches("metadata") {
+        } else if matches(self.get_metadata_column()) {
             Role::MetadataObject
         } else {
             Role::MetadataEntry
         }
     }
 
-    /// Returns the columns that options name. A table must have them all.
-    pub fn list_named_columns(&self) -> impl Iterator<Item = &String> {
-        self.text_columns.iter().chain(&self.tenant_column).chain(&self.vector_column).chain(&self.ignored_columns)
+    /// Returns whether `--type` names `column`. Its values are then converted by [`Mapping::append_line`].
+    pub fn has_type(&self, column: &str) -> bool {
+        self.types.iter().any(|(name, _)| is_same_name(name, column))
     }
 
-    /// Appends the bulk line of `row` to `body`, and returns the hash of its document's key.
-    pub fn append_line(&self, row: &Row, body: &mut Vec<u8>) -> Result<u64> {
+    /// Returns the id column, and the columns that options name.
+    pub fn list_columns(&self) -> Vec<String> {
+        let columns = self.text_columns.iter().chain(&self.tenant_column).chain(&self.vector_column);
+        let columns = columns.chain(&self.metadata_column).chain(&self.ignored_columns);
+        let columns = columns.chain(self.types.iter().map(|(name, _)| name)).map(String::as_str);
+        columns.chain(self.get_id_column()).map(str::to_owned).collect()
+    }
+
+    /// Fails if the file, whose columns are `names`, lacks a column that an option names. Generates ids if it has none.
+    pub fn resolve_columns(&mut self, missing_columns: &[String], names: &[String]) -> Result<()> {
+        let Some(name) = missing_columns.first() else { return Ok(()) };
+        let is_default_id =
+            self.id_column.is_none() && self.get_id_column() == Some(name) && missing_columns.len() == 1;
+        ensure!(is_default_id, "there is no column `{name}`, only {names:?}");
+        if let Some(name) = names.iter().find(|name| ID_COLUMN_NAME.is_match(&String::from_iter(normalize_name(name))))
+        {
+            bail!(
+                "there is no column `id`; pass --id-column {name:?} if that column holds the ids, or else --generate-ids"
+            );
+        }
+        eprintln!("The file has no column `id`, so each id is derived from its row's content and position.");
+        self.generate_ids = true;
+        Ok(())
+    }
+
+    /// Appends the bulk line of `row`, which has `row_index` in the file, to `body`. Returns the hash of its key.
+    pub fn append_line(&self, row: &Row, row_index: u64, body: &mut Vec<u8>) -> Result<u64> {
         ensure!(row.json.len() <= MAX_ROW_BYTES, "the row is longer than {MAX_ROW_BYTES} bytes");
         if let Some(defect) = &row.defect {
             bail!("{defect}");
         }
-        let mut line = self.map_columns(json::decode(row.json.as_bytes())?)?;
-        if let Some(tenant) = &self.tenant {
-            let row_tenant = line.tenant.get_or_insert_with(|| tenant.clone());
+        let mut columns = self.prepare_columns(&row.json)?;
+        let id = match self.get_id_column() {
+            Some(name) => remove_identifier(&mut columns, name)?
+                .with_context(|| format!("the row has no `{name}`; see --id-column"))?,
+            None => format!("{:032x}", xxh3_128_with_seed(row.json.as_bytes(), row_index)),
+        };
+        let row_tenant = remove_identifier(&mut columns, self.get_tenant_column())?;
+        if let Some((row_tenant, tenant)) = row_tenant.as_ref().zip(self.tenant.as_ref()) {
             ensure!(row_tenant == tenant, "the row's tenant is {row_tenant:?}, but --tenant is {tenant:?}");
         }
-        if self.no_overwrite {
-            ensure!(line.op.is_none_or(|op| op.get() == "\"put\""), "with --no-overwrite, `op` must be \"put\"");
-            line.if_version = Some(0);
+        let tenant = row_tenant.as_deref().or(self.tenant.as_deref());
+        let (op, if_version) = self.remove_operation(&mut columns)?;
+        let column_count = columns.0.len();
+        let text = self.remove_text(&mut columns)?;
+        let vector = columns.remove_value(self.get_vector_column())?;
+        let has_content_column =
+            columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
+        let object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
+        ensure!(
+            has_content_column || columns.0.is_empty() || op.is_some(),
+            "the row has neither a text nor a vector column; pass --text-column with one of {:?}",
+            Vec::from_iter(columns.iter_names())
+        );
+        let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;
+        let start = body.len();
+        serde_json::to_writer(&mut *body, &BulkLine { op, id: &id, tenant, if_version, text, vector, metadata })?;
+        // In valid JSON, a line feed occurs only between tokens.
+        if memchr::memchr(b'\n', &body[start..]).is_some() {
+            body[start..].iter_mut().filter(|byte| **byte == b'\n').for_each(|byte| *byte = b' ');
         }
-        let id = line.id.as_ref().with_context(|| format!("the row has no `{}`; see --id-column", self.id_column))?;
-        serde_json::to_writer(&mut *body, &line)?;
         body.push(b'\n');
-        Ok(DocumentKey::new(line.tenant.as_deref().unwrap_or_default(), id).compute_hash())
+        Ok(DocumentKey::hash_parts(tenant.unwrap_or_default(), &id))
     }
 
-    fn map_columns<'a>(&self, mut columns: Columns<'a>) -> Result<BulkLine<'a>> {
-        let mut line = BulkLine { op: columns.remove("op"), ..BulkLine::default() };
-        if let Some(version) = columns.remove("if_version") {
-            line.if_version = serde_json::from_str(version.get()).context("`if_version` is invalid")?;
+    /// Parses a row, and applies `--ignore-column` and `--type`.
+    fn prepare_columns<'a>(&self, json: &'a str) -> Result<Object<'a>> {
+        let mut columns = Object::parse(json)?;
+        for name in &self.ignored_columns {
+            while columns.remove_value(name)?.is_some() {}
         }
-        let (mut texts, mut entries, mut object) = (Columns::new(), Columns::new(), None);
-        let mut has_content_column = false;
-        for (name, value) in columns {
-            let role = self.get_role(&name);
-            has_content_column |= matches!(role, Role::Text | Role::Vector);
-            match role {
-                Role::MetadataEntry => drop(entries.insert(name, value)),
-                _ if value.get() == "null" => {}
-                Role::Id => line.id = Some(parse_identifier(&name, value)?),
-                Role::Tenant => line.tenant = Some(parse_identifier(&name, value)?),
-                Role::Text => drop(texts.insert(name, value)),
-                Role::Vector => line.vector = Some(value),
-                Role::MetadataObject => object = Some(value),
-                Role::Ignored => {}
-            }
+        for (name, column_type) in &self.types {
+            let result = columns.edit_values(name, &mut |value| column_type.convert_value(value));
+            result.with_context(|| format!("column `{name}` is invalid; see --type"))?;
         }
-        ensure!(
-            has_content_column || entries.is_empty() || line.op.is_some(),
-            "the row has neither a text nor a vector column; pass --text-column with one of {:?}",
-            entries.keys()
-        );
-        line.text = match self.text_columns.len() {
-            0 | 1 => texts.into_values().next().map(ValueOrObject::Value),
-            _ => Some(ValueOrObject::Object(texts)),
-        };
-        line.metadata = merge_metadata(object, entries)?;
-        Ok(line)
+        Ok(columns)
+    }
+
+    /// Removes `op` and `if_version`.
+    fn remove_operation<'a>(&self, columns: &mut Object<'a>) -> Result<(Option<Json<'a>>, Option<u64>)> {
+        let mut remove_key = |name| columns.0.extract_if(.., |(key, _)| key == name).next().map(|(_, value)| value);
+        let (op, version) = (remove_key("op"), remove_key("if_version"));
+        let is_put = op.as_ref().is_none_or(|op| op.get() == "\"put\"");
+        ensure!(is_put || !self.generate_ids, "in a file without ids, `op` must be \"put\"");
+        if self.no_overwrite {
+            ensure!(is_put, "with --no-overwrite, `op` must be \"put\"");
+            return Ok((op, Some(0)));
+        }
+        let version = version.map_or(Ok(None), |version| serde_json::from_str(version.get()));
+        Ok((op, version.context("`if_version` is invalid")?))
+    }
+
+    fn remove_text<'a>(&self, columns: &mut Object<'a>) -> Result<Option<ValueOrObject<'a>>> {
+        if self.text_columns.len() <= 1 {
+            let name = self.text_columns.first().map_or(DEFAULT_TEXT_COLUMN, String::as_str);
+            return Ok(remove_text_column(columns, name)?.map(ValueOrObject::Value));
+        }
+        let mut fields = Object::default();
+        for path in &self.text_columns {
+            let key = columns.iter_names().find(|key| is_same_name(key, path));
+            let name = key.unwrap_or_else(|| self.shorten_path(path)).to_owned();
+            fields.0.extend(remove_text_column(columns, path)?.map(|text| (name, text)));
+        }
+        Ok(Some(ValueOrObject::Object(fields)))
+    }
+
+    /// Returns the last key of the text column `path`, unless another text column ends with the same key.
+    fn shorten_path<'a>(&self, path: &'a str) -> &'a str {
+        let last_key = path.rsplit('.').next();
+        let is_unique = self.text_columns.iter().filter(|other| other.rsplit('.').next() == last_key).count() == 1;
+        last_key.filter(|_| is_unique).unwrap_or(path)
     }
 }
 
-/// Reads an id or a tenant from a string or an integer.
-fn parse_identifier(name: &str, value: &RawValue) -> Result<String> {
+/// Removes the text at `path`. The elements of a list become paragraphs. Of a list of comments, only the texts are
+/// removed, so that their authors and dates stay in the metadata.
+fn remove_text_column<'a>(columns: &mut Object<'a>, path: &str) -> Result<Option<Json<'a>>> {
+    let is_string = columns.0.iter().any(|(key, value)| key == path && value.get().starts_with('"'));
+    let comment_key = if is_string { None } else { find_comment_key(columns, path)? };
+    let path = comment_key.map_or(Cow::Borrowed(path), |key| format!("{path}.{key}").into());
+    let Some(value) = columns.remove_value(&path)? else { return Ok(None) };
+    if value.get().starts_with(['"', '{']) {
+        return Ok(Some(value));
+    }
+    let mut paragraphs = Vec::new();
+    for element in parse_array(&value).unwrap_or_else(|| vec![&value]) {
+        match element.get() {
+            "null" => {}
+            text if text.starts_with(['{', '[']) => bail!("`{path}` holds {text:.64}, which is not a text"),
+            text if text.starts_with('"') => paragraphs.push(&text[1..text.len() - 1]),
+            text => paragraphs.push(text),
+        }
+    }
+    let text = (!paragraphs.is_empty()).then(|| RawValue::from_string(format!("\"{}\"", paragraphs.join(r"\n\n"))));
+    Ok(text.transpose()?.map(Cow::Owned))
+}
+
+/// Returns the key of the texts if the value at `path` is a list of objects.
+fn find_comment_key(columns: &mut Object, path: &str) -> Result<Option<&'static str>> {
+    let mut first_comment = None;
+    columns.edit_values(path, &mut |value| {
+        let comment = parse_array(value).into_iter().flatten().find(|element| element.get().starts_with('{'));
+        first_comment = first_comment.take().or(comment.map(|comment| format!("{:.100}", comment.get())));
+        Ok(Some(value.to_owned()))
+    })?;
+    let Some(comment) = first_comment else { return Ok(None) };
+    let key = COMMENT_TEXT_KEYS.into_iter().find(|key| columns.contains(&format!("{path}.{key}")));
+    ensure!(key.is_some(), "`{path}` holds objects such as {comment}; name their text with --text-column {path}.KEY");
+    Ok(key)
+}
+
+/// Removes an id or a tenant, which is a string or an integer.
+fn remove_identifier(columns: &mut Object, name: &str) -> Result<Option<String>> {
+    let Some(value) = columns.remove_value(name)? else { return Ok(None) };
     let text = value.get();
     if text.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit()) {
-        return Ok(text.to_owned());
+        return Ok(Some(text.to_owned()));
     }
     serde_json::from_str(text)
         .ok()
         .with_context(|| format!("`{name}` is {text:.64}, but it must be a string or an integer"))
 }
 
-fn merge_metadata<'a>(object: Option<&'a RawValue>, mut entries: Columns<'a>) -> Result<Option<ValueOrObject<'a>>> {
-    if entries.is_empty() {
-        return Ok(object.map(ValueOrObject::Value));
+/// Adds the entries of `object`, the value of the column `column`, to `entries`.
+fn merge_metadata<'a>(
+    column: &str,
+    object: Option<&'a RawValue>,
+    mut entries: Object<'a>,
+) -> Result<Option<ValueOrObject<'a>>> {
+    if entries.0.is_empty() {
+        return Ok(object.map(|object| ValueOrObject::Value(Cow::Borrowed(object))));
     }
     if let Some(object) = object {
-        for (name, value) in json::decode::<Columns>(object.get().as_bytes()).context("`metadata` is invalid")? {
-            ensure!(!entries.contains_key(&name), "`{name:.64}` is both a column and a key of `metadata`");
-            entries.insert(name, value);
+        let object = Object::parse(object.get()).with_context(|| format!("`{column}` is invalid"))?;
+        let names: HashSet<_> = entries.iter_names().collect();
+        if let Some(name) = object.iter_names().find(|name| names.contains(name)) {
+            bail!("`{name:.64}` is both a column and a key of `{column}`");
         }
+        entries.0.extend(object.0);
     }
     Ok(Some(ValueOrObject::Object(entries)))
 }

@@ -5,22 +5,32 @@
 
 mod batch;
 mod cell;
+mod date;
+mod inference;
+mod input;
+mod json_file;
 mod mapping;
+mod number;
+mod object;
+mod parquet_file;
+mod records;
 mod report;
 mod source;
 mod table;
 mod upload;
 
 use std::io::Write;
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use raftsearch_model::{WriteOptions, json};
+use regex::Regex;
 
 use self::mapping::Mapping;
 use self::report::{Report, ReportArguments};
-use self::source::{Rows, SourceArguments};
+use self::source::{Source, SourceArguments};
 use crate::connection::ConnectionArguments;
 
 #[derive(clap::Args)]
@@ -52,47 +62,52 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { collection, file, mapping, .. } = arguments;
-    let (rows, progress_bar) = source::open_rows(&file, &arguments.source, &mapping)
+    let Arguments { collection, file, mut mapping, .. } = arguments;
+    if !arguments.dry_run {
+        // A wrong URL or name is reported at once, before the file is read and without retries.
+        let client = arguments.connection.create_client(Duration::ZERO)?;
+        client.open_collection(&collection).write_bulk(&[], &WriteOptions::default()).await?;
+    }
+    let source = Source::open(&file, &arguments.source, &mut mapping)
         .with_context(|| format!("cannot read {}", file.display()))?;
+    let progress_bar = source.get_progress_bar();
     if arguments.dry_run {
         progress_bar.finish_and_clear();
-        return print_lines(rows, &mapping);
+        return print_lines(source, &mapping);
     }
-    // A wrong URL or name is reported at once, not after the retries that a running import deserves.
-    arguments
-        .connection
-        .create_client(Duration::ZERO)?
-        .open_collection(&collection)
-        .write_bulk(&[], &WriteOptions::default())
-        .await?;
     let client = arguments.connection.create_client(Duration::from_secs(arguments.retry_timeout.into()))?;
     let mut report = Report::open(arguments.report, &collection, &file, mapping.no_overwrite, progress_bar)?;
-    let batches = batch::read_batches(rows, mapping, report.get_row_count(), arguments.batch_size as usize);
+    let batches = batch::read_batches(source, mapping, report.get_row_count(), arguments.batch_size as usize);
     let result =
         upload::upload_batches(client.open_collection(&collection), batches, arguments.concurrency.into(), &mut report)
             .await;
     report.finish(result)
 }
 
-fn print_lines(rows: Rows, mapping: &Mapping) -> Result<()> {
+fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {
     let mut output = std::io::BufWriter::new(std::io::stdout());
-    let mut rejected_count = 0;
-    for row in rows {
-        let (row, mut line) = (row?, Vec::new());
-        match mapping.append_line(&row, &mut line).and_then(|_| Ok(json::decode_bulk_line(&line)?)) {
+    let (mut row_count, mut rejected_count, mut write_result) = (0, 0, Ok(()));
+    source.read_rows(&mut |row| {
+        let mut line = Vec::new();
+        match mapping.append_line(&row, row_count, &mut line).and_then(|_| Ok(json::decode_bulk_line(&line)?)) {
             Ok(operation) => {
                 line.clear();
                 json::encode_bulk_line(&operation, &mut line);
-                output.write_all(&line)?;
+                write_result = output.write_all(&line);
             }
             Err(error) => {
                 rejected_count += 1;
                 eprintln!("{}", report::describe_rejection(row.line_number, &format!("{error:#}")));
             }
         }
-    }
-    output.flush()?;
+        row_count += 1;
+        if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    write_result.and_then(|()| output.flush())?;
     ensure!(rejected_count == 0, "{rejected_count} rows would be rejected");
     Ok(())
+}
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(&pattern.replace(r"\d", "[0-9]")).expect("the pattern is valid")
 }

@@ -1,34 +1,32 @@
-//! Opens a file of any supported format as a stream of JSON objects.
+//! Opens a file of any supported format as a stream of JSON objects, after checking its columns.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
-use flate2::read::MultiGzDecoder;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use raftsearch_model::limits::MAX_BODY_BYTES;
 
-use super::cell::{ColumnType, parse_column_type};
+use super::input::Input;
+use super::json_file::JsonLayout;
 use super::mapping::Mapping;
-use super::table;
+use super::object::Object;
+use super::parquet_file::ParquetFile;
+use super::table::Table;
 
-const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
-/// How much of the text is inspected for its format and header.
-const PREFIX_BYTES: u64 = 256 << 10;
 /// The size of a row. A bulk request of one such row stays within the body limit.
 pub const MAX_ROW_BYTES: usize = MAX_BODY_BYTES / 2;
+/// How many column names an error message lists.
+const MAX_LISTED_NAMES: usize = 100;
 
-/// A stream of bytes.
-pub type Input = Box<dyn Read + Send>;
-/// The rows of a file. An error ends the import.
-pub type Rows = Box<dyn Iterator<Item = Result<Row>> + Send>;
+/// Receives the rows of a file in order, until it breaks.
+pub type RowSink<'a> = &'a mut dyn FnMut(Row) -> ControlFlow<()>;
 
 /// One row of the file.
 pub struct Row {
-    /// The line on which the row starts, from 1.
+    /// The line on which the row starts, or in Parquet its number, from 1.
     pub line_number: u64,
     /// The row as a JSON object, or whatever of it could be read if there is a `defect`.
     pub json: String,
@@ -36,73 +34,109 @@ pub struct Row {
     pub defect: Option<String>,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Format {
-    Jsonl,
+    #[value(alias = "jsonl")]
+    Json,
     Csv,
+    Parquet,
 }
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "File format")]
 pub struct SourceArguments {
-    /// The format [default: jsonl if the name has .json, .jsonl or .ndjson or the text starts with {, else csv].
+    /// The format. json includes JSON Lines [default: from the file's start and name].
     #[arg(long)]
     format: Option<Format>,
     /// The character encoding of a file without a byte order mark, such as windows-1252 [default: utf-8].
     #[arg(long, value_parser = parse_encoding)]
     encoding: Option<&'static Encoding>,
-    /// The type of a CSV column: string, number, decimal-comma, boolean, json, or date:FORMAT as in date:%d/%m/%Y.
-    /// Can be repeated [default: inferred from the first 1,000 rows].
-    #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_column_type)]
-    types: Vec<(String, ColumnType)>,
+    /// The key of the array of rows in a JSON object, such as tickets or hits.hits [default: the only array that fits].
+    #[arg(long, value_name = "KEY")]
+    rows_key: Option<String>,
+    /// Accept a quoted CSV cell whose lines look like rows of the table.
+    #[arg(long)]
+    trust_quotes: bool,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
     Encoding::for_label(label.as_bytes()).context("expected a name such as utf-8, windows-1252 or shift_jis")
 }
 
-/// Returns the rows of `path` and a progress bar that advances as they are read.
-pub fn open_rows(path: &Path, arguments: &SourceArguments, mapping: &Mapping) -> Result<(Rows, ProgressBar)> {
-    let (input, progress_bar) = open_input(path)?;
-    let (magic, input) = peek_bytes(input, GZIP_MAGIC.len() as u64)?;
-    let input: Input = if magic == GZIP_MAGIC { Box::new(MultiGzDecoder::new(input)) } else { input };
-    let mut decoder = DecodeReaderBytesBuilder::new();
-    decoder.encoding(arguments.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
-    let (prefix, input) = peek_bytes(Box::new(decoder.build(input)), PREFIX_BYTES)?;
+enum Reader {
+    Json(JsonLayout),
+    Csv(Table),
+    Parquet(ParquetFile),
+}
 
-    let first_byte = prefix.trim_ascii_start().first().copied();
-    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-    let is_json = first_byte.is_none_or(|byte| byte == b'{') || name.contains(".json") || name.contains(".ndjson");
-    let rows = match arguments.format.unwrap_or(if is_json { Format::Jsonl } else { Format::Csv }) {
-        Format::Jsonl => {
-            ensure!(
-                first_byte != Some(b'['),
-                "it holds a JSON array, not one object per line; convert it with jq -c '.[]'"
-            );
-            read_json_lines(input)
+pub struct Source {
+    input: Input,
+    reader: Reader,
+}
+
+impl Source {
+    /// Opens `path`, checks that it has the columns of `mapping`, and tells `mapping` whether it has ids.
+    pub fn open(path: &Path, arguments: &SourceArguments, mapping: &mut Mapping) -> Result<Self> {
+        let mut input = Input::open(path, arguments.encoding)?;
+        let format = arguments.format.map_or_else(|| detect_format(path, &mut input), Ok)?;
+        ensure!(arguments.rows_key.is_none() || format == Format::Json, "--rows-key applies only to JSON");
+        let reader = match format {
+            Format::Json => Reader::Json(JsonLayout::detect(&mut input, arguments.rows_key.as_deref(), mapping)?),
+            Format::Csv => Reader::Csv(Table::inspect(&mut input, mapping, arguments.trust_quotes)?),
+            Format::Parquet => Reader::Parquet(ParquetFile::open(input.open_seekable_file()?, mapping)?),
+        };
+        let mut source = Self { input, reader };
+        if format != Format::Csv {
+            source.check_keys(mapping)?;
         }
-        Format::Csv => table::read_table(&prefix, input, mapping, &arguments.types)?,
-    };
-    Ok((rows, progress_bar))
+        Ok(source)
+    }
+
+    /// Returns a progress bar that advances as the rows are read.
+    pub fn get_progress_bar(&self) -> ProgressBar {
+        self.input.progress_bar.clone()
+    }
+
+    pub fn read_rows(mut self, sink: RowSink) -> Result<()> {
+        self.run_pass(true, sink)
+    }
+
+    fn run_pass(&mut self, is_last_pass: bool, sink: RowSink) -> Result<()> {
+        match &self.reader {
+            Reader::Json(layout) => layout.read_rows(self.input.open_text(is_last_pass)?, sink),
+            Reader::Csv(table) => table.read_rows(self.input.open_text(is_last_pass)?, sink),
+            Reader::Parquet(file) => file.read_rows(&self.input.progress_bar, sink),
+        }
+    }
+
+    /// Reads rows until each column of `mapping` has occurred, which usually takes one row.
+    fn check_keys(&mut self, mapping: &mut Mapping) -> Result<()> {
+        let mut missing_columns = mapping.list_columns();
+        if let Reader::Parquet(file) = &self.reader {
+            missing_columns.retain(|name| !file.has_column(name));
+        }
+        let mut names = BTreeSet::new();
+        self.run_pass(false, &mut |row| {
+            if let Ok(mut object) = Object::parse(&row.json) {
+                names.extend(object.iter_names().take(MAX_LISTED_NAMES - names.len()).map(str::to_owned));
+                missing_columns.retain(|path| !object.contains(path));
+            }
+            if missing_columns.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        if names.is_empty() { Ok(()) } else { mapping.resolve_columns(&missing_columns, &Vec::from_iter(names)) }
+    }
 }
 
-fn open_input(path: &Path) -> Result<(Input, ProgressBar)> {
-    let (input, progress_bar): (Input, _) = if path == "-" {
-        (Box::new(io::stdin()), ProgressBar::new_spinner())
-    } else {
-        let file = File::open(path)?;
-        let style = ProgressStyle::with_template("{wide_bar} {percent}% {bytes_per_sec}, {eta} left, {msg}")?;
-        let progress_bar = ProgressBar::new(file.metadata()?.len()).with_style(style);
-        (Box::new(file), progress_bar)
-    };
-    Ok((Box::new(progress_bar.wrap_read(input)), progress_bar))
-}
-
-/// Returns up to `length` bytes from the start of `input`, and an input that still includes them.
-fn peek_bytes(mut input: Input, length: u64) -> io::Result<(Vec<u8>, Input)> {
-    let mut prefix = Vec::new();
-    input.by_ref().take(length).read_to_end(&mut prefix)?;
-    Ok((prefix.clone(), Box::new(Cursor::new(prefix).chain(input))))
+fn detect_format(path: &Path, input: &mut Input) -> Result<Format> {
+    if input.starts_with(b"PAR1\x15")? || path.extension().is_some_and(|extension| extension == "parquet") {
+        return Ok(Format::Parquet);
+    }
+    ensure!(!input.starts_with(b"PK\x03\x04")?, "it is a ZIP archive or a workbook; extract it, or save it as CSV");
+    let prefix = input.read_text_prefix()?;
+    let mut bytes = prefix.iter().filter(|byte| !byte.is_ascii_whitespace());
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    let is_json = matches!((bytes.next(), bytes.next()), (None | Some(b'{'), _) | (Some(b'['), Some(b'{' | b']')));
+    Ok(if is_json || name.contains(".json") || name.contains(".ndjson") { Format::Json } else { Format::Csv })
 }
 
 /// Returns the defect of a row that is not UTF-8.
@@ -110,27 +144,6 @@ pub fn describe_encoding_defect() -> String {
     "the row is not UTF-8; name the file's encoding, for example with --encoding windows-1252".to_owned()
 }
 
-fn read_json_lines(input: Input) -> Rows {
-    let mut reader = BufReader::with_capacity(PREFIX_BYTES as usize, input);
-    let rows = (1..).map_while(move |line_number| {
-        read_json_line(&mut reader, line_number).with_context(|| format!("cannot read line {line_number}")).transpose()
-    });
-    Box::new(rows.filter(|row| !row.as_ref().is_ok_and(|row| row.json.is_empty())))
-}
-
-fn read_json_line(reader: &mut impl BufRead, line_number: u64) -> io::Result<Option<Row>> {
-    let mut line = Vec::new();
-    if reader.take(MAX_ROW_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
-        return Ok(None);
-    }
-    if line.len() > MAX_ROW_BYTES && !line.ends_with(b"\n") {
-        reader.skip_until(b'\n')?;
-    } else {
-        line.truncate(line.trim_ascii_end().len());
-    }
-    let (json, defect) = match String::from_utf8(line) {
-        Ok(json) => (json, None),
-        Err(error) => (String::from_utf8_lossy(error.as_bytes()).into_owned(), Some(describe_encoding_defect())),
-    };
-    Ok(Some(Row { line_number, json, defect }))
+pub fn count_line_feeds(bytes: &[u8]) -> u64 {
+    memchr::memchr_iter(b'\n', bytes).count() as u64
 }

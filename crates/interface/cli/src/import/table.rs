@@ -1,167 +1,188 @@
-//! Reads CSV as JSON objects.
+//! Reads CSV as JSON objects. A first pass checks the quotes and infers the column types from all rows.
 
-use std::io::Read;
+use std::collections::HashMap;
 
-use anyhow::{Context, Result, ensure};
-use csv::{ByteRecord, ReaderBuilder, Terminator};
-use serde_json::{Map, Value};
+use anyhow::{Context, Result, bail, ensure};
+use csv::ByteRecord;
 
-use super::cell::{ColumnType, infer_type};
-use super::mapping::{Mapping, Role, is_same_name, normalize_name};
-use super::source::{Input, Row, Rows, describe_encoding_defect};
+use super::cell::ColumnType;
+use super::inference::ColumnProfile;
+use super::input::{Input, TextReader};
+use super::mapping::{Mapping, Role};
+use super::object::{is_same_name, normalize_name};
+use super::records::{Dialect, QUOTING_RULE, Records};
+use super::source::{Row, RowSink, describe_encoding_defect};
 
-const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
-/// How many lines, such as titles and comments, may precede the header.
-const MAX_PREAMBLE_LINES: usize = 30;
 const SUMMARY_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
-const SAMPLE_ROWS: usize = 1000;
-/// A last line that is appended to the input. Only a quote that is never closed puts it inside a cell.
-const END_MARKER: &[u8] = b"\r\n\x1a\x1a\x1a";
 
+/// The cells of the header that share a name. Several form a list.
 struct Column {
     /// The normalized name.
     name: String,
+    indexes: Vec<usize>,
     role: Role,
     column_type: ColumnType,
 }
 
-/// A row that is not blank.
-struct Record {
-    line_number: u64,
-    cells: ByteRecord,
+pub struct Table {
+    dialect: Dialect,
+    /// The columns that are not ignored.
+    columns: Vec<Column>,
+    /// The cells of the header up to the last one that has a name.
+    named_count: usize,
 }
 
-/// Reads the table in `input`, which starts with `prefix`.
-pub fn read_table(prefix: &[u8], mut input: Input, mapping: &Mapping, types: &[(String, ColumnType)]) -> Result<Rows> {
-    let (offset, delimiter) = find_header(prefix, &mapping.id_column)?;
-    std::io::copy(&mut input.by_ref().take(offset as u64), &mut std::io::sink())?;
-    // With a single terminator byte the reader's line count is exact. Trimming removes the CR of a CRLF.
-    let terminator =
-        Terminator::Any(if prefix.trim_ascii().contains(&b'\n') || !prefix.contains(&b'\r') { b'\n' } else { b'\r' });
-    let reader = create_builder(delimiter).terminator(terminator).from_reader(input.chain(END_MARKER));
-    let mut records = read_records(reader, count_line_feeds(&prefix[..offset]));
-    let header = records.next().context("the header is missing")??;
-    let sample = records.by_ref().take(SAMPLE_ROWS).collect::<Result<Vec<_>>>()?;
-    let columns = describe_columns(&header, &sample, mapping, types)?;
-    let records = sample.into_iter().map(Ok).chain(records);
-    Ok(Box::new(records.map(move |record| Ok(convert_record(&columns, &record?)))))
-}
+impl Table {
+    /// Reads all of `input`, and fails if its rows or the types of its columns are ambiguous.
+    pub fn inspect(input: &mut Input, mapping: &mut Mapping, trusts_quotes: bool) -> Result<Self> {
+        let dialect = Dialect::detect(&input.read_text_prefix()?, mapping)?;
+        let mut records = Records::open(input.open_text(false)?, dialect)?;
+        let header = records.read_record()?.context("the header is missing")?;
+        header.has_misplaced_quote()?;
+        let names = header.cells.iter().map(|cell| Ok(normalize_name(str::from_utf8(cell)?).collect()));
+        let names = names.collect::<Result<Vec<String>>>().with_context(describe_encoding_defect)?;
+        let named_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
+        let mut table = Self { dialect, columns: describe_columns(&names, mapping)?, named_count };
 
-fn create_builder(delimiter: u8) -> ReaderBuilder {
-    let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true);
-    builder
-}
+        let id_index = table.columns.iter().find(|column| column.role == Role::Id).map(|column| column.indexes[0]);
+        let is_inferred = |column: &Column| column.role == Role::MetadataEntry && !mapping.has_type(&column.name);
+        let mut profiles =
+            Vec::from_iter(table.columns.iter().map(|column| is_inferred(column).then(ColumnProfile::default)));
+        while let Some(record) = records.read_record()? {
+            let is_rejected = record.has_misplaced_quote()? || table.check_cell_count(record.cells).is_err();
+            if !trusts_quotes {
+                record.check_single_row(names.len(), id_index)?;
+            }
+            for (column, profile) in table.columns.iter().zip(&mut profiles).filter(|_| !is_rejected) {
+                let Some(profile) = profile else { continue };
+                let cells = column.indexes.iter().filter_map(|&index| str::from_utf8(&record.cells[index]).ok());
+                cells.for_each(|cell| profile.add_cell(record.line_number, cell));
+            }
+        }
+        let mut ambiguities = Vec::new();
+        for (column, profile) in table.columns.iter_mut().zip(profiles) {
+            match profile.map(|profile| profile.infer_type(&column.name, dialect.delimiter == b';')) {
+                Some(Ok(column_type)) => column.column_type = column_type,
+                Some(Err(error)) => ambiguities.push(error.to_string()),
+                None => {}
+            }
+        }
+        ensure!(ambiguities.is_empty(), "{}", ambiguities.join("\n"));
+        Ok(table)
+    }
 
-/// Returns the offset of the first line that has a cell named `id_column`, and the delimiter that gives it most cells.
-fn find_header(prefix: &[u8], id_column: &str) -> Result<(usize, u8)> {
-    let mut offset = 0;
-    for line in prefix.split_inclusive(|byte| b"\r\n".contains(byte)).take(2 * MAX_PREAMBLE_LINES) {
-        let count_cells = |delimiter| {
-            let cells = create_builder(delimiter).from_reader(line).into_byte_records().next()?.ok()?;
-            cells.iter().any(|cell| is_same_name(&String::from_utf8_lossy(cell), id_column)).then_some(cells.len())
+    pub fn read_rows(&self, reader: TextReader, sink: RowSink) -> Result<()> {
+        let mut records = Records::open(reader, self.dialect)?;
+        records.read_record()?;
+        while let Some(record) = records.read_record()? {
+            let result = match record.has_misplaced_quote()? {
+                true => Err(anyhow::anyhow!("a cell continues after its closing quote; {QUOTING_RULE}")),
+                false => self.convert_cells(record.cells),
+            };
+            let (json, defect) = match result {
+                Ok(json) => (json, None),
+                Err(error) => {
+                    let cells = Vec::from_iter(record.cells.iter().map(String::from_utf8_lossy));
+                    (serde_json::to_string(&cells)?, Some(format!("{error:#}")))
+                }
+            };
+            if sink(Row { line_number: record.line_number, json, defect }).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_cell_count(&self, cells: &ByteRecord) -> Result<()> {
+        let named_count = self.named_count;
+        ensure!(
+            cells.len() >= named_count && (named_count..cells.len()).all(|index| cells[index].trim_ascii().is_empty()),
+            "the row has {} cells, but the header has {named_count} columns",
+            cells.len()
+        );
+        Ok(())
+    }
+
+    fn is_summary(&self, cells: &ByteRecord) -> bool {
+        let iter_cells = |role| {
+            let columns = self.columns.iter().filter(move |column| column.role == role);
+            columns.flat_map(|column| &column.indexes).map(|&index| cells[index].trim_ascii())
         };
-        let candidates = DELIMITERS.into_iter().filter_map(|delimiter| Some((count_cells(delimiter)?, delimiter)));
-        if let Some((_, delimiter)) = candidates.max_by_key(|&(cell_count, _)| cell_count) {
-            return Ok((offset, delimiter));
-        }
-        offset += line.len();
+        iter_cells(Role::Id).any(|id| SUMMARY_LABELS.iter().any(|label| id.eq_ignore_ascii_case(label.as_bytes())))
+            && iter_cells(Role::Text).chain(iter_cells(Role::Vector)).all(<[u8]>::is_empty)
     }
-    let first_line = String::from_utf8_lossy(prefix.trim_ascii()).lines().next().map(|line| format!("{line:.200}"));
-    anyhow::bail!(
-        "no header has the column `{id_column}`; pass --id-column. The first line is {:?}",
-        first_line.unwrap_or_default()
-    )
-}
 
-fn read_records(mut reader: csv::Reader<impl Read>, preamble_lines: u64) -> impl Iterator<Item = Result<Record>> {
-    let mut read_record = move || loop {
-        let mut cells = ByteRecord::new();
-        if !reader.read_byte_record(&mut cells)? || cells.as_slice().trim_ascii() == END_MARKER.trim_ascii() {
-            return Ok(None);
+    fn convert_cells(&self, cells: &ByteRecord) -> Result<String> {
+        self.check_cell_count(cells)?;
+        ensure!(!self.is_summary(cells), "the row is a total, not a document");
+        let mut json = Vec::with_capacity(cells.as_slice().len() + 32 * self.columns.len());
+        json.push(b'{');
+        for column in &self.columns {
+            let start = json.len();
+            json.extend((start > 1).then_some(b','));
+            serde_json::to_writer(&mut json, &column.name)?;
+            json.push(b':');
+            let has_value = column.append_value(cells, &mut json);
+            match has_value.with_context(|| format!("column `{}` is invalid", column.name))? {
+                true => {}
+                false if column.role == Role::MetadataEntry => json.truncate(start),
+                false => json.extend(b"null"),
+            }
         }
-        let start_line = preamble_lines + cells.position().map_or(0, csv::Position::line);
-        ensure!(!cells.as_slice().ends_with(END_MARKER), "a quote on or after line {start_line} is never closed");
-        // A record's own position precedes any blank lines, so its first line is counted back from its end.
-        let end = reader.position();
-        let first_line = end.line().saturating_sub(count_line_feeds(cells.as_slice()) + 1).max(end.record());
-        let line_number = preamble_lines + first_line;
-        if !cells.as_slice().trim_ascii().is_empty() {
-            return Ok(Some(Record { line_number, cells }));
-        }
-    };
-    std::iter::from_fn(move || read_record().transpose())
-}
-
-fn count_line_feeds(bytes: &[u8]) -> u64 {
-    bytes.iter().filter(|&&byte| byte == b'\n').count() as u64
-}
-
-fn describe_columns(
-    header: &Record,
-    sample: &[Record],
-    mapping: &Mapping,
-    types: &[(String, ColumnType)],
-) -> Result<Vec<Column>> {
-    let names = header.cells.iter().map(|cell| Ok(normalize_name(str::from_utf8(cell)?).collect()));
-    let names = names.collect::<Result<Vec<String>>>().with_context(describe_encoding_defect)?;
-    for name in mapping.list_named_columns().chain(types.iter().map(|(name, _)| name)) {
-        ensure!(names.iter().any(|other| is_same_name(name, other)), "there is no column `{name}`, only {names:?}");
+        json.push(b'}');
+        Ok(String::from_utf8(json)?)
     }
+}
+
+impl Column {
+    /// Appends the column's value in the row `cells` to `json`, and returns whether there is one.
+    fn append_value(&self, cells: &ByteRecord, json: &mut Vec<u8>) -> Result<bool> {
+        let append_cell = |index: usize, json: &mut Vec<u8>| {
+            let cell = str::from_utf8(&cells[index]).ok().with_context(describe_encoding_defect)?;
+            self.column_type.append_cell(cell, json)
+        };
+        if let [index] = self.indexes[..] {
+            return append_cell(index, json);
+        }
+        let start = json.len();
+        for &index in &self.indexes {
+            json.push(if json.len() == start { b'[' } else { b',' });
+            if !append_cell(index, json)? {
+                json.pop();
+            }
+        }
+        let has_value = json.len() > start;
+        json.extend(has_value.then_some(b']'));
+        Ok(has_value)
+    }
+}
+
+fn describe_columns(names: &[String], mapping: &mut Mapping) -> Result<Vec<Column>> {
+    let mut missing_columns = mapping.list_columns();
+    missing_columns.retain(|column| !names.iter().any(|name| is_same_name(name, column)));
+    mapping.resolve_columns(&missing_columns, names)?;
     ensure!(
         names.iter().any(|name| matches!(mapping.get_role(name), Role::Text | Role::Vector)),
         "there is neither a text nor a vector column; pass --text-column with one of {names:?}"
     );
-    let describe_column = |(index, name): (usize, &String)| {
-        // A column without a name is a row index or comes from a trailing delimiter.
-        let role = if name.is_empty() { Role::Ignored } else { mapping.get_role(name) };
-        ensure!(role == Role::Ignored || !names[..index].contains(name), "the header has two columns named `{name}`");
-        let cells =
-            sample.iter().filter_map(|row| Some((row.line_number, str::from_utf8(row.cells.get(index)?).ok()?)));
-        let column_type = match (role, types.iter().find(|(other, _)| is_same_name(name, other))) {
-            (_, Some((_, column_type))) => column_type.clone(),
-            (Role::Vector, None) => ColumnType::Vector,
-            (Role::MetadataObject, None) => ColumnType::Json,
-            (Role::MetadataEntry, None) => infer_type(name, cells)?,
-            (Role::Id | Role::Tenant, None) => ColumnType::Identifier,
-            (Role::Text | Role::Ignored, None) => ColumnType::String,
+    let (mut columns, mut column_indexes) = (Vec::<Column>::new(), HashMap::new());
+    // A column without a name is a row index or comes from a trailing delimiter.
+    for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+        let role = mapping.get_role(name);
+        let column_type = match role {
+            Role::Ignored => continue,
+            _ if mapping.has_type(name) => ColumnType::String,
+            Role::Vector => ColumnType::Vector,
+            Role::MetadataObject => ColumnType::Json,
+            Role::Id | Role::Tenant => ColumnType::Identifier,
+            Role::Text | Role::MetadataEntry => ColumnType::String,
         };
-        Ok(Column { name: name.clone(), role, column_type })
-    };
-    names.iter().enumerate().map(describe_column).collect()
-}
-
-fn convert_record(columns: &[Column], record: &Record) -> Row {
-    let (json, defect) = match convert_cells(columns, &record.cells) {
-        Ok(object) => (Value::Object(object), None),
-        Err(error) => (record.cells.iter().map(String::from_utf8_lossy).collect(), Some(format!("{error:#}"))),
-    };
-    Row { line_number: record.line_number, json: json.to_string(), defect }
-}
-
-fn convert_cells(columns: &[Column], cells: &ByteRecord) -> Result<Map<String, Value>> {
-    let named_count = columns.iter().rposition(|column| !column.name.is_empty()).map_or(0, |index| index + 1);
-    ensure!(
-        cells.len() >= named_count && cells.iter().skip(named_count).all(|cell| cell.trim_ascii().is_empty()),
-        "the row has {} cells, but the header has {named_count} columns",
-        cells.len()
-    );
-    let mut object = Map::new();
-    for (Column { name, role, column_type }, cell) in
-        columns.iter().zip(cells).filter(|(column, _)| column.role != Role::Ignored)
-    {
-        let cell = str::from_utf8(cell).ok().with_context(describe_encoding_defect)?;
-        let value =
-            column_type.convert_cell(cell).with_context(|| format!("column `{name}` is invalid; see --type"))?;
-        if !value.is_null() || *role != Role::MetadataEntry {
-            object.insert(name.clone(), value);
+        let column_index = *column_indexes.entry(name).or_insert(columns.len());
+        match columns.get_mut(column_index) {
+            None => columns.push(Column { name: name.clone(), indexes: vec![index], role, column_type }),
+            Some(column) if matches!(role, Role::Text | Role::MetadataEntry) => column.indexes.push(index),
+            Some(_) => bail!("the header has two columns named `{name}`"),
         }
     }
-    let iter_values =
-        |role| columns.iter().filter(move |column| column.role == role).map(|column| &object[&column.name]);
-    let is_summary = iter_values(Role::Id)
-        .any(|id| SUMMARY_LABELS.iter().any(|label| is_same_name(label, id.as_str().unwrap_or_default())))
-        && iter_values(Role::Text).chain(iter_values(Role::Vector)).all(Value::is_null);
-    ensure!(!is_summary, "the row is a total, not a document");
-    Ok(object)
+    Ok(columns)
 }

@@ -12,7 +12,7 @@ const TABLE: &str =
     "id,text,vector,due date,priority\n1,\"Café; \"\"late\"\", again\",[1 0.5],2024-01-31,3\n2,Refund,,,4\n";
 
 /// Imports `bytes` from a file in `directory`.
-fn run_import(directory: &Path, collection: &str, bytes: &[u8], options: &[&str]) -> Result<String, String> {
+pub fn run_import(directory: &Path, collection: &str, bytes: &[u8], options: &[&str]) -> Result<String, String> {
     let [file, rejects] = ["input", "rejects"].map(|name| directory.join(name).to_str().unwrap().to_owned());
     if std::fs::read(&file).ok().as_deref() != Some(bytes) {
         std::fs::write(&file, bytes).unwrap();
@@ -20,7 +20,7 @@ fn run_import(directory: &Path, collection: &str, bytes: &[u8], options: &[&str]
     run_command(&[&["import", collection, &file, "--rejects", &rejects], options].concat())
 }
 
-fn convert_file(bytes: &[u8], options: &[&str]) -> Result<Vec<Value>, String> {
+pub fn convert_file(bytes: &[u8], options: &[&str]) -> Result<Vec<Value>, String> {
     let output = run_import(tempfile::tempdir().unwrap().path(), "c", bytes, &[options, &["--dry-run"]].concat())?;
     Ok(output.lines().map(|line| line.parse().unwrap()).collect())
 }

@@ -17,6 +17,7 @@ mod format_archive;
 mod harness;
 mod health;
 mod import;
+mod import_formats;
 mod membership;
 mod operation;
 mod ranking;

@@ -1,0 +1,115 @@
+//! A JSON object whose values stay unparsed, so that none changes, and paths such as `_source.subject` into it.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use raftsearch_model::json;
+use serde::{Serialize, Serializer};
+use serde_json::value::{RawValue, to_raw_value};
+
+pub type Json<'a> = Cow<'a, RawValue>;
+/// Returns the replacement of a value, or `None` to remove its key.
+type Edit<'a> = &'a mut dyn FnMut(&RawValue) -> Result<Option<Box<RawValue>>>;
+
+/// Returns the characters of a column name in the form in which names are compared.
+pub fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+    let characters = name.trim().chars().flat_map(char::to_lowercase);
+    characters.map(|character| if character.is_whitespace() || character == '-' { '_' } else { character })
+}
+
+pub fn is_same_name(first: &str, second: &str) -> bool {
+    // Most pairs differ in their first letter, which is much cheaper to compare.
+    if let (Some(a), Some(b)) = (first.bytes().next(), second.bytes().next())
+        && a.is_ascii_alphabetic()
+        && b.is_ascii_alphabetic()
+        && !a.eq_ignore_ascii_case(&b)
+    {
+        return false;
+    }
+    first == second || normalize_name(first).eq(normalize_name(second))
+}
+
+/// Returns the elements of `value` if it is an array.
+pub fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
+    value.get().starts_with('[').then(|| serde_json::from_str(value.get()).ok())?
+}
+
+#[derive(Default)]
+pub struct Object<'a>(pub Vec<(String, Json<'a>)>);
+
+impl<'a> Object<'a> {
+    pub fn parse(text: &'a str) -> Result<Self> {
+        let entries: BTreeMap<String, &RawValue> = json::decode(text.as_bytes())?;
+        Ok(Self(entries.into_iter().map(|(name, value)| (name, Cow::Borrowed(value))).collect()))
+    }
+
+    pub fn iter_names(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|(name, _)| name.as_str())
+    }
+
+    pub fn contains(&mut self, path: &str) -> bool {
+        self.edit_values(path, &mut |value| Ok(Some(value.to_owned()))).unwrap_or(false)
+    }
+
+    /// Removes and returns the value at `path`. Several values, from the elements of an array, form an array.
+    pub fn remove_value(&mut self, path: &str) -> Result<Option<Json<'a>>> {
+        if let Some(index) = self.find_key(path) {
+            return Ok(Some(self.0.remove(index).1));
+        }
+        let mut values = Vec::new();
+        self.edit_nested_values(path, &mut |value| {
+            values.push(value.to_owned());
+            Ok(None)
+        })?;
+        Ok(if values.len() > 1 { Some(to_raw_value(&values)?) } else { values.pop() }.map(Cow::Owned))
+    }
+
+    /// Applies `edit` to each value at `path`, and returns whether there is one.
+    pub fn edit_values(&mut self, path: &str, edit: Edit) -> Result<bool> {
+        let Some(index) = self.find_key(path) else { return self.edit_nested_values(path, edit) };
+        match edit(&self.0[index].1)? {
+            Some(value) => self.0[index].1 = Cow::Owned(value),
+            None => drop(self.0.remove(index)),
+        }
+        Ok(true)
+    }
+
+    fn edit_nested_values(&mut self, path: &str, edit: Edit) -> Result<bool> {
+        for (offset, _) in path.match_indices('.') {
+            if let Some(index) = self.find_key(&path[..offset])
+                && let Some(parent) = edit_children(&self.0[index].1, &path[offset + 1..], edit)?
+            {
+                self.0[index].1 = Cow::Owned(parent);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn find_key(&self, name: &str) -> Option<usize> {
+        let exact_index = self.iter_names().position(|key| key == name);
+        exact_index.or_else(|| self.iter_names().position(|key| is_same_name(key, name)))
+    }
+}
+
+impl Serialize for Object<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(name, value)| (name, value)))
+    }
+}
+
+/// Returns the edited `parent`, an object or an array of objects, or `None` if it has no value at `path`.
+fn edit_children(parent: &RawValue, path: &str, edit: Edit) -> Result<Option<Box<RawValue>>> {
+    let mut edit_object = |value: &RawValue| -> Result<_> {
+        if !value.get().starts_with('{') {
+            return Ok(None);
+        }
+        let mut object = Object::parse(value.get())?;
+        Ok(object.edit_values(path, edit)?.then(|| to_raw_value(&object)).transpose()?)
+    };
+    let Some(elements) = parse_array(parent) else { return edit_object(parent) };
+    let elements = elements.into_iter().map(|value| Ok(edit_object(value)?.map_or(Cow::Borrowed(value), Cow::Owned)));
+    let elements = elements.collect::<Result<Vec<Json>>>()?;
+    Ok(elements.iter().any(|value| matches!(value, Cow::Owned(_))).then(|| to_raw_value(&elements)).transpose()?)
+}
