@@ -96,9 +96,9 @@ impl BulkWrite<'_> {
                 };
                 Idempotency { key: key.to_owned(), scope }
             });
-            let _turn = if self.is_throttled {
+            let _permit = if self.is_throttled {
                 let latest_start = self.draw_latest_start(offset, end, total_count);
-                coordinator.bulk_throttle.wait_for_turn(end - offset, latest_start).await
+                coordinator.bulk_throttle.acquire_permit(end - offset, latest_start).await
             } else {
                 None
             };

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
+use raftsearch_admission::{Cause, Penalty};
 use raftsearch_model::{NodeId, ShardId};
 use raftsearch_runtime::{HashMap, HashSet, Instant};
 use smallvec::SmallVec;
 
 use crate::CollectionRoutes;
-use crate::penalty::{Cause, Penalty};
 
 /// The cost of an avoided replica, which exceeds every distance.
 const AVOIDANCE_COST: u32 = 4;

@@ -13,7 +13,7 @@ use crate::protocol::{LeaderAction, LeaderReply, Refusal, Request, Response};
 use crate::routes::Placement;
 use crate::{CallError, Coordinator};
 
-/// The first and the longest wait after every replica was asked in vain.
+/// The first and the longest backoff after the calls to all replicas have failed.
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(20);
 /// How often a pending call checks whether its node is still alive and still leads.

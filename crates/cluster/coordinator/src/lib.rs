@@ -12,11 +12,7 @@ mod bulk;
 mod cover;
 mod deletion;
 mod export;
-mod health;
-mod hedging;
 mod leader;
-mod pacing;
-mod penalty;
 mod purge;
 mod read;
 mod read_indexes;
@@ -27,15 +23,14 @@ mod write;
 
 use std::sync::Arc;
 
+use raftsearch_admission::{Hedge, NodeHealth, StepProgress, Throttle};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use leader::{GroupRoute, LeaderFailure};
-pub use pacing::{Throttle, Turn};
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
 
-use crate::health::NodeHealth;
 use crate::protocol::{Request, Response};
 
 /// Why a call has no response.
@@ -102,5 +97,19 @@ impl Coordinator {
     /// Returns the cluster version, which never falls. It costs one atomic load.
     pub fn get_cluster_version(&self) -> FormatVersion {
         self.cluster.get_version()
+    }
+
+    /// Returns whether `node` is alive and has no recent late or failed call.
+    fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
+        self.cluster.is_node_alive(node) && !self.health.is_penalized(node, now)
+    }
+
+    fn decide_hedge(&self, node: NodeId, sent_at: Instant, step: &StepProgress, now: Instant) -> Hedge {
+        let hedge = match self.cluster.is_node_alive(node) {
+            true => self.health.decide_hedge(node, sent_at, step, now, || self.cluster.probe_node(node)),
+            false => Hedge::Now,
+        };
+        self.search_metrics.hedges.increment(matches!(hedge, Hedge::Now).into());
+        hedge
     }
 }

@@ -6,7 +6,6 @@
 //! - `service`: the requests of any node's coordinator, which it answers from the local replicas;
 //! - `background`: the tasks that make the local replicas follow the metadata, and the metadata follow the cluster.
 
-mod admission;
 mod api;
 mod background;
 mod catalog;
@@ -25,11 +24,11 @@ mod version_1_tests;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+pub use raftsearch_admission::Access;
 use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, RecoveryConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
-pub use crate::api::Access;
 pub use crate::config::{NodeConfig, Tuning};
 use crate::factory::Factory;
 use crate::member::Member;

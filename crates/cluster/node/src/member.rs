@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use raftsearch_admission::Admission;
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_metadata::{ClusterState, encode_descriptor};
 use raftsearch_multiraft::{Genesis, GroupId, MultiRaft};
 use raftsearch_runtime::Runtime;
 
 use crate::NodeConfig;
-use crate::admission::Admission;
 use crate::catalog::Catalog;
 use crate::peers::{self, Peers};
 use crate::revocation::{self, KeyLease};

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use raftsearch_admission::{Hedge, StepProgress};
 use raftsearch_model::limits::create_response_size_error;
 use raftsearch_model::{Document, LogIndex, NodeId, Result, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant};
@@ -15,7 +16,6 @@ use super::Search;
 use super::fusion::PageEntry;
 use super::tally::{Tally, Verdict};
 use crate::CallError;
-use crate::hedging::{Hedge, StepProgress};
 use crate::protocol::{Check, ConfirmCall, Fetch, Request, Response};
 
 /// The most doublings of the time that a search grants a slow node before it asks another.

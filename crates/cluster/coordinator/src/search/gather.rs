@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use raftsearch_admission::{Cause, Hedge, StepProgress};
 use raftsearch_index::Query;
 use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Result, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant};
 
 use super::{Part, Search};
 use crate::CallError;
-use crate::hedging::{Hedge, StepProgress};
-use crate::penalty::Cause;
 use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.

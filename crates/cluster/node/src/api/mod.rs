@@ -11,11 +11,11 @@ use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_admission::{Access, Permit};
 use raftsearch_model::{Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
 use crate::Node;
-use crate::admission::Permit;
 use crate::catalog::CollectionEntry;
 use crate::member::Member;
 
@@ -24,21 +24,10 @@ const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request that has an answer already waits for newer metadata.
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The kind of a request. It decides what the request is counted with, and how it fails without metadata.
-#[derive(Clone, Copy)]
-pub enum Access {
-    /// It changes nothing.
-    Read,
-    /// It changes documents or metadata.
-    Write,
-}
-
-impl Access {
-    fn create_unavailable_error(self, cause: &str) -> Error {
-        match self {
-            Self::Read => Error::new(ErrorCode::ShardsUnreachable, cause),
-            Self::Write => Error::new(ErrorCode::NoQuorum, format!("{cause}; the write was not applied")),
-        }
+fn create_unavailable_error(access: Access, cause: &str) -> Error {
+    match access {
+        Access::Read => Error::new(ErrorCode::ShardsUnreachable, cause),
+        Access::Write => Error::new(ErrorCode::NoQuorum, format!("{cause}; the write was not applied")),
     }
 }
 
@@ -58,7 +47,7 @@ impl Node {
         let deadline = runtime.now() + (timeout - (timeout / 10).min(MAX_RESPONSE_MARGIN));
         match runtime.timeout_at(deadline, self.0.member.wait()).await {
             Ok(member) => Ok(Context { member, access, deadline }),
-            Err(_) => Err(access.create_unavailable_error("the node has not joined its cluster yet")),
+            Err(_) => Err(create_unavailable_error(access, "the node has not joined its cluster yet")),
         }
     }
 }
@@ -80,7 +69,7 @@ impl<'a> Context<'a> {
     }
 
     fn create_metadata_error(&self) -> Error {
-        self.access.create_unavailable_error("the node cannot reach a majority of the metadata group")
+        create_unavailable_error(self.access, "the node cannot reach a majority of the metadata group")
     }
 
     /// Runs `action` on the collection called `name`. The catalog may be out of date, so an unknown name, or a result

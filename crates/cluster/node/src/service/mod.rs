@@ -6,7 +6,6 @@ mod export;
 mod leader;
 mod pins;
 mod purge;
-mod scheduler;
 mod search;
 mod views;
 

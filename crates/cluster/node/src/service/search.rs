@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use metrics::{Counter, counter};
+use raftsearch_admission::{Scheduler, Slot};
 use raftsearch_coordinator::ViewSet;
 use raftsearch_coordinator::protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply};
 use raftsearch_index::{Candidates, CombinedIndex, IndexError, Query, SearchPlan};
@@ -11,7 +12,6 @@ use raftsearch_runtime::{Instant, Pool, Runtime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::confirm::cast_early_vote;
-use super::scheduler::{Scheduler, Slot};
 use super::views::{Omissions, take_views};
 use super::{DroppedError, Origin, Service};
 use crate::catalog::LocalReplicas;

@@ -1,4 +1,4 @@
-//! How long searches stay away from a node or a replica that has let one down.
+//! How long searches avoid a node or a replica after a late or failed call.
 //!
 //! The searches that follow the end of a penalty are the probes, and are delayed if the fault lasts. So a penalty
 //! for a certain fault doubles whenever it is renewed soon after its end. See `journal/hedging.md`.
@@ -8,32 +8,31 @@ use std::time::Duration;
 
 use raftsearch_runtime::Instant;
 
-const FIRST_DURATION: Duration = Duration::from_millis(200);
-const MAX_DURATION: Duration = Duration::from_millis(3200);
-/// A fault within this time after the end of a penalty is the same fault.
-const RELAPSE_INTERVAL: Duration = Duration::from_millis(200);
+use crate::tuning::penalty::*;
 
 /// Why a penalty is imposed.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Cause {
+pub enum Cause {
     /// A call was late or failed. That happens to every node of an overloaded cluster, which needs them all.
     Late,
     /// The node is dead, or has said that it cannot serve.
     Unavailable,
 }
 
-/// Times in nanoseconds. Concurrent renewals may skip or repeat a doubling.
+/// The period in which a node or a replica is avoided, in nanoseconds. Concurrent renewals may skip or repeat a doubling.
 #[derive(Default)]
-pub(crate) struct Penalty {
+pub struct Penalty {
     end: AtomicU64,
     duration: AtomicU64,
 }
 
 impl Penalty {
+    /// Returns when the latest penalty ends.
     pub fn get_end(&self) -> Instant {
         Instant::from_nanos(self.end.load(Relaxed))
     }
 
+    /// Returns whether the penalty applies at `now`.
     pub fn is_active(&self, now: Instant) -> bool {
         now < self.get_end()
     }
@@ -43,8 +42,8 @@ impl Penalty {
         if self.is_active(now) {
             return;
         }
-        let is_relapse = cause == Cause::Unavailable && now - self.get_end() <= RELAPSE_INTERVAL;
-        let doubled = Duration::from_nanos(if is_relapse { self.duration.load(Relaxed) * 2 } else { 0 });
+        let is_recurrence = cause == Cause::Unavailable && now - self.get_end() <= RECURRENCE_INTERVAL;
+        let doubled = Duration::from_nanos(if is_recurrence { self.duration.load(Relaxed) * 2 } else { 0 });
         let duration = doubled.clamp(FIRST_DURATION, MAX_DURATION);
         self.end.store((now + duration).as_nanos(), Relaxed);
         self.duration.store(duration.as_nanos() as u64, Relaxed);

@@ -9,20 +9,15 @@ use parking_lot::Mutex;
 use raftsearch_runtime::{HashMap, Instant};
 use tokio::sync::oneshot;
 
-/// A queue refuses searches only after it has been non-empty for this multiple of its wait limit, so that a stall of
-/// the machine or a burst fails nothing.
-const BURST_FACTOR: u32 = 10;
-/// A tenant may hold the inverse of this as its share of the rotation. With one turn each, a tenant that sends a tenth of
-/// all searches would fall behind for as long as more than ten tenants wait, and would decide the p99 of the whole node.
-const TURN_SHARE_DIVISOR: usize = 4;
+use crate::tuning::scheduler::*;
 
 /// The search was refused, because it would wait too long.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct QueueFullError;
+pub struct QueueFullError;
 
 struct Waiter {
     enqueued_at: Instant,
-    turn: oneshot::Sender<()>,
+    grant: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -30,13 +25,15 @@ struct TenantQueue {
     /// Oldest first.
     waiters: VecDeque<Waiter>,
     /// How often the tenant is in the rotation: at least once, and at most once per waiter.
-    turn_count: usize,
+    rotation_entry_count: usize,
 }
 
 impl TenantQueue {
-    fn claim_turn(&mut self, tenant: u64, rotation: &mut VecDeque<u64>) {
-        if self.turn_count < self.waiters.len() && self.turn_count * TURN_SHARE_DIVISOR <= rotation.len() {
-            self.turn_count += 1;
+    fn join_rotation(&mut self, tenant: u64, rotation: &mut VecDeque<u64>) {
+        if self.rotation_entry_count < self.waiters.len()
+            && self.rotation_entry_count * ROTATION_SHARE_DIVISOR <= rotation.len()
+        {
+            self.rotation_entry_count += 1;
             rotation.push_back(tenant);
         }
     }
@@ -48,13 +45,14 @@ struct Queue {
     waiters: HashMap<u64, TenantQueue>,
     /// The total length of the lists of `waiters`.
     waiter_count: usize,
-    /// The keys of `waiters`, in the order of their next turns.
+    /// The keys of `waiters`, in round-robin order.
     rotation: VecDeque<u64>,
     /// When the queue last stopped being empty.
     busy_since: Instant,
 }
 
-pub(super) struct Scheduler {
+/// A fair queue for a fixed number of slots.
+pub struct Scheduler {
     queue: Mutex<Queue>,
     max_wait: Duration,
     /// A shorter queue refuses nothing. It is that of clients that wait for their answers, and so cannot grow.
@@ -62,13 +60,14 @@ pub(super) struct Scheduler {
 }
 
 /// The right to run one search. Dropping it passes the slot on.
-pub(super) struct Slot<'a> {
+pub struct Slot<'a> {
     scheduler: &'a Scheduler,
     /// Set while the slot is only requested.
-    turn: Option<oneshot::Receiver<()>>,
+    grant: Option<oneshot::Receiver<()>>,
 }
 
 impl Scheduler {
+    /// Creates a scheduler that refuses searches whose expected wait exceeds `max_wait`.
     pub fn new(slot_count: usize, max_wait: Duration, min_refusing_length: usize) -> Self {
         let queue = Queue {
             free_slots: slot_count,
@@ -84,9 +83,9 @@ impl Scheduler {
     /// the rotation waits behind the searches of other tenants.
     pub async fn acquire_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
         let mut slot = self.request_slot(tenant, now)?;
-        if let Some(turn) = &mut slot.turn {
-            turn.await.expect("a waiter leaves the queue by its turn");
-            slot.turn = None;
+        if let Some(grant) = &mut slot.grant {
+            grant.await.expect("a waiter leaves the queue only by a grant");
+            slot.grant = None;
         }
         Ok(slot)
     }
@@ -95,7 +94,7 @@ impl Scheduler {
         let mut queue = self.queue.lock();
         if queue.free_slots > 0 {
             queue.free_slots -= 1;
-            return Ok(Slot { scheduler: self, turn: None });
+            return Ok(Slot { scheduler: self, grant: None });
         }
         let Queue { waiters, waiter_count, rotation, busy_since, .. } = &mut *queue;
         let Some(next_tenant) = rotation.front() else {
@@ -121,12 +120,12 @@ impl Scheduler {
     }
 
     fn enqueue(&self, queue: &mut Queue, tenant: u64, now: Instant) -> Slot<'_> {
-        let (turn, receiver) = oneshot::channel();
+        let (grant, receiver) = oneshot::channel();
         let tenant_queue = queue.waiters.entry(tenant).or_default();
-        tenant_queue.waiters.push_back(Waiter { enqueued_at: now, turn });
-        tenant_queue.claim_turn(tenant, &mut queue.rotation);
+        tenant_queue.waiters.push_back(Waiter { enqueued_at: now, grant });
+        tenant_queue.join_rotation(tenant, &mut queue.rotation);
         queue.waiter_count += 1;
-        Slot { scheduler: self, turn: Some(receiver) }
+        Slot { scheduler: self, grant: Some(receiver) }
     }
 }
 
@@ -136,8 +135,8 @@ impl Queue {
         let tenant_queue = self.waiters.get_mut(&tenant)?;
         let waiter = tenant_queue.waiters.pop_front();
         self.waiter_count -= 1;
-        tenant_queue.turn_count -= 1;
-        tenant_queue.claim_turn(tenant, &mut self.rotation);
+        tenant_queue.rotation_entry_count -= 1;
+        tenant_queue.join_rotation(tenant, &mut self.rotation);
         if tenant_queue.waiters.is_empty() {
             self.waiters.remove(&tenant);
         }
@@ -147,16 +146,16 @@ impl Queue {
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        // A search that is cancelled while it waits owns a slot only if its turn had already come.
-        if let Some(mut turn) = self.turn.take() {
-            turn.close();
-            if turn.try_recv().is_err() {
+        // A search that is cancelled while it waits owns a slot only if that was already granted.
+        if let Some(mut grant) = self.grant.take() {
+            grant.close();
+            if grant.try_recv().is_err() {
                 return;
             }
         }
         let mut queue = self.scheduler.queue.lock();
         while let Some(waiter) = queue.pop_waiter() {
-            if waiter.turn.send(()).is_ok() {
+            if waiter.grant.send(()).is_ok() {
                 return;
             }
         }
@@ -171,8 +170,8 @@ mod tests {
     const MAX_WAIT: Duration = Duration::from_millis(50);
     const START: Instant = Instant::from_nanos(0);
 
-    fn has_turn(slot: &Slot) -> bool {
-        slot.turn.as_ref().is_none_or(|turn| !turn.is_empty())
+    fn is_granted(slot: &Slot) -> bool {
+        slot.grant.as_ref().is_none_or(|grant| !grant.is_empty())
     }
 
     #[test]
@@ -181,9 +180,9 @@ mod tests {
         let mut flood: VecDeque<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
         let other = scheduler.request_slot(2, START).unwrap();
         flood.pop_front();
-        assert!(has_turn(&flood[0]) && !has_turn(&other));
+        assert!(is_granted(&flood[0]) && !is_granted(&other));
         flood.pop_front();
-        assert!(has_turn(&other) && !has_turn(&flood[0]));
+        assert!(is_granted(&other) && !is_granted(&flood[0]));
     }
 
     #[test]
@@ -193,7 +192,7 @@ mod tests {
         let mut slots: VecDeque<_> =
             (0..200).map(|index| scheduler.request_slot(get_tenant(index), START).unwrap()).collect();
         while let Some(slot) = slots.pop_front() {
-            assert!(has_turn(&slot) && !slots.iter().any(has_turn));
+            assert!(is_granted(&slot) && !slots.iter().any(is_granted));
         }
     }
 
@@ -236,7 +235,7 @@ mod tests {
         let [running, cancelled, granted] = [1, 2, 3].map(|tenant| scheduler.request_slot(tenant, START).unwrap());
         drop(cancelled);
         drop(running);
-        assert!(has_turn(&granted));
+        assert!(is_granted(&granted));
         drop(granted);
         assert_eq!(scheduler.queue.lock().free_slots, 1);
     }

@@ -4,39 +4,16 @@ use std::time::Duration;
 
 use raftsearch_runtime::Instant;
 
-/// A window of latency samples ends when it has this length and [`MIN_SAMPLE_COUNT`] samples.
-pub(super) const WINDOW: Duration = Duration::from_millis(50);
-const MIN_SAMPLE_COUNT: usize = 8;
-const MAX_SAMPLE_COUNT: usize = 4096;
-/// Without a complete window for this long, there are too few searches to protect and nothing is throttled.
-const IDLE_TIME: Duration = Duration::from_millis(500);
-/// The quantile that stands for a window's latency.
-const TAIL_QUANTILE: f64 = 0.95;
-/// A window is late if its latency exceeds the usual one times this factor, plus [`LATENCY_SLACK`].
-const LATENCY_FACTOR: f64 = 1.25;
-const LATENCY_SLACK: Duration = Duration::from_micros(500);
-/// The factors on the usual latency after a slower and after a faster window. It follows a low quantile of the windows,
-/// rises too slowly to learn much from an overload, and forgets that quickly.
-const USUAL_INCREASE_FACTOR: f64 = 1.01;
-const USUAL_DECREASE_FACTOR: f64 = 0.97;
-/// The usual latency is at most this multiple of the latest one, so it forgets a cold start at once.
-const MAX_USUAL_RATIO: f64 = 2.0;
-/// The factors on the concurrency after a late window, after another one, and after one before the first late one.
-const DECREASE_FACTOR: f64 = 0.7;
-const INCREASE_FACTOR: f64 = 1.05;
-const START_FACTOR: f64 = 1.5;
-/// Throttled work keeps at least this fraction of the concurrency of the protected searches.
-const MIN_SHARE: f64 = 0.125;
-const MIN_CONCURRENCY: f64 = 0.02;
+use crate::tuning::budget::*;
 
 /// The mean weight of the throttled requests that may be in progress, which may be far below that of one request.
-pub(super) struct Budget {
+pub(crate) struct Budget {
     concurrency: f64,
     min_concurrency: f64,
     /// Whether no window has been late since the throttled work began.
     is_starting: bool,
     /// The seconds that searches take at [`TAIL_QUANTILE`] while nothing is throttled.
-    usual_latency: Option<f64>,
+    baseline_latency: Option<f64>,
     window_start: Instant,
     samples: Vec<Duration>,
     /// Whether a request has waited for the budget in this window.
@@ -51,7 +28,7 @@ impl Budget {
             concurrency: MIN_CONCURRENCY,
             min_concurrency: MIN_CONCURRENCY,
             is_starting: true,
-            usual_latency: None,
+            baseline_latency: None,
             window_start: Instant::default(),
             samples: Vec::new(),
             was_exhausted: false,
@@ -95,12 +72,12 @@ impl Budget {
     fn adapt_concurrency(&mut self, window_length: Duration) {
         let tail_index = (self.samples.len() as f64 * TAIL_QUANTILE) as usize;
         let latency = self.samples.select_nth_unstable(tail_index).1.as_secs_f64().max(f64::EPSILON);
-        let usual_latency = self.usual_latency.get_or_insert(latency);
-        let is_late = latency > *usual_latency * LATENCY_FACTOR + LATENCY_SLACK.as_secs_f64();
+        let baseline_latency = self.baseline_latency.get_or_insert(latency);
+        let is_late = latency > *baseline_latency * LATENCY_FACTOR + LATENCY_SLACK.as_secs_f64();
         // Searches that are late although the throttled work is at its minimum are late for another reason.
         if !self.was_exhausted || (is_late && self.concurrency <= self.min_concurrency) {
-            let lowest = (*usual_latency * USUAL_DECREASE_FACTOR).min(latency * MAX_USUAL_RATIO);
-            *usual_latency = latency.clamp(lowest, *usual_latency * USUAL_INCREASE_FACTOR);
+            let lowest = (*baseline_latency * BASELINE_DECREASE_FACTOR).min(latency * MAX_BASELINE_RATIO);
+            *baseline_latency = latency.clamp(lowest, *baseline_latency * BASELINE_INCREASE_FACTOR);
         }
         // By Little's law, this divided by the window's length is the concurrency of the searches.
         let busy_seconds: f64 = self.samples.iter().map(Duration::as_secs_f64).sum();
@@ -123,7 +100,7 @@ mod tests {
     struct Experiment(Budget, Instant);
 
     impl Experiment {
-        /// Starts with searches that usually take 4 ms.
+        /// Starts with searches that baselinely take 4 ms.
         fn new() -> Self {
             let mut experiment = Self(Budget::new(), Instant::default());
             experiment.run_windows(10, false, |_| 4.0);
@@ -149,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn latency_with_another_cause_becomes_the_usual_one() {
+    fn latency_with_another_cause_becomes_the_baseline() {
         let mut experiment = Experiment::new();
         let starved_concurrency = experiment.run_windows(5, true, |_| 20.0);
         assert!((2.0..3.0).contains(&starved_concurrency), "{starved_concurrency}");

@@ -1,9 +1,7 @@
-//! Holds back bulk writes and flooding tenants while they slow down other searches.
+//! Delays bulk writes and flooding tenants while they slow down other searches.
 //!
 //! The signal is the latency of those searches, so it includes every cause: cores, peers, disks and waits for tokens.
 //! The measurements are in `journal/admission.md`.
-
-mod budget;
 
 use std::time::Duration;
 
@@ -11,16 +9,11 @@ use parking_lot::Mutex;
 use raftsearch_runtime::{Instant, Runtime};
 use tokio::sync::Notify;
 
-use self::budget::{Budget, WINDOW};
+use crate::budget::Budget;
+use crate::tuning::budget::WINDOW;
+use crate::tuning::throttle::*;
 
-/// The time for which an unused budget accumulates, which makes up for the resolution of timers.
-const MAX_CREDIT_TIME: Duration = Duration::from_millis(2);
-/// The longest pause that pays for earlier requests.
-const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
-/// Work that follows a pause of this length starts with the smallest budget again.
-const RESTART_TIME: Duration = Duration::from_secs(1);
-
-/// Delays requests so that the latency of the recorded searches stays near its usual value.
+/// Delays requests so that the latency of the recorded searches stays near its baseline.
 pub struct Throttle {
     runtime: Runtime,
     state: Mutex<State>,
@@ -39,7 +32,7 @@ struct State {
 }
 
 /// A throttled request in progress, until this is dropped.
-pub struct Turn<'a> {
+pub struct ThrottlePermit<'a> {
     throttle: &'a Throttle,
     weight: usize,
 }
@@ -57,19 +50,19 @@ impl Throttle {
     }
 
     /// Returns whether the whole budget is enough for a request of `weight`.
-    pub(crate) fn has_room(&self, weight: usize) -> bool {
+    pub fn has_room(&self, weight: usize) -> bool {
         self.state.lock().update_credit(self.runtime.now()).is_none_or(|concurrency| concurrency >= weight as f64)
     }
 
     /// Waits behind earlier requests until the budget allows another one. Returns `None` at `deadline`.
     /// `weight` is the request's cost, where a search has 1.
-    pub async fn wait_for_turn(&self, weight: usize, deadline: Instant) -> Option<Turn<'_>> {
+    pub async fn acquire_permit(&self, weight: usize, deadline: Instant) -> Option<ThrottlePermit<'_>> {
         let wait = async {
             let _head = self.queue.lock().await;
             loop {
                 let now = self.runtime.now();
                 let Err(delay) = self.state.lock().try_start_request(weight, now) else {
-                    return Turn { throttle: self, weight };
+                    return ThrottlePermit { throttle: self, weight };
                 };
                 self.runtime.timeout_at(now + delay, self.completion.notified()).await.ok();
             }
@@ -108,7 +101,7 @@ impl State {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for ThrottlePermit<'_> {
     fn drop(&mut self) {
         let mut state = self.throttle.state.lock();
         state.update_credit(self.throttle.runtime.now());
@@ -127,9 +120,9 @@ mod tests {
 
     const REQUEST_TIME: Duration = Duration::from_millis(10);
 
-    /// Returns how many of 100 requests get a turn in one second, while `search_count` searches are 4 times as slow as
+    /// Returns how many of 100 requests get a permit in one second, while `search_count` searches are 4 times as slow as
     /// that many before.
-    fn count_turns(search_count: u64) -> usize {
+    fn count_permits(search_count: u64) -> usize {
         let simulation = Simulation::new(1);
         let runtime = simulation.add_host("node").start();
         let throttle = Throttle::new(runtime.clone());
@@ -143,9 +136,9 @@ mod tests {
             record_searches(search_count, Duration::from_micros(500)).await;
             let deadline = runtime.now() + Duration::from_secs(1);
             let requests = (0..100).map(|_| async {
-                let turn = throttle.wait_for_turn(1, deadline).await;
+                let permit = throttle.acquire_permit(1, deadline).await;
                 runtime.sleep(REQUEST_TIME).await;
-                usize::from(turn.is_some())
+                usize::from(permit.is_some())
             });
             join(join_all(requests), record_searches(search_count, Duration::from_millis(2))).await.0.iter().sum()
         })
@@ -153,12 +146,12 @@ mod tests {
 
     #[test]
     fn nothing_waits_without_searches() {
-        assert_eq!(count_turns(0), 100);
+        assert_eq!(count_permits(0), 100);
     }
 
     #[test]
     fn requests_get_a_small_share_beside_late_searches() {
-        let turn_count = count_turns(1000);
-        assert!((15..35).contains(&turn_count), "{turn_count}");
+        let permit_count = count_permits(1000);
+        assert!((15..35).contains(&permit_count), "{permit_count}");
     }
 }

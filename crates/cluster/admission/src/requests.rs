@@ -1,22 +1,19 @@
 //! Admits, throttles or refuses the requests that a node coordinates. The measurements are in `journal/admission.md`.
 
-mod ledger;
-
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use raftsearch_coordinator::{Throttle, Turn};
 use raftsearch_model::{Error, ErrorCode, Result};
 use raftsearch_runtime::{Instant, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use self::ledger::{Class, Flow, Ledger};
-use crate::Access;
+use crate::controller::{AdmissionController, Class, Flow};
+use crate::tuning::requests::*;
+use crate::{Access, Throttle, ThrottlePermit};
 
-const MAX_BULK_REQUESTS: usize = 64;
-
-pub(crate) struct Admission {
+/// One node's entry point for the admission of its clients' requests.
+pub struct Admission {
     runtime: Runtime,
-    ledger: Mutex<Ledger>,
+    controller: Mutex<AdmissionController>,
     flood_throttle: Throttle,
     bulk_permits: Semaphore,
     request_refusals: Counter,
@@ -26,19 +23,20 @@ pub(crate) struct Admission {
 }
 
 /// A request in progress, until this is dropped.
-pub(crate) struct Permit<'a> {
+pub struct Permit<'a> {
     admission: &'a Admission,
     flow: Flow,
     class: Class,
     /// When the request stopped waiting for admission.
     start: Instant,
-    turn: Option<Turn<'a>>,
+    throttle_permit: Option<ThrottlePermit<'a>>,
 }
 
 impl Admission {
+    /// Starts with no request in progress.
     pub fn new(runtime: Runtime) -> Self {
         Self {
-            ledger: Mutex::new(Ledger::new()),
+            controller: Mutex::new(AdmissionController::new()),
             flood_throttle: Throttle::new(runtime.clone()),
             runtime,
             bulk_permits: Semaphore::new(MAX_BULK_REQUESTS),
@@ -52,7 +50,7 @@ impl Admission {
     /// Refuses a request that [`Admission::admit_request`] would refuse at once.
     pub fn check_request(&self, collection: &str, tenant: &str, access: Access) -> Result<()> {
         let (flow, now) = (Flow::new(collection, tenant, access), self.runtime.now());
-        let class = self.ledger.lock().check_request(flow, now);
+        let class = self.controller.lock().check_request(flow, now);
         class.map(drop).map_err(|class| self.refuse_request(class))
     }
 
@@ -65,14 +63,15 @@ impl Admission {
         deadline: Instant,
     ) -> Result<Permit<'_>> {
         let (flow, start) = (Flow::new(collection, tenant, access), self.runtime.now());
-        let class = self.ledger.lock().begin_request(flow, start);
+        let class = self.controller.lock().begin_request(flow, start);
         let class = class.map_err(|class| self.refuse_request(class))?;
-        let mut permit = Permit { admission: self, flow, class, start, turn: None };
+        let mut permit = Permit { admission: self, flow, class, start, throttle_permit: None };
         if class == Class::Flood {
             self.throttled_requests.increment(1);
-            let turn = Box::pin(self.flood_throttle.wait_for_turn(1, start + (deadline - start) * 3 / 4)).await;
-            permit.turn = Some(turn.ok_or_else(|| self.refuse_request(class))?);
-            self.ledger.lock().end_wait();
+            let throttle_permit =
+                Box::pin(self.flood_throttle.acquire_permit(1, start + (deadline - start) * 3 / 4)).await;
+            permit.throttle_permit = Some(throttle_permit.ok_or_else(|| self.refuse_request(class))?);
+            self.controller.lock().end_wait();
             permit.start = self.runtime.now();
         }
         Ok(permit)
@@ -109,7 +108,7 @@ impl Permit<'_> {
                 }
             }
             Some(error) if error.code == ErrorCode::Overloaded => {
-                self.admission.ledger.lock().record_replica_refusal(self.flow, now);
+                self.admission.controller.lock().record_replica_refusal(self.flow, now);
             }
             Some(_) => {}
         }
@@ -118,10 +117,10 @@ impl Permit<'_> {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        let mut ledger = self.admission.ledger.lock();
-        if self.class == Class::Flood && self.turn.is_none() {
-            ledger.end_wait();
+        let mut controller = self.admission.controller.lock();
+        if self.class == Class::Flood && self.throttle_permit.is_none() {
+            controller.end_wait();
         }
-        ledger.end_request(self.flow, self.class);
+        controller.end_request(self.flow, self.class);
     }
 }

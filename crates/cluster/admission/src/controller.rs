@@ -8,51 +8,30 @@ use std::time::Duration;
 use raftsearch_runtime::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Access;
+use crate::tuning::controller::*;
 
-/// The requests in progress that one tenant may always have, so that a client that waits for its responses on this many
-/// connections is not refused.
-const TENANT_LIMIT: u32 = 512;
-/// A tenant's own requests count toward the limit once more, divided by this, which leaves room for the others.
-const TENANT_WEIGHT_DIVISOR: u32 = 4;
-const DEFAULT_LIMIT: u32 = TENANT_LIMIT + TENANT_LIMIT / TENANT_WEIGHT_DIVISOR;
-/// The limit that also holds during a burst.
-const MAX_LIMIT: u32 = 16384;
-/// The lowest value to which refusals by replicas reduce the limit.
-const MIN_REDUCED_LIMIT: u32 = 16;
-/// How long the limit may be exceeded before requests are refused, so that a stall, an election or a burst fails none.
-const BURST_TIME: Duration = Duration::from_millis(500);
-/// An excess has ended when no request has met the limit for this long.
-const RECOVERY_TIME: Duration = Duration::from_millis(100);
-/// The half-life of a [`RecentCount`], and the shortest time between two reductions of the limit.
-const EPOCH: Duration = Duration::from_millis(50);
-/// A tenant floods the node if it has this many requests in progress and three fifths of the arrivals.
-const FLOOD_REQUEST_COUNT: u32 = 32;
-/// With this many it needs no share of the arrivals, because each of its requests is costly.
-const COSTLY_FLOOD_REQUEST_COUNT: u32 = 256;
-/// A flood lasts while it has this many, because a client that waits for its responses arrives less once throttled.
-const THROTTLED_FLOOD_REQUEST_COUNT: u32 = 128;
-/// The requests that may wait for the throttle while a flood is being refused.
-const SHORT_QUEUE_LENGTH: u32 = 8;
-/// How long a tenant stays throttled after its flood.
-const FLOOD_TIME: Duration = Duration::from_millis(250);
-/// The recent arrivals from other tenants without which a flood harms nobody.
-const MIN_OTHER_ARRIVALS: u32 = 2;
+/// The kind of a request. A tenant's reads and writes are counted separately.
+#[derive(Clone, Copy)]
+pub enum Access {
+    /// It changes nothing.
+    Read,
+    /// It changes documents or metadata.
+    Write,
+}
+
 const LEVEL_COUNT: usize = u32::BITS as usize + 1;
-/// Tenants are counted by hash, so two may share a count.
-const TENANT_BUCKET_COUNT: usize = 16384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Class {
+pub(crate) enum Class {
     Normal,
     /// The request waits for the throttle, and does not count toward the limit of the other tenants.
     Flood,
 }
 
-/// The reads or the writes of one tenant. They are counted apart, so that writes which wait for an election do not get
+/// The reads or the writes of one tenant. They are counted separately, so that writes which wait for an election do not get
 /// the tenant's searches throttled. The two differ in the lowest bit.
 #[derive(Clone, Copy)]
-pub(super) struct Flow(usize);
+pub(crate) struct Flow(usize);
 
 impl Flow {
     pub fn new(collection: &str, tenant: &str, access: Access) -> Self {
@@ -99,7 +78,7 @@ fn get_level(count: u32) -> usize {
     (u32::BITS - count.leading_zeros()) as usize
 }
 
-pub(super) struct Ledger {
+pub(crate) struct AdmissionController {
     flows: Vec<FlowState>,
     /// The requests in progress of each [`Class`].
     request_counts: [u32; 2],
@@ -118,7 +97,7 @@ pub(super) struct Ledger {
     reduced_limit: Option<(u32, Instant)>,
 }
 
-impl Ledger {
+impl AdmissionController {
     pub fn new() -> Self {
         Self {
             flows: vec![FlowState::default(); 2 * TENANT_BUCKET_COUNT],
@@ -149,7 +128,7 @@ impl Ledger {
         Ok(class)
     }
 
-    /// Returns what [`Ledger::begin_request`] would, and counts the request only if it is refused.
+    /// Returns what [`AdmissionController::begin_request`] would, and counts the request only if it is refused.
     pub fn check_request(&mut self, flow: Flow, now: Instant) -> Result<Class, Class> {
         self.now = self.now.max(now);
         let index = flow.0;
@@ -276,94 +255,95 @@ mod tests {
 
     /// Offers a request of the tenant `get_tenant(time)` in each millisecond of `times`. Returns how many of each class
     /// are admitted, and leaves them in progress.
-    fn offer_requests(ledger: &mut Ledger, times: Range<u64>, get_tenant: fn(u64) -> u64) -> [u32; 2] {
+    fn offer_requests(controller: &mut AdmissionController, times: Range<u64>, get_tenant: fn(u64) -> u64) -> [u32; 2] {
         let mut counts = [0; 2];
-        let classes = times.filter_map(|time| ledger.begin_request(get_flow(get_tenant(time)), get_time(time)).ok());
+        let classes =
+            times.filter_map(|time| controller.begin_request(get_flow(get_tenant(time)), get_time(time)).ok());
         classes.for_each(|class| counts[class as usize] += 1);
         counts
     }
 
     #[test]
     fn only_tenant_is_never_throttled_and_is_refused_after_a_lasting_excess() {
-        let mut ledger = Ledger::new();
-        assert_eq!(offer_requests(&mut ledger, 0..2000, |_| 0), [TENANT_LIMIT + 501, 0]);
-        (0..502).for_each(|_| ledger.end_request(get_flow(0), Class::Normal));
-        assert_eq!(offer_requests(&mut ledger, 2000..2010, |_| 0), [1, 0]);
+        let mut controller = AdmissionController::new();
+        assert_eq!(offer_requests(&mut controller, 0..2000, |_| 0), [TENANT_LIMIT + 501, 0]);
+        (0..502).for_each(|_| controller.end_request(get_flow(0), Class::Normal));
+        assert_eq!(offer_requests(&mut controller, 2000..2010, |_| 0), [1, 0]);
     }
 
     #[test]
     fn own_writes_do_not_get_the_searches_of_a_tenant_throttled() {
-        let mut ledger = Ledger::new();
+        let mut controller = AdmissionController::new();
         for time in 0..500 {
             let flow = Flow::new("tickets", "", if time % 4 == 0 { Access::Write } else { Access::Read });
-            assert_eq!(ledger.begin_request(flow, get_time(time)), Ok(Class::Normal));
+            assert_eq!(controller.begin_request(flow, get_time(time)), Ok(Class::Normal));
         }
     }
 
     #[test]
     fn flood_is_throttled_and_takes_nothing_from_the_limit_of_others() {
-        let mut ledger = Ledger::new();
-        let counts = offer_requests(&mut ledger, 0..2000, |time| if time % 4 == 0 { time + 1 } else { 0 });
+        let mut controller = AdmissionController::new();
+        let counts = offer_requests(&mut controller, 0..2000, |time| if time % 4 == 0 { time + 1 } else { 0 });
         assert_eq!(counts, [500 + FLOOD_REQUEST_COUNT, TENANT_LIMIT - FLOOD_REQUEST_COUNT]);
         (0..counts[1]).for_each(|_| {
-            ledger.end_wait();
-            ledger.end_request(get_flow(0), Class::Flood);
+            controller.end_wait();
+            controller.end_request(get_flow(0), Class::Flood);
         });
-        assert_eq!(offer_requests(&mut ledger, 2000..2050, |_| 0), [0, SHORT_QUEUE_LENGTH]);
-        assert_eq!(offer_requests(&mut ledger, 2900..2901, |_| 0), [1, 0]);
+        assert_eq!(offer_requests(&mut controller, 2000..2050, |_| 0), [0, SHORT_QUEUE_LENGTH]);
+        assert_eq!(offer_requests(&mut controller, 2900..2901, |_| 0), [1, 0]);
     }
 
     #[test]
     fn tenant_with_a_tenth_of_the_arrivals_is_throttled_only_when_it_fills_the_node() {
-        let mut ledger = Ledger::new();
+        let mut controller = AdmissionController::new();
         for time in 0..3000 {
             let tenant = if time % 10 == 0 { 0 } else { time };
             let is_filling = tenant == 0 && time / 10 >= u64::from(COSTLY_FLOOD_REQUEST_COUNT);
-            assert_eq!(ledger.begin_request(get_flow(tenant), get_time(time)).unwrap() == Class::Flood, is_filling);
+            assert_eq!(controller.begin_request(get_flow(tenant), get_time(time)).unwrap() == Class::Flood, is_filling);
             if tenant != 0 {
-                ledger.end_request(get_flow(tenant), Class::Normal);
+                controller.end_request(get_flow(tenant), Class::Normal);
             }
         }
     }
 
     #[test]
-    fn busy_tenants_that_fill_the_limit_get_no_quiet_tenant_refused() {
-        let mut ledger = Ledger::new();
-        offer_requests(&mut ledger, 0..2000, |time| time % 5);
-        assert_eq!(offer_requests(&mut ledger, 2000..2010, |time| time % 5), [0, 0]);
-        assert_eq!(offer_requests(&mut ledger, 2010..2410, |time| time), [400, 0]);
+    fn busy_tenants_that_fill_the_limit_get_no_low_rate_tenant_refused() {
+        let mut controller = AdmissionController::new();
+        offer_requests(&mut controller, 0..2000, |time| time % 5);
+        assert_eq!(offer_requests(&mut controller, 2000..2010, |time| time % 5), [0, 0]);
+        assert_eq!(offer_requests(&mut controller, 2010..2410, |time| time), [400, 0]);
     }
 
     #[test]
     fn each_burst_is_admitted_up_to_the_hard_limit() {
-        let mut ledger = Ledger::new();
+        let mut controller = AdmissionController::new();
         for time in [0, 1000] {
             let admitted_count =
-                (0..20_000).filter(|_| ledger.begin_request(get_flow(0), get_time(time)).is_ok()).count();
+                (0..20_000).filter(|_| controller.begin_request(get_flow(0), get_time(time)).is_ok()).count();
             assert_eq!(admitted_count, MAX_LIMIT as usize);
-            (0..admitted_count).for_each(|_| ledger.end_request(get_flow(0), Class::Normal));
+            (0..admitted_count).for_each(|_| controller.end_request(get_flow(0), Class::Normal));
         }
     }
 
     #[test]
     fn fast_node_may_have_more_requests_in_progress() {
-        let mut ledger = Ledger::new();
+        let mut controller = AdmissionController::new();
         for number in 0..80_000 {
-            ledger.begin_request(get_flow(0), get_time(number / 40)).unwrap();
+            controller.begin_request(get_flow(0), get_time(number / 40)).unwrap();
             if number % 20 != 0 || number > 20_000 {
-                ledger.end_request(get_flow(0), Class::Normal);
+                controller.end_request(get_flow(0), Class::Normal);
             }
         }
     }
 
     #[test]
-    fn refusal_of_a_quiet_tenant_by_a_replica_lowers_the_limit_for_a_time() {
-        let mut ledger = Ledger::new();
-        offer_requests(&mut ledger, 0..100, |time| if time < 20 { 0 } else { time });
-        ledger.record_replica_refusal(get_flow(0), get_time(100));
-        assert_eq!(offer_requests(&mut ledger, 100..101, |time| time), [1, 0]);
-        ledger.record_replica_refusal(get_flow(50), get_time(101));
-        assert_eq!(offer_requests(&mut ledger, 101..200, |time| time), [0, 0]);
-        assert_eq!(offer_requests(&mut ledger, 1100..1200, |time| time), [100, 0]);
+    fn refusal_of_a_low_rate_tenant_by_a_replica_lowers_the_limit_for_a_time() {
+        let mut controller = AdmissionController::new();
+        offer_requests(&mut controller, 0..100, |time| if time < 20 { 0 } else { time });
+        controller.record_replica_refusal(get_flow(0), get_time(100));
+        assert_eq!(offer_requests(&mut controller, 100..101, |time| time), [1, 0]);
+        controller.record_replica_refusal(get_flow(50), get_time(101));
+        assert_eq!(offer_requests(&mut controller, 101..200, |time| time), [0, 0]);
+        assert_eq!(offer_requests(&mut controller, 1100..1200, |time| time), [100, 0]);
     }
 }

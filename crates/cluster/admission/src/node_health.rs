@@ -6,29 +6,8 @@ use std::time::Duration;
 use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 
-use crate::Coordinator;
 use crate::penalty::{Cause, Penalty};
-
-/// The shortest and the longest wait before a request is hedged.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
-pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(40);
-/// A request is late after this multiple of the mean latency.
-const HEDGE_LATENCY_FACTOR: u64 = 2;
-/// A node is not silent or slow by less than this.
-const MIN_FAULT_LATENCY: Duration = Duration::from_millis(10);
-/// The weight of a new sample in the mean latency is one over this.
-const LATENCY_SMOOTHING: u64 = 64;
-/// Each response earns one credit, and a hedge costs this many, so hedges add at most 5% to the load.
-const HEDGE_COST: i64 = 20;
-/// While calls are so slow that the hedge delay is at its limit, the cluster is busy, and a hedge costs this many.
-const BUSY_HEDGE_COST: i64 = 10 * HEDGE_COST;
-/// The credits that can be saved for a burst of hedges.
-const MAX_CREDITS: i64 = 1000 * HEDGE_COST;
-
-/// A node whose mean latency is this multiple of the overall mean is slow, not unlucky.
-const SLOW_LATENCY_FACTOR: u64 = 3;
-/// Nodes whose ids are equal modulo this share their observations, which can only misdirect a request.
-const NODE_SLOT_COUNT: usize = 1024;
+use crate::tuning::node_health::*;
 
 /// Times in nanoseconds. Concurrent updates may lose a sample, which does not bias a mean.
 #[derive(Default)]
@@ -39,7 +18,7 @@ struct Observations {
 }
 
 /// What this coordinator has observed of other nodes.
-pub(crate) struct NodeHealth {
+pub struct NodeHealth {
     nodes: Vec<Observations>,
     mean_latency_ns: AtomicU64,
     spent_credits: AtomicI64,
@@ -57,10 +36,12 @@ impl NodeHealth {
         &self.nodes[node as usize % NODE_SLOT_COUNT]
     }
 
+    /// Returns whether searches avoid `node` at `now`.
     pub fn is_penalized(&self, node: NodeId, now: Instant) -> bool {
         self.get_observations(node).penalty.is_active(now)
     }
 
+    /// Makes searches avoid `node` for a short time.
     pub fn penalize(&self, node: NodeId, now: Instant) {
         self.get_observations(node).penalty.impose(Cause::Late, now);
     }
@@ -94,6 +75,7 @@ impl NodeHealth {
         now - last_response >= (self.get_hedge_delay() * 2).clamp(MIN_FAULT_LATENCY, MAX_HEDGE_DELAY)
     }
 
+    /// Returns the latency at which a call is late.
     pub fn get_hedge_delay(&self) -> Duration {
         Duration::from_nanos(self.mean_latency_ns.load(Relaxed) * HEDGE_LATENCY_FACTOR)
             .clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
@@ -111,13 +93,6 @@ impl NodeHealth {
 fn add_sample(mean_ns: &AtomicU64, latency: Duration) {
     let sample = latency.min(MAX_HEDGE_DELAY).as_nanos() as u64;
     mean_ns.store((mean_ns.load(Relaxed) * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING, Relaxed);
-}
-
-impl Coordinator {
-    /// Whether `node` is alive and has not been late or refused lately.
-    pub(crate) fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
-        self.cluster.is_node_alive(node) && !self.health.is_penalized(node, now)
-    }
 }
 
 #[cfg(test)]

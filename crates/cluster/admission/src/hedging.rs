@@ -3,19 +3,15 @@
 //! A hedge helps only if the late node is an exception. When the query is costly or the whole cluster is busy, all calls
 //! are late, and hedges would add load without saving time.
 
-use std::time::Duration;
-
 use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 
-use crate::Coordinator;
-use crate::health::MAX_HEDGE_DELAY;
-
-/// How often a late call that is no exception is examined again.
-const RECHECK_INTERVAL: Duration = Duration::from_millis(3);
+use crate::NodeHealth;
+use crate::tuning::hedging::*;
+use crate::tuning::node_health::MAX_HEDGE_DELAY;
 
 /// The calls of one step of a search, which should all take about as long.
-pub(crate) struct StepProgress {
+pub struct StepProgress {
     started_at: Instant,
     call_count: u32,
     response_count: u32,
@@ -24,14 +20,17 @@ pub(crate) struct StepProgress {
 }
 
 impl StepProgress {
+    /// Starts a step without calls.
     pub fn new(now: Instant) -> Self {
         Self { started_at: now, call_count: 0, response_count: 0, straggling_at: None }
     }
 
+    /// Counts a call that was sent.
     pub fn record_call(&mut self) {
         self.call_count += 1;
     }
 
+    /// Counts a response that arrived at `now`.
     pub fn record_response(&mut self, now: Instant) {
         self.response_count += 1;
         if self.response_count * 2 >= self.call_count {
@@ -45,32 +44,36 @@ impl StepProgress {
 }
 
 /// What becomes of a late call.
-pub(crate) enum Hedge {
+pub enum Hedge {
     /// Its work goes to other replicas.
     Now,
     /// It is awaited until this instant, and then examined again.
     NotBefore(Instant),
 }
 
-impl Coordinator {
-    pub(crate) fn decide_hedge(&self, node: NodeId, sent_at: Instant, step: &StepProgress, now: Instant) -> Hedge {
-        if self.cluster.is_node_alive(node) {
-            if !step.has_stragglers(now) && !self.health.is_silent(node, now) && now - sent_at < MAX_HEDGE_DELAY {
-                return Hedge::NotBefore(now + RECHECK_INTERVAL);
-            }
-            self.health.record_late_call(node, now);
-            self.cluster.probe_node(node);
-            if !self.health.try_acquire_hedge() {
-                return Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2);
-            }
+impl NodeHealth {
+    /// Decides on the late call that was sent to the live `node` at `sent_at`. Calls `probe_node` if it is an outlier.
+    pub fn decide_hedge(
+        &self,
+        node: NodeId,
+        sent_at: Instant,
+        step: &StepProgress,
+        now: Instant,
+        probe_node: impl FnOnce(),
+    ) -> Hedge {
+        if !step.has_stragglers(now) && !self.is_silent(node, now) && now - sent_at < MAX_HEDGE_DELAY {
+            return Hedge::NotBefore(now + RECHECK_INTERVAL);
         }
-        self.search_metrics.hedges.increment(1);
-        Hedge::Now
+        self.record_late_call(node, now);
+        probe_node();
+        if self.try_acquire_hedge() { Hedge::Now } else { Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2) }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

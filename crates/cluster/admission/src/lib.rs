@@ -1,0 +1,28 @@
+//! Load control: which work a node starts, delays, duplicates or refuses.
+//!
+//! - [`Admission`] limits the requests in progress that a node coordinates, fairly by tenant.
+//! - [`Throttle`] delays bulk writes and flooding tenants while they raise the latency of searches.
+//! - [`Scheduler`] shares the cores between the searches of local replicas.
+//! - [`NodeHealth`] and [`Penalty`] steer calls away from slow peers, and limit the hedges.
+//!
+//! Invariant: a decision changes only when and where a request runs, or refuses it before it has an effect.
+//!
+//! The crate knows nothing of indexes, Raft or messages.
+
+mod budget;
+mod controller;
+mod hedging;
+mod node_health;
+mod penalty;
+mod requests;
+mod scheduler;
+mod throttle;
+mod tuning;
+
+pub use controller::Access;
+pub use hedging::{Hedge, StepProgress};
+pub use node_health::NodeHealth;
+pub use penalty::{Cause, Penalty};
+pub use requests::{Admission, Permit};
+pub use scheduler::{Scheduler, Slot};
+pub use throttle::{Throttle, ThrottlePermit};
