@@ -83,6 +83,14 @@ enum SearchKind {
     Hybrid,
     Keyword,
     Vector,
+    /// This and the following kinds are keyword searches with one option.
+    Total,
+    Facet,
+    And,
+    Phrase,
+    Prefix,
+    Fuzzy,
+    Weighted,
 }
 
 struct Shard {
@@ -246,10 +254,9 @@ impl Benchmark {
         let filter = self.arguments.filter.as_deref().map(decode_filter).transpose()?;
         let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
         for index in first_search..first_search + self.arguments.searches {
-            let mut query = self.workload.generate_query(index, self.arguments.joined_searches, self.arguments.limit);
+            let mut query =
+                self.workload.generate_query(kind, index, self.arguments.joined_searches, self.arguments.limit);
             query.filter = filter.clone().or(query.filter);
-            query.keyword.take_if(|_| kind == SearchKind::Vector);
-            query.vector.take_if(|_| kind == SearchKind::Keyword);
             let mut search_time = 0.0;
             score_sum += run_search(combined, &readers, &query, &mut search_time, &mut fetch_time)?;
             search_times.push(search_time);

@@ -4,12 +4,15 @@ use std::path::Path;
 
 use anyhow::Context;
 use raftsearch_analyzer::Analyzer;
-use raftsearch_index::{KeywordQuery, Query, VectorQuery};
-use raftsearch_model::{Content, Text};
+use raftsearch_index::{Extension, KeywordQuery, Query, VectorQuery};
+use raftsearch_model::{Content, FieldWeights, Fuzziness, Operator, PLAIN_TEXT_FIELD, Syntax, Text, TextOptions};
+use raftsearch_textquery::TextQuery;
 use raftsearch_workload::Corpus;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+use crate::SearchKind;
 
 /// A generated corpus whose text may be replaced by that of a data set.
 pub struct Workload {
@@ -43,30 +46,45 @@ impl Workload {
         content
     }
 
-    /// Returns the hybrid query at `index`. Its text is that of `search_count` searches together.
-    pub fn generate_query(&self, index: u64, search_count: u64, limit: usize) -> Query {
+    /// Returns the query of `kind` at `index`. Its text is that of `search_count` searches together.
+    pub fn generate_query(&self, kind: SearchKind, index: u64, search_count: u64, limit: usize) -> Query {
         let generate_text = |index| match &self.real_text {
             Some((_, queries)) => queries.choose(&mut SmallRng::seed_from_u64(index)).cloned(),
             None => self.corpus.generate_search(index).request.text,
         };
         let texts: Vec<_> = (index * search_count..(index + 1) * search_count).filter_map(generate_text).collect();
         let request = self.corpus.generate_search(index * search_count).request;
+        let extension = self.create_extension(kind, &texts.join(" "));
+        let terms = match extension.as_ref().and_then(|extension| extension.text.as_ref()) {
+            Some(text) => text.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
+            None => self.analyzer.analyze_query(&texts.join(" ")),
+        };
+        let vector = request.vector.filter(|_| matches!(kind, SearchKind::Hybrid | SearchKind::Vector));
         Query {
-            extension: None,
+            extension: extension.map(Box::new),
             tenant: request.tenant,
-            keyword: Some(KeywordQuery {
-                terms: self.analyzer.analyze_query(&texts.join(" ")),
-                limit,
-                statistics: None,
-            }),
-            vector: request.vector.map(|vector| VectorQuery {
-                vector,
-                limit,
-                window: request.rank_window,
-                exact: false,
-            }),
+            keyword: (kind != SearchKind::Vector).then_some(KeywordQuery { terms, limit, statistics: None }),
+            vector: vector.map(|vector| VectorQuery { vector, limit, window: request.rank_window, exact: false }),
             filter: request.filter,
         }
+    }
+
+    fn create_extension(&self, kind: SearchKind, text: &str) -> Option<Extension> {
+        let (mut extension, mut options, mut text) = (Extension::default(), TextOptions::default(), text.to_owned());
+        match kind {
+            SearchKind::Hybrid | SearchKind::Keyword | SearchKind::Vector => return None,
+            SearchKind::Total => {}
+            SearchKind::Facet => extension.facet_keys.push("status".into()),
+            SearchKind::And => options.operator = Operator::And,
+            SearchKind::Phrase => (options.syntax, text) = (Syntax::Simple, format!("\"{text}\"")),
+            SearchKind::Prefix => options.prefix = true,
+            SearchKind::Fuzzy => options.fuzziness = Fuzziness::Auto,
+            SearchKind::Weighted => {
+                options.field_weights = Some([("subject".into(), 3.0), (PLAIN_TEXT_FIELD.into(), 1.0)].into());
+            }
+        }
+        extension.text = TextQuery::parse(self.analyzer, &text, &options, &FieldWeights::default()).ok();
+        Some(extension)
     }
 }
 
