@@ -18,6 +18,7 @@ mod search;
 mod search_options;
 mod timestamp;
 mod token;
+mod upgrade;
 mod validation;
 mod validation_options;
 mod write;
@@ -35,6 +36,7 @@ pub use search::*;
 pub use search_options::*;
 pub use timestamp::Timestamp;
 pub use token::*;
+pub use upgrade::*;
 pub use validation::check_collection_name;
 pub use write::*;
 

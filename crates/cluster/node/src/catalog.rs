@@ -134,6 +134,15 @@ impl Catalog {
         snapshot.find_entry(snapshot.state.aliases.get(name).map_or(name, String::as_str))
     }
 
+    /// Returns the local replicas of all collections.
+    pub fn list_local_replicas(&self) -> Vec<LocalReplica> {
+        let mut replicas = Vec::new();
+        for entry in self.snapshot.load().entries.values() {
+            replicas.extend(entry.replicas.load().by_shard.iter().flatten().cloned());
+        }
+        replicas
+    }
+
     pub async fn wait_until_applied(&self, index: LogIndex) {
         loop {
             let replacement = self.replaced.listen();

@@ -18,6 +18,7 @@ mod peers;
 mod recovery;
 mod revocation;
 mod service;
+mod upgrade;
 #[cfg(test)]
 mod version_1_tests;
 

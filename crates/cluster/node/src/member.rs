@@ -58,6 +58,7 @@ impl Member {
         peers::register_services(&member);
         crate::recovery::register_service(&member);
         crate::health::register_service(&member);
+        crate::upgrade::register_service(&member);
         revocation::register_service(&member);
         member
     }

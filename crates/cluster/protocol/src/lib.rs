@@ -11,6 +11,7 @@
 
 mod messages;
 pub mod services;
+mod upgrade;
 mod version_1;
 mod views;
 
@@ -19,6 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use messages::*;
+pub use upgrade::{UpgradeCall, UpgradeReply};
 pub use views::ViewSet;
 
 use crate::version_1::Frozen;

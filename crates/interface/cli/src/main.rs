@@ -13,6 +13,7 @@ mod recover;
 mod search;
 mod signals;
 mod status;
+mod upgrade;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -45,6 +46,8 @@ enum Command {
     CreateCredentials(credentials::Arguments),
     /// Show the nodes and collections of a cluster.
     Status(status::Arguments),
+    /// Show the progress of a rolling upgrade, or finish it.
+    Upgrade(upgrade::Arguments),
     /// Recover the shards that have lost a majority of their replicas for good. It may lose acknowledged writes.
     Recover(recover::Arguments),
     /// Search a collection.
@@ -88,6 +91,7 @@ fn run_command() -> Result<()> {
         Command::Demo => run_async(demo::run()),
         Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::Status(arguments) => run_async(status::run(arguments)),
+        Command::Upgrade(arguments) => run_async(upgrade::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Search(arguments) => run_on_this_thread(search::run(arguments)),
         Command::Export(arguments) => run_async(export::run(arguments)),

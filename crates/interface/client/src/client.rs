@@ -12,7 +12,7 @@ use raftsearch_model::json::{
 };
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
-    ShardStatus,
+    ShardStatus, UpgradeStatus,
 };
 use serde::de::DeserializeOwned;
 
@@ -127,6 +127,16 @@ impl Client {
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.
     pub async fn force_recovery(&self, request: &RecoveryRequest) -> Result<RecoveryReport> {
         self.call(Method::POST, "/v1/cluster/recovery".to_owned(), json::encode(request)).await
+    }
+
+    /// Returns the cluster version, and the versions of each node.
+    pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
+        self.get("/v1/cluster/upgrade".to_owned()).await
+    }
+
+    /// Raises the cluster version although nodes hold it. No node can be rolled back afterwards.
+    pub async fn finish_upgrade(&self) -> Result<UpgradeStatus> {
+        self.call(Method::POST, "/v1/cluster/upgrade".to_owned(), Vec::new()).await
     }
 
     async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T> {

@@ -6,6 +6,7 @@ mod collections;
 mod data;
 mod documents;
 mod keys;
+mod upgrade;
 
 use std::future::Future;
 use std::sync::Arc;
@@ -82,6 +83,7 @@ impl<'a> Context<'a> {
         action: impl Fn(Arc<CollectionEntry>) -> F,
     ) -> Result<T> {
         let catalog = &self.member.catalog;
+        let version = catalog.get_cluster_version();
         let first_attempt = match catalog.find_by_name(name) {
             Some(entry) => {
                 let id = entry.routes.id;
@@ -100,8 +102,9 @@ impl<'a> Context<'a> {
                 None
             }
         };
+        let was_refused_by_version = |result: &Result<T>| result.is_err() && version < catalog.get_cluster_version();
         match (catalog.find_by_name_or_alias(name), first_attempt) {
-            (Some(entry), Some((id, result))) if entry.routes.id == id => result,
+            (Some(entry), Some((id, result))) if entry.routes.id == id && !was_refused_by_version(&result) => result,
             (Some(entry), _) => action(entry).await,
             (None, _) => Err(create_not_found_error(name)),
         }

@@ -2,6 +2,7 @@
 //! keeps anything that a crash could lose.
 
 mod controller;
+mod formats;
 mod maintenance;
 mod readiness;
 mod reconciler;
@@ -25,6 +26,8 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             controller::control_cluster(member),
             maintenance::report_configurations(member),
             maintenance::maintain_replicas(member),
+            formats::follow_cluster_version(member),
+            formats::upgrade_shards(member),
             scrub::scrub_replicas(member),
             crate::revocation::keep_key_lease(member),
             async {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
-use raftsearch_model::{DocumentKey, LogIndex};
+use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::Instant;
 
@@ -38,10 +38,13 @@ impl Service {
 
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
         let entry = match handle.get_group() {
-            GroupId::METADATA => entry,
-            // An entry of an unknown format comes from a later release, and another replica may lead with that.
-            _ => self.stamper.stamp_time(entry).ok_or(Refusal::NoQuorum)?,
+            GroupId::METADATA => {
+                raftsearch_metadata::Command::decode(&entry, FormatVersion::LATEST).is_ok().then_some(entry)
+            }
+            _ => self.stamper.stamp_time(entry),
         };
+        // An entry of an unknown format comes from a later release, and another replica may lead with that.
+        let entry = entry.ok_or(Refusal::NoQuorum)?;
         match handle.propose(entry).await {
             Ok(applied) => Ok(LeaderReply { output: applied.output, ..create_reply(applied.index) }),
             Err(ProposeError::NotLeader { hint }) => Err(Refusal::NotLeader(hint)),

@@ -13,6 +13,7 @@ mod keys;
 mod resource_header;
 mod search;
 mod system;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -53,6 +54,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(cluster::get_cluster_health))
         .routes(routes!(cluster::get_stop_safety))
         .routes(routes!(cluster::drain_node))
+        .routes(routes!(upgrade::get_upgrade_status, upgrade::finish_upgrade))
         .routes(routes!(keys::create_key, keys::list_keys))
         .routes(routes!(keys::revoke_key))
         .routes(routes!(cluster::force_recovery))
