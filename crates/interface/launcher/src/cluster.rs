@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -68,6 +68,7 @@ struct Node {
     peer_address: SocketAddr,
     /// The addresses at which this founder dials other founders, where they are not their peer addresses.
     dial_addresses: BTreeMap<NodeId, SocketAddr>,
+    binary: PathBuf,
     /// The process, until it has been waited for.
     child: Option<Child>,
 }
@@ -108,6 +109,11 @@ impl LocalCluster {
     /// Makes founder `id` dial founder `peer` at `address`, such as that of a proxy, from its next start on.
     pub(crate) fn set_dial_address(&mut self, id: NodeId, peer: NodeId, address: SocketAddr) {
         self.get_node_mut(id).dial_addresses.insert(peer, address);
+    }
+
+    /// Makes node `id` run `binary`, or else the configured one, from its next start on.
+    pub fn set_binary(&mut self, id: NodeId, binary: Option<&Path>) {
+        self.get_node_mut(id).binary = binary.unwrap_or(&self.config.binary).to_owned();
     }
 
     /// Returns the address on which node `id` listens for peers.
@@ -168,7 +174,8 @@ impl LocalCluster {
     pub fn start_node(&mut self, id: NodeId) -> Result<()> {
         ensure!(self.get_process_id(id).is_none(), "node {id} is already running");
         let child = self.spawner.spawn(self.create_command(id)?);
-        let child = child.with_context(|| format!("cannot start {} as node {id}", self.config.binary.display()))?;
+        let child =
+            child.with_context(|| format!("cannot start {} as node {id}", self.get_node(id).binary.display()))?;
         self.get_node_mut(id).child = Some(child);
         Ok(())
     }
@@ -298,13 +305,19 @@ impl LocalCluster {
             }
             None => (self.ports.reserve_address()?, self.ports.reserve_address()?),
         };
-        self.nodes.push(Node { http_address, peer_address, dial_addresses: BTreeMap::new(), child: None });
+        self.nodes.push(Node {
+            http_address,
+            peer_address,
+            dial_addresses: BTreeMap::new(),
+            binary: self.config.binary.clone(),
+            child: None,
+        });
         Ok(self.nodes.len() as NodeId)
     }
 
     fn create_command(&self, id: NodeId) -> Result<Command> {
         let node = self.get_node(id);
-        let mut command = Command::new(&self.config.binary);
+        let mut command = Command::new(&node.binary);
         command.args(["node", "--id", &id.to_string(), "--data-dir"]).arg(self.get_data_directory(id));
         command.args(["--http-addr", &node.http_address.to_string(), "--peer-addr", &node.peer_address.to_string()]);
         if id as usize <= self.config.node_count {

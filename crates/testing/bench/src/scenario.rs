@@ -36,9 +36,10 @@ impl Scenario<'_> {
     }
 
     fn run_event(&mut self, event: &Event) -> Result<()> {
-        use NodeAction::{Drain, Isolate, Pause, Restart, Starve, Stop};
+        use NodeAction::{Drain, Isolate, Pause, Restart, RollBack, Starve, Stop, Upgrade};
         let delay = event.time.saturating_sub(self.recorder.start.elapsed());
-        if let Action::Node(Stop | Restart | Pause | Drain | Isolate | Starve, node) = event.action {
+        if let Action::Node(Stop | Restart | Upgrade | RollBack | Pause | Drain | Isolate | Starve, node) = event.action
+        {
             thread::sleep(delay.saturating_sub(CLIENT_MOVE_TIME));
             self.get_endpoint(node)?.set_excluded(true);
             thread::sleep(CLIENT_MOVE_TIME);
@@ -94,6 +95,11 @@ impl Scenario<'_> {
             NodeAction::Resume => cluster.resume_node(node)?,
             NodeAction::Start => cluster.start_node(node)?,
             NodeAction::Restart => cluster.stop_node(node).and_then(|()| cluster.start_node(node))?,
+            NodeAction::Upgrade | NodeAction::RollBack => {
+                let binary = (action == NodeAction::Upgrade).then(std::env::current_exe).transpose()?;
+                cluster.set_binary(node, binary.as_deref());
+                return self.control_node(NodeAction::Restart, node);
+            }
             NodeAction::Replace => {
                 cluster.kill_node(node)?;
                 cluster.wipe_node(node)?;

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use raftsearch_model::{ErrorCode, NodeId};
+use raftsearch_model::{ErrorCode, FormatVersion, NodeId};
 use raftsearch_node::{Node, NodeConfig, Tuning};
 use raftsearch_simulation::{Exit, Generator, Host, Simulation};
 use rand::Rng;
@@ -29,6 +29,8 @@ pub struct Cluster {
     violations: RefCell<Vec<Violation>>,
     zone_count: u64,
     tuning: Tuning,
+    /// The version at which the cluster is founded, if it is not the latest.
+    pub(crate) held_version: Option<FormatVersion>,
 }
 
 fn format_address(node: NodeId) -> String {
@@ -38,9 +40,20 @@ fn format_address(node: NodeId) -> String {
 impl Cluster {
     /// Starts nodes 1 to `founder_count`, and gives them `zone_count` zones in turn, or none if it is 0.
     pub fn new(simulation: Simulation, founder_count: u64, zone_count: u64, tuning: Tuning) -> Self {
+        Self::with_held_version(simulation, founder_count, zone_count, tuning, None)
+    }
+
+    /// Like [`Cluster::new`], with the same [`NodeConfig::held_version`] on every node.
+    pub fn with_held_version(
+        simulation: Simulation,
+        founder_count: u64,
+        zone_count: u64,
+        tuning: Tuning,
+        held_version: Option<FormatVersion>,
+    ) -> Self {
         let generator = RefCell::new(simulation.create_generator());
         let (members, violations) = Default::default();
-        let cluster = Self { simulation, generator, members, violations, zone_count, tuning };
+        let cluster = Self { simulation, generator, members, violations, zone_count, tuning, held_version };
         let founders: BTreeMap<_, _> = (1..=founder_count).map(|node| (node, format_address(node))).collect();
         for _ in 0..founder_count {
             cluster.add_member(founders.clone(), Vec::new());
@@ -73,7 +86,7 @@ impl Cluster {
     fn add_member(&self, initial_cluster: BTreeMap<NodeId, String>, join: Vec<String>) -> Rc<Member> {
         let id = self.members.borrow().len() as NodeId + 1;
         let config = NodeConfig {
-            held_version: None,
+            held_version: self.held_version,
             id,
             data_directory: "/node".into(),
             peer_address: format_address(id),

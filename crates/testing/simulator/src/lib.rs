@@ -26,6 +26,7 @@ mod inspection;
 mod member;
 mod run;
 mod scenario;
+mod upgrade;
 mod votes;
 mod workload;
 
@@ -36,7 +37,7 @@ pub use client::Client;
 pub use cluster::Cluster;
 pub use counters::Counters;
 pub use member::Member;
-pub use run::{Report, run_seed};
+pub use run::{Report, run_seed, run_upgrade_seed};
 pub use scenario::Scenario;
 
 /// A broken promise.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use raftsearch_simulator::{Counters, Report, Violation, run_seed};
+use raftsearch_simulator::{Counters, Report, Violation, run_seed, run_upgrade_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,6 +42,9 @@ struct Arguments {
     /// Runs each seed twice and compares the runs.
     #[arg(long)]
     check_determinism: bool,
+    /// Founds each cluster at version 1, and raises its version during the faults.
+    #[arg(long)]
+    upgrade: bool,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]
     counters: bool,
@@ -57,10 +60,11 @@ struct Totals {
 }
 
 /// Runs `seed`, and reports a panic as a violation.
-fn check_seed(seed: u64, check_determinism: bool) -> Report {
+fn check_seed(seed: u64, arguments: &Arguments) -> Report {
+    let run_seed = if arguments.upgrade { run_upgrade_seed } else { run_seed };
     let run = || {
         let mut report = run_seed(seed);
-        if check_determinism && run_seed(seed) != report {
+        if arguments.check_determinism && run_seed(seed) != report {
             report.violations.push(Violation { check: "determinism".into(), message: "two runs differ".into() });
         }
         report
@@ -90,7 +94,7 @@ fn run_worker(arguments: &Arguments, next_offset: &AtomicU64, totals: &Mutex<Tot
             break;
         }
         let seed = arguments.seed.wrapping_add(offset);
-        let report = check_seed(seed, arguments.check_determinism);
+        let report = check_seed(seed, arguments);
         print_violations(seed, &report.violations, arguments.count == 1);
         let mut totals = totals.lock();
         totals.seed_count += 1;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use raftsearch_model::FormatVersion;
 use raftsearch_simulation::Simulation;
 
 use crate::collections::CollectionChurn;
@@ -33,10 +34,25 @@ pub struct Report {
 ///
 /// Panics if a node does.
 pub fn run_seed(seed: u64) -> Report {
+    run_cluster(seed, None)
+}
+
+/// Like [`run_seed`], but the cluster begins at version 1, and an operator raises its version during the faults.
+pub fn run_upgrade_seed(seed: u64) -> Report {
+    run_cluster(seed, Some(FormatVersion::V1))
+}
+
+fn run_cluster(seed: u64, held_version: Option<FormatVersion>) -> Report {
     let simulation = Simulation::new(seed);
     let scenario = Scenario::sample(&mut simulation.create_generator());
     tracing::info!(seed, ?scenario);
-    let cluster = Cluster::new(simulation, scenario.founder_count, scenario.zone_count, scenario.tuning.clone());
+    let cluster = Cluster::with_held_version(
+        simulation,
+        scenario.founder_count,
+        scenario.zone_count,
+        scenario.tuning.clone(),
+        held_version,
+    );
     if let Err(problem) = cluster.run(run_scenario(&cluster, &scenario)) {
         cluster.report_violation("progress", format!("{problem}\n{}", cluster.describe()));
     }
@@ -93,15 +109,27 @@ async fn run_workload(
         }
         Ok(())
     };
+    let run_upgrade = async {
+        if cluster.held_version.is_some() {
+            cluster.sleep_millis(0..=scenario.duration.as_millis() as u64 * 2 / 3).await;
+            while is_running() && cluster.finish_upgrade().await.is_err() {
+                cluster.sleep_millis(10..=200).await;
+            }
+        }
+    };
     workload.client.cancel_probability.set(CANCEL_PROBABILITY);
     let clients = join_all((0..scenario.client_count).map(run_client));
-    let (_, churn_result, fault_result) = futures::join!(clients, run_churn, injector.run_until(end));
+    let (_, churn_result, fault_result, ()) = futures::join!(clients, run_churn, injector.run_until(end), run_upgrade);
     workload.client.cancel_probability.set(0.0);
     tracing::info!("the faults have stopped");
     fault_result.and(churn_result)?;
 
     injector.finish_drains().await?;
     workload.check_progress().await?;
+    if cluster.held_version.is_some() {
+        cluster.wait_until_upgraded().await?;
+        workload.check_progress().await?;
+    }
     if scenario.faults.contains(&Fault::Purge) {
         injector.finish_purge().await?;
     }

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use raftsearch_simulation::initialize_logging;
-use raftsearch_simulator::run_seed;
+use raftsearch_simulator::{Report, run_seed, run_upgrade_seed};
 
-fn check_seeds(seeds: Range<u64>) {
+fn check_seeds(seeds: Range<u64>, run_seed: fn(u64) -> Report) {
     initialize_logging();
     for seed in seeds {
         let violations: Vec<_> = run_seed(seed).violations.iter().map(ToString::to_string).collect();
@@ -15,12 +15,17 @@ fn check_seeds(seeds: Range<u64>) {
 
 #[test]
 fn seeds_0_to_39_keep_every_promise() {
-    check_seeds(0..40);
+    check_seeds(0..40, run_seed);
 }
 
 #[test]
 fn seeds_40_to_79_keep_every_promise() {
-    check_seeds(40..80);
+    check_seeds(40..80, run_seed);
+}
+
+#[test]
+fn seeds_80_to_99_keep_every_promise_during_an_upgrade() {
+    check_seeds(80..100, run_upgrade_seed);
 }
 
 #[test]

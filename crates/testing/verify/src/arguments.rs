@@ -10,7 +10,7 @@ use crate::nemesis::Fault;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
     /// The nodes of a running cluster, as http://HOST:PORT, separated by commas. No node is started and no fault injected.
-    #[arg(long, value_delimiter = ',', conflicts_with_all = ["nodes", "faults", "fault_kinds", "node_binary", "first_port"])]
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["nodes", "faults", "fault_kinds", "node_binary", "upgrade_from", "first_port"])]
     pub(crate) urls: Vec<String>,
     /// With --urls, how long the clients run.
     #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "urls")]
@@ -52,6 +52,10 @@ pub struct Arguments {
     /// The binary that the nodes run [default: this one].
     #[arg(long, value_name = "PATH")]
     pub(crate) node_binary: Option<PathBuf>,
+    /// The binary of the previous release. The nodes start with it, and are upgraded, rolled back and upgraded again
+    /// between the faults.
+    #[arg(long, value_name = "PATH")]
+    pub(crate) upgrade_from: Option<PathBuf>,
     /// The first of 200 loopback ports for the nodes [default: any free ones].
     #[arg(long, value_name = "PORT")]
     pub(crate) first_port: Option<u16>,

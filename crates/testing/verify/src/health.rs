@@ -17,14 +17,17 @@ use crate::findings::Findings;
 use crate::http::{Http, Reply, Request};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const DAMAGED_REPLICAS: &str = "raftsearch_raft_damaged_replicas_total";
+pub const INSTALLED_SNAPSHOTS: &str = "raftsearch_raft_snapshots_installed_total";
+pub const QUARANTINED_DISKS: &str = "raftsearch_recovery_quarantined_disks_total";
 /// The counters that show whether a run reached the mechanisms that it is meant to test.
 const COUNTERS: [&str; 6] = [
     "raftsearch_index_build_seconds_count",
     "raftsearch_raft_checkpoints_total",
-    "raftsearch_raft_damaged_replicas_total",
+    DAMAGED_REPLICAS,
     "raftsearch_raft_elections_won_total",
-    "raftsearch_raft_snapshots_installed_total",
-    "raftsearch_recovery_quarantined_disks_total",
+    INSTALLED_SNAPSHOTS,
+    QUARANTINED_DISKS,
 ];
 
 /// What the tasks of one round share.
@@ -170,6 +173,12 @@ impl Cluster {
                 None => {}
             }
         }
+    }
+
+    /// Returns a counter of the node at `url`.
+    pub async fn read_counter(&self, url: &str, name: &'static str) -> u64 {
+        self.collect_counters(url).await;
+        self.counters.lock().get(&(url.to_owned(), name)).copied().unwrap_or(0)
     }
 
     /// Adds the growth of a node's counters. It misses what a killed process counted since the last call.

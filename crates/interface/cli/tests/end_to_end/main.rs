@@ -26,4 +26,5 @@ mod relevance;
 mod routes;
 mod search;
 mod system;
+mod upgrade;
 mod verify;

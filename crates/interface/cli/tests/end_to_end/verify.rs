@@ -32,3 +32,10 @@ fn a_running_cluster_is_checked_through_its_urls() {
     let counts = run_verify(&format!("--duration 2 --urls {}", cluster.list_urls().join(",")));
     assert!(counts["faults"].is_null());
 }
+
+#[test]
+fn an_upgrade_from_the_previous_release_has_no_violation() {
+    let Some(previous_binary) = crate::upgrade::find_previous_binary() else { return };
+    let counts = run_verify(&format!("--faults 0 --upgrade-from {}", previous_binary.display()));
+    assert_eq!(counts["upgrade"]["completed upgrade"], 1);
+}

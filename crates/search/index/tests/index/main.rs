@@ -9,3 +9,4 @@ mod limits;
 mod model;
 mod replica;
 mod storage;
+mod versions;

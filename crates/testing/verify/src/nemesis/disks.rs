@@ -110,7 +110,7 @@ impl Nemesis<'_> {
     }
 
     /// Purges the checked collection, which writes its memtables to segments and checkpoints every group.
-    fn write_segments(&mut self, node: NodeId) -> Result<()> {
+    pub(super) fn write_segments(&mut self, node: NodeId) -> Result<()> {
         let [name, ..] = self.cluster.list_main_collections();
         let request = Request::new(Method::POST, format!("{}/purge", format_collection_path(&name)), "");
         let url = self.nodes.get_url(node);

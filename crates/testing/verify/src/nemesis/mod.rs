@@ -6,6 +6,7 @@
 mod disks;
 mod faults;
 mod files;
+mod upgrade;
 
 use std::fmt::Debug;
 use std::fs::File;
@@ -18,6 +19,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use raftsearch_launcher::{ClusterConfig, Direction, LocalCluster, Network, NodeId};
+use raftsearch_model::FormatVersion;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde_json::Value;
@@ -70,15 +72,19 @@ impl<'a> Nemesis<'a> {
         let mut generator = Generator::new(seed, 1);
         let founder_count = arguments.nodes.unwrap_or(5 - 2 * (seed % 2));
         let binary = arguments.node_binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        // The previous release would refuse an unknown flag, but ignores the variable.
+        let hold = ("RAFTSEARCH_HOLD_CLUSTER_VERSION".to_owned(), (u8::from(FormatVersion::LATEST) - 1).to_string());
         let mut nodes = LocalCluster::create(ClusterConfig {
             first_ports: arguments.first_port.map(|port| (port, port.saturating_add(PEER_PORT_OFFSET))),
             // With the short delay, the replicas of a node that is down move while other faults are active.
             node_arguments: vec![format!("--replacement-delay={}", generator.choose(&[2, 600]))],
+            environment: arguments.upgrade_from.iter().map(|_| hold.clone()).collect(),
             timeout: Duration::from_secs(arguments.recovery_timeout),
             ..ClusterConfig::new(binary, directory, founder_count as usize)
         })?;
         let (network, members) = (Network::default(), nodes.list_nodes());
         runtime.block_on(network.start_proxies(&mut nodes, |_| true))?;
+        members.iter().for_each(|&node| nodes.set_binary(node, arguments.upgrade_from.as_deref()));
         nodes.start_all()?;
         cluster.set_urls(nodes.list_urls());
         let log = File::create(directory.join("faults.log"))?;
@@ -99,9 +105,16 @@ impl<'a> Nemesis<'a> {
         })
     }
 
-    /// Runs episodes until there were enough faults, and waits until the cluster is healthy. Fails if a node crashes
-    /// or the cluster does not recover.
+    /// Injects the round's faults. Fails if a node crashes or the cluster does not recover.
     pub fn inject_faults(&mut self) -> Result<()> {
+        match &self.arguments.upgrade_from {
+            Some(old_binary) => self.run_upgrade(old_binary),
+            None => self.run_episodes(self.arguments.faults),
+        }
+    }
+
+    /// Runs episodes until the round has had `end_count` faults, and waits until the cluster is healthy.
+    fn run_episodes(&mut self, end_count: u64) -> Result<()> {
         let kinds = match &self.arguments.fault_kinds[..] {
             [] => Fault::value_variants(),
             kinds => kinds,
@@ -109,7 +122,7 @@ impl<'a> Nemesis<'a> {
         let (mut lasting, transient): (Vec<_>, Vec<_>) = kinds.iter().partition(|fault| fault.is_lasting());
         lasting.shuffle(&mut self.generator.0);
         let mut lasting_faults = lasting.iter().cycle();
-        while self.fault_count < self.arguments.faults {
+        while self.fault_count < end_count {
             self.sleep_millis(200..2000);
             let has_lasting_fault = transient.is_empty() || self.generator.0.random_bool(LASTING_FAULT_PROBABILITY);
             if let Some(&fault) = has_lasting_fault.then(|| lasting_faults.next()).flatten() {
