@@ -6,6 +6,23 @@ pub(crate) fn get_bit(words: &[u64], index: u32) -> bool {
     words.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 != 0)
 }
 
+/// Sets each bit of `indexes` that is in bounds.
+#[inline]
+pub(crate) fn set_bits(words: &mut [u64], indexes: impl Iterator<Item = u32>) {
+    for index in indexes {
+        if let Some(word) = words.get_mut(index as usize / 64) {
+            *word |= 1 << (index % 64);
+        }
+    }
+}
+
+/// Returns a mask of `bit_count` bits in which those of `indexes` are set.
+pub(crate) fn create_mask(bit_count: usize, indexes: impl Iterator<Item = u32>) -> Vec<u64> {
+    let mut words = vec![0; bit_count.div_ceil(64)];
+    set_bits(&mut words, indexes);
+    words
+}
+
 /// Returns the number of set bits.
 #[inline]
 pub(crate) fn count_bits(words: &[u64]) -> u32 {

@@ -9,6 +9,13 @@ const HISTOGRAM_BUCKETS: usize = 1024;
 /// A bucket spans the scores whose bits agree above this one, which is 1/64 of an octave.
 const BUCKET_SHIFT: u32 = 17;
 
+/// The least and the most that one occurrence adds to a term frequency.
+#[derive(Clone, Copy)]
+pub(super) struct WeightRange {
+    pub min: u32,
+    pub max: u32,
+}
+
 /// A term's impact is its score divided by its inverse document frequency: `frequency / (frequency + norm)`.
 pub(super) struct ImpactTable {
     /// By impact code, the impact of the shortest document of the length class.
@@ -22,9 +29,12 @@ pub(super) struct ImpactTable {
 
 impl ImpactTable {
     #[inline(always)]
-    pub fn new(bm25: &Bm25) -> Self {
-        let base_norm = bm25.compute_norm(0.0);
-        let (base_norm, norm_per_token) = (base_norm as f32, ((bm25.compute_norm(1e12) - base_norm) / 1e12) as f32);
+    pub fn new(bm25: &Bm25, weights: WeightRange) -> Self {
+        // Multiplying a frequency by a weight has the effect of dividing the norm by it.
+        let compute_norm = |length| bm25.compute_norm(length) / f64::from(weights.max);
+        let weight_ratio = weights.max as f32 / weights.min as f32;
+        let base_norm = compute_norm(0.0);
+        let (base_norm, norm_per_token) = (base_norm as f32, ((compute_norm(1e12) - base_norm) / 1e12) as f32);
         let norms = LENGTH_CLASS_MINIMA.map(|length| base_norm + norm_per_token * length as f32);
         let mut upper_bounds = [1.0; IMPACT_CODE_COUNT];
         for (frequency, bounds) in (0..SATURATED_FREQUENCY).zip(upper_bounds.as_chunks_mut::<CLASS_COUNT>().0) {
@@ -34,8 +44,8 @@ impl ImpactTable {
         }
         let mut lower_ratios = [0.0; CLASS_COUNT];
         for (ratio, norms) in lower_ratios.iter_mut().zip(norms.windows(2)) {
-            let saturated = SATURATED_FREQUENCY as f32;
-            *ratio = ((1.0 + norms[0]) / (1.0 + norms[1])).min(saturated / (saturated + norms[1]));
+            let (saturated, max_norm) = (SATURATED_FREQUENCY as f32, norms[1] * weight_ratio);
+            *ratio = ((1.0 + norms[0]) / (1.0 + max_norm)).min(saturated / (saturated + max_norm));
         }
         Self { upper_bounds, lower_ratios, base_norm, norm_per_token }
     }

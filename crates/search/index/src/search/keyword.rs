@@ -7,13 +7,15 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 
 use raftsearch_blockfile::{Corruption, prefetch_slice};
+use raftsearch_runtime::should_stop;
 use smallvec::SmallVec;
 
-use super::bounds::{ImpactTable, Threshold};
+use super::bounds::{ImpactTable, Threshold, WeightRange};
+use super::candidate_rows::CandidateRows;
+use super::extended::PatternReader;
 use super::lists::{TermLists, Unit};
 use super::prefetching::UnitPrefetcher;
 use super::scanner::{BoundedRow, Scanner, ScoredList, count_essential_postings, prefetch_lists};
-use super::scope::Scopes;
 use super::{Bm25, Candidate, KeywordCandidate};
 use crate::bitmap::{count_bits, get_bit, iterate_bits};
 use crate::posting::{CHUNK_ROWS, find_posting};
@@ -23,6 +25,12 @@ const MAX_PENDING_ROWS: usize = 4096;
 
 /// The least number of rows that are scored exactly together.
 const MIN_BATCH_ROWS: usize = 192;
+
+/// The rows that are scored together with field weights.
+const WEIGHTED_BATCH_ROWS: usize = 1 << 14;
+
+/// The most term frequencies of one batch.
+const MAX_BATCH_FREQUENCIES: usize = 1 << 20;
 
 /// Looking up a row in a list, and scoring it exactly, costs as much as scanning this many postings.
 const POSTINGS_PER_LOOKUP: usize = 24;
@@ -39,9 +47,10 @@ struct PendingRow {
     row: u32,
 }
 
-struct Ranker<'a> {
-    scopes: &'a Scopes<'a>,
+struct Ranker<'a, 'p> {
+    rows: CandidateRows<'a>,
     lists: &'a TermLists<'a>,
+    patterns: Option<&'a PatternReader<'p>>,
     bm25: &'a Bm25,
     idfs: SmallVec<[f32; 8]>,
     impacts: ImpactTable,
@@ -52,39 +61,44 @@ struct Ranker<'a> {
     candidates: Vec<KeywordCandidate>,
 }
 
-/// Returns the best `limit` documents by descending score and ascending id.
+/// Returns the best `limit` of the `rows` that are in `lists`, by descending score and ascending id. `patterns` are
+/// those that the lists stand for, unless they are plain terms.
 #[inline(always)]
 pub(super) fn rank_documents(
-    scopes: &Scopes<'_>,
+    rows: CandidateRows<'_>,
     lists: &TermLists<'_>,
+    patterns: Option<&PatternReader<'_>>,
     bm25: &Bm25,
-    term_count: usize,
     limit: usize,
 ) -> Result<Vec<KeywordCandidate>, Corruption> {
     if limit == 0 || lists.units.is_empty() {
         return Ok(Vec::new());
     }
+    let term_count = lists.term_hashes.len();
     let idfs: SmallVec<[f32; 8]> = (0..term_count).map(|term| bm25.get_idf(term) as f32).collect();
     let mut ranker = Ranker {
-        scopes,
+        rows,
         lists,
+        patterns,
         bm25,
-        impacts: ImpactTable::new(bm25),
+        impacts: ImpactTable::new(bm25, patterns.map_or(WeightRange { min: 1, max: 1 }, |patterns| patterns.weights)),
         threshold: Threshold::new(limit, term_count, idfs.iter().sum()),
         idfs,
         limit,
         pending_rows: Vec::with_capacity(512),
         candidates: Vec::new(),
     };
+    let max_pending_rows =
+        MAX_PENDING_ROWS.max(ranker.get_weighted_batch_length()).saturating_add(limit.saturating_mul(4));
     ranker.seed_threshold();
     let mut scanner = SCANNER.take().unwrap_or_else(bytemuck::zeroed_box);
     let scored_lists = ranker.sort_lists();
     let mut prefetcher = UnitPrefetcher::new(&lists.units);
-    for (unit_index, unit) in (0..).zip(&lists.units) {
+    for (unit_index, unit) in (0..).zip(lists.iterate_units()) {
         prefetcher.advance(|later| prefetch_lists(&scored_lists[later.lists.clone()], ranker.threshold.value));
         ranker.scan_unit(unit_index, unit, &scored_lists[unit.lists.clone()], &mut scanner);
         let is_last = unit_index as usize + 1 == lists.units.len();
-        if is_last || ranker.pending_rows.len() > MAX_PENDING_ROWS.saturating_add(limit.saturating_mul(4)) {
+        if is_last || ranker.pending_rows.len() > max_pending_rows {
             ranker.score_pending_rows()?;
         }
     }
@@ -92,12 +106,17 @@ pub(super) fn rank_documents(
     Ok(ranker.candidates)
 }
 
-impl<'a> Ranker<'a> {
+impl<'a> Ranker<'a, '_> {
+    /// Returns the rows that are scored together if each batch reads the position lists, and 0 otherwise.
+    fn get_weighted_batch_length(&self) -> usize {
+        if self.patterns.is_some_and(PatternReader::has_field_weights) { WEIGHTED_BATCH_ROWS } else { 0 }
+    }
+
     /// Raises the threshold by the rarest term that alone fills the ranking, if that is cheap beside the whole search.
     /// Frequent terms are then skipped from the first unit on.
     fn seed_threshold(&mut self) {
         let mut posting_counts: SmallVec<[usize; 8]> = SmallVec::from_elem(0, self.idfs.len());
-        for list in self.lists.units.iter().flat_map(|unit| self.lists.get_lists(unit)) {
+        for list in self.lists.iterate_units().flat_map(|unit| self.lists.get_lists(unit)) {
             posting_counts[list.term as usize] += self.lists.get_postings(list).len();
         }
         let total_count: usize = posting_counts.iter().sum();
@@ -106,17 +125,17 @@ impl<'a> Ranker<'a> {
         let Some((term, _)) = suitable_terms.min_by_key(|&(_, count)| count) else { return };
         let (lists, mut prefetcher) = (self.lists, UnitPrefetcher::new(&self.lists.units));
         let find_list = |unit| lists.get_lists(unit).iter().find(|list| list.term == term);
-        for unit in &lists.units {
+        for unit in lists.iterate_units() {
             prefetcher.advance(|later| find_list(later).map_or(0, |list| prefetch_slice(lists.get_postings(list))));
             let Some(list) = find_list(unit) else { continue };
-            let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
+            let mask = unit.slice_mask(self.rows.get_mask(unit.scope));
             for posting in self.lists.get_postings(list) {
                 let impact =
                     self.impacts.get_upper_bound(posting.widen()) * self.impacts.get_lower_ratio(posting.widen());
                 let lower_bound = self.idfs[term as usize] * impact;
                 if lower_bound > self.threshold.value
                     && mask.is_none_or(|mask| get_bit(mask, posting.get_row()))
-                    && self.scopes.matches_filter(unit.scope, unit.first_row + posting.get_row())
+                    && self.rows.contains(unit.scope, unit.first_row + posting.get_row())
                 {
                     self.threshold.add_document(lower_bound);
                 }
@@ -128,8 +147,8 @@ impl<'a> Ranker<'a> {
     /// Adds the rows of `unit` whose upper bounds reach the threshold to the pending rows.
     #[inline(always)]
     fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &[ScoredList<'_>], scanner: &mut Scanner) {
-        let mask = unit.slice_mask(self.scopes.get_mask(unit.scope, unit.scope.candidate_mask));
-        if let Some(mask) = mask.filter(|_| self.scopes.has_filter()) {
+        let mask = unit.slice_mask(self.rows.get_mask(unit.scope));
+        if let Some(mask) = mask.filter(|_| self.rows.is_restricted()) {
             let mask = &mask[..mask.len().min(CHUNK_ROWS as usize / 64)];
             let lookup_count = count_bits(mask) as usize * lists.len();
             // A selective filter leaves the threshold low, so that even the longest lists are essential.
@@ -138,14 +157,15 @@ impl<'a> Ranker<'a> {
                 let has_term =
                     |&row: &u32| lists.iter().any(|list| find_posting(list.postings, list.bitmap, row).is_some());
                 let rows = iterate_bits(mask)
+                    .take_while(|_| !should_stop(lists.len() * 20))
                     .filter(has_term)
-                    .filter(|row| self.scopes.matches_filter(unit.scope, unit.first_row + row));
+                    .filter(|row| self.rows.contains(unit.scope, unit.first_row + row));
                 return self.pending_rows.extend(rows.map(|row| PendingRow { upper_bound, unit: unit_index, row }));
             }
         }
         for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, self.threshold.value) {
             let row = posting.get_row() as u32;
-            if bound >= self.threshold.value && self.scopes.matches_filter(unit.scope, unit.first_row + row) {
+            if bound >= self.threshold.value && self.rows.contains(unit.scope, unit.first_row + row) {
                 self.pending_rows.push(PendingRow { upper_bound: bound, unit: unit_index, row });
                 self.threshold.add_document(bound * self.impacts.get_lower_ratio(posting));
             }
@@ -158,6 +178,9 @@ impl<'a> Ranker<'a> {
         let mut scored_lists = Vec::with_capacity(self.lists.lists.len());
         for list in &self.lists.lists {
             let (postings, idf) = (self.lists.get_postings(list), self.idfs[list.term as usize]);
+            if should_stop(20 + postings.len() / 16) {
+                break;
+            }
             let impact = match list.bound {
                 Some(bound) => self.impacts.compute_list_bound(bound),
                 None => {
@@ -172,7 +195,7 @@ impl<'a> Ranker<'a> {
                 cumulative_bound: 0.0,
             });
         }
-        for unit in &self.lists.units {
+        for unit in self.lists.iterate_units() {
             let lists = &mut scored_lists[unit.lists.clone()];
             lists.sort_unstable_by_key(|list| list.bound.to_bits());
             let mut sum = 0.0;
@@ -189,7 +212,11 @@ impl<'a> Ranker<'a> {
     fn score_pending_rows(&mut self) -> Result<(), Corruption> {
         let mut pending_rows = std::mem::take(&mut self.pending_rows);
         pending_rows.retain(|pending| pending.upper_bound >= self.threshold.value);
-        let batch_length = self.limit.saturating_mul(2).max(MIN_BATCH_ROWS);
+        if self.patterns.is_some() {
+            pending_rows.sort_unstable_by_key(|pending| (pending.unit, pending.row));
+        }
+        let max_batch_length = MAX_BATCH_FREQUENCIES.div_ceil(self.idfs.len());
+        let batch_length = self.limit.saturating_mul(2).max(MIN_BATCH_ROWS).min(max_batch_length);
         if pending_rows.len() > batch_length {
             // The most promising rows raise the threshold to an exact score, which excludes most others.
             let mut bounds: Vec<_> =
@@ -198,8 +225,30 @@ impl<'a> Ranker<'a> {
             self.score_batch(&pending_rows.extract_if(.., |pending| pending.upper_bound > cutoff).collect::<Vec<_>>())?;
             pending_rows.retain(|pending| pending.upper_bound >= self.threshold.value);
         }
-        for batch in pending_rows.chunks(batch_length) {
+        for batch in pending_rows.chunks(self.get_weighted_batch_length().clamp(batch_length, max_batch_length)) {
+            if should_stop(0) {
+                break;
+            }
             self.score_batch(batch)?;
+        }
+        Ok(())
+    }
+
+    /// Passes the rows of each scope in `batch`, which is sorted, to [`PatternReader::resolve_frequencies`].
+    fn resolve_frequencies(
+        &self,
+        patterns: &PatternReader<'_>,
+        batch: &[PendingRow],
+        mut frequencies: &mut [u32],
+    ) -> Result<(), Corruption> {
+        let get_unit = |pending: &PendingRow| &self.lists.units[pending.unit as usize];
+        let mut rows = Vec::new();
+        for group in batch.chunk_by(|left, right| get_unit(left).scope.index == get_unit(right).scope.index) {
+            let scope = get_unit(&group[0]).scope;
+            rows.clear();
+            rows.extend(group.iter().map(|pending| get_unit(pending).first_row - scope.rows.start + pending.row));
+            patterns.resolve_frequencies(scope, &rows, frequencies)?;
+            frequencies = &mut frequencies[group.len() * self.idfs.len()..];
         }
         Ok(())
     }
@@ -215,9 +264,15 @@ impl<'a> Ranker<'a> {
         let mut frequencies = vec![0; batch.len() * term_count];
         for (pending, frequencies) in batch.iter().zip(frequencies.chunks_mut(term_count)) {
             let unit = locate_row(pending).0;
+            if should_stop(term_count * 20) {
+                return Ok(());
+            }
             for list in self.lists.get_lists(unit) {
                 frequencies[list.term as usize] = self.lists.read_frequency(unit, list, pending.row)?;
             }
+        }
+        if let Some(patterns) = self.patterns {
+            self.resolve_frequencies(patterns, batch, &mut frequencies)?;
         }
         // The bits of positive scores have the order of the scores.
         let mut scores = Vec::with_capacity(batch.len());
@@ -233,7 +288,7 @@ impl<'a> Ranker<'a> {
 
         let earlier_count = self.candidates.len();
         self.candidates.reserve(best_scores.len());
-        for &(score, index) in best_scores {
+        for &(score, index) in best_scores.iter().take_while(|_| !should_stop(100)) {
             let (unit, row) = locate_row(&batch[index]);
             let (id, length) = unit.scope.snapshot.read_id_and_length(row)?;
             let (view, row) = (unit.scope.view, unit.scope.get_address(row));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, prefetch_slice};
+use raftsearch_runtime::should_stop;
 
 use super::prefetching::UnitPrefetcher;
 use super::scope::{Scope, Scopes, TenantRows};
@@ -13,6 +14,7 @@ use crate::posting::{CHUNK_ROWS, Posting, SATURATED_FREQUENCY, find_posting};
 use crate::segment::list::ImpactBound;
 
 /// One query term in one chunk or memtable. See [`crate::segment::list::Chunk`].
+#[derive(Clone)]
 pub(super) struct TermList<'a> {
     /// The term's index in the query.
     pub term: u32,
@@ -20,8 +22,11 @@ pub(super) struct TermList<'a> {
     pub postings: Postings<'a>,
     pub bitmap: &'a [[u8; 8]],
     pub bound: Option<ImpactBound>,
+    /// Whether the list stands for a pattern, whose exact frequencies are in a [`super::extended::PatternReader`].
+    pub is_derived: bool,
 }
 
+#[derive(Clone)]
 pub(super) enum Postings<'a> {
     Stored(&'a [Posting]),
     /// A range of [`TermLists::copied_postings`].
@@ -31,7 +36,7 @@ pub(super) enum Postings<'a> {
 impl TermList<'_> {
     #[inline]
     pub fn from_copy(term: u32, first_row: u32, range: Range<u32>) -> Self {
-        Self { term, first_row, postings: Postings::Copied(range), bitmap: &[], bound: None }
+        Self { term, first_row, postings: Postings::Copied(range), bitmap: &[], bound: None, is_derived: false }
     }
 }
 
@@ -44,6 +49,12 @@ pub(super) struct Unit<'a> {
 }
 
 impl Unit<'_> {
+    /// Returns the time of one pass over the unit's lists.
+    #[inline]
+    pub fn estimate_cost_ns(&self) -> usize {
+        self.lists.len() * (20 + self.scope.rows.len().min(CHUNK_ROWS as usize) / 16)
+    }
+
     /// Returns the part of one of the scope's masks that starts at the unit's first row.
     #[inline]
     pub fn slice_mask<'a>(&self, mask: Option<&'a [u64]>) -> Option<&'a [u64]> {
@@ -75,6 +86,21 @@ impl<'a> TermLists<'a> {
         }
     }
 
+    /// Iterates over the units until the search is interrupted.
+    #[inline(always)]
+    pub fn iterate_units(&self) -> impl Iterator<Item = &Unit<'a>> {
+        self.units.iter().take_while(|unit| !should_stop(unit.estimate_cost_ns()))
+    }
+
+    /// Returns for each scope its range of `lists`.
+    pub fn group_by_scope(&self, scopes: &Scopes<'_>) -> Vec<Range<usize>> {
+        let mut ranges = vec![0..0; scopes.scopes.len()];
+        for units in self.units.chunk_by(|left, right| left.scope.index == right.scope.index) {
+            ranges[units[0].scope.index as usize] = units[0].lists.start..units[units.len() - 1].lists.end;
+        }
+        ranges
+    }
+
     /// Returns for each term the live documents that contain it.
     #[inline(always)]
     pub fn count_documents(&self, scopes: &Scopes<'_>) -> Vec<u64> {
@@ -88,7 +114,7 @@ impl<'a> TermLists<'a> {
         };
         let mut frequencies = vec![0; self.term_hashes.len()];
         let mut prefetcher = UnitPrefetcher::new(&self.units);
-        for unit in &self.units {
+        for unit in self.iterate_units() {
             prefetcher.advance(|later| {
                 get_live_mask(later).map_or(0, |_| self.get_lists(later).iter().map(prefetch_list).sum())
             });
@@ -107,7 +133,7 @@ impl<'a> TermLists<'a> {
     #[inline(always)]
     pub fn read_frequency(&self, unit: &Unit<'_>, list: &TermList<'_>, row: u32) -> Result<u32, Corruption> {
         match find_posting(self.get_postings(list), list.bitmap, row) {
-            Some(posting) if posting.get_frequency() == SATURATED_FREQUENCY => {
+            Some(posting) if posting.get_frequency() == SATURATED_FREQUENCY && !list.is_derived => {
                 self.read_exact_frequency(unit, list, posting)
             }
             posting => Ok(posting.map_or(0, Posting::get_frequency)),
@@ -116,6 +142,10 @@ impl<'a> TermLists<'a> {
 
     #[cold]
     fn read_exact_frequency(&self, unit: &Unit<'_>, list: &TermList<'_>, posting: &Posting) -> Result<u32, Corruption> {
+        // A memtable's chain is searched linearly.
+        if should_stop(1000) {
+            return Ok(0);
+        }
         let (hash, row) = (self.term_hashes[list.term as usize], list.first_row + posting.get_row());
         match unit.scope.tenant_rows {
             TenantRows::Segment(segment, partition) => (segment.find_term(partition, hash)?)

@@ -1,6 +1,7 @@
 //! Finds the query terms' posting lists in every partition and memtable.
 
 use raftsearch_blockfile::Corruption;
+use raftsearch_runtime::should_stop;
 
 use super::lists::{Postings, TermList, TermLists, Unit};
 use super::scope::{Scope, Scopes, TenantRows};
@@ -39,6 +40,10 @@ impl ChainCursor<'_> {
 
 impl<'a> TermLists<'a> {
     pub fn find(scopes: &'a Scopes<'a>, term_hashes: &'a [u64]) -> Result<Self, Corruption> {
+        if term_hashes.is_empty() {
+            let (units, lists, copied_postings) = Default::default();
+            return Ok(Self { units, lists, copied_postings, tenant: scopes.tenant, term_hashes });
+        }
         let (mut partitions, mut memtables) = (Vec::with_capacity(scopes.scopes.len()), Vec::new());
         for scope in &scopes.scopes {
             match scope.tenant_rows {
@@ -54,12 +59,13 @@ impl<'a> TermLists<'a> {
             tenant: scopes.tenant,
             term_hashes,
         };
-        let batch_length = (BATCH_LOOKUPS / term_hashes.len().max(1)).max(1);
+        let batch_length = (BATCH_LOOKUPS / term_hashes.len()).max(1);
+        let scope_cost_ns = term_hashes.len() * 50;
         let mut entries = Vec::with_capacity(BATCH_LOOKUPS);
-        for batch in partitions.chunks(batch_length) {
+        for batch in partitions.chunks(batch_length).take_while(|batch| !should_stop(batch.len() * scope_cost_ns)) {
             lists.find_segment_lists(batch, &mut entries)?;
         }
-        for batch in memtables.chunks(batch_length) {
+        for batch in memtables.chunks(batch_length).take_while(|batch| !should_stop(batch.len() * scope_cost_ns)) {
             lists.collect_memtable_lists(scopes, batch);
         }
         Ok(lists)
@@ -99,6 +105,9 @@ impl<'a> TermLists<'a> {
             let start = self.lists.len();
             for &(_, term, probe) in partition_entries {
                 let Probe::Likely(entry) = probe else { continue };
+                if should_stop(200) {
+                    return Ok(());
+                }
                 let hash = self.term_hashes[term as usize];
                 let is_verified = segment.vocabulary.read_hash(entry.ordinal)? == hash;
                 if let Some(entry) = if is_verified { Some(entry) } else { segment.find_term(partition, hash)? } {
@@ -126,6 +135,7 @@ impl<'a> TermLists<'a> {
                     postings: Postings::Stored(postings),
                     bitmap,
                     bound,
+                    is_derived: false,
                 }));
             }
         }
@@ -146,6 +156,9 @@ impl<'a> TermLists<'a> {
         cursors.retain_mut(|cursor| cursor.move_to(cursor.chains.get_first_link(cursor.key)));
         let mut found = Vec::with_capacity(BATCH_LOOKUPS);
         while !cursors.is_empty() {
+            if should_stop(cursors.len() * 20) {
+                return;
+            }
             cursors.retain_mut(|cursor| {
                 let posting = cursor.chains.get_posting(cursor.link);
                 if posting.key == cursor.key
@@ -163,7 +176,7 @@ impl<'a> TermLists<'a> {
         }
 
         let mut end = self.copied_postings.len() as u32;
-        for (&(scope, _), counts) in batch.iter().zip(ends.chunks_mut(self.term_hashes.len().max(1))) {
+        for (&(scope, _), counts) in batch.iter().zip(ends.chunks_mut(self.term_hashes.len())) {
             let start = self.lists.len();
             for (term, count) in (0..).zip(counts) {
                 if *count > 0 {
@@ -184,7 +197,7 @@ impl<'a> TermLists<'a> {
 
     /// Groups the lists of `scope`, which are those from `start` on, by chunk.
     #[inline]
-    fn add_units(&mut self, scope: &'a Scope<'a>, mut start: usize) {
+    pub fn add_units(&mut self, scope: &'a Scope<'a>, mut start: usize) {
         let lists = &mut self.lists[start..];
         if scope.rows.len() > CHUNK_ROWS as usize {
             lists.sort_by_key(|list| list.first_row);

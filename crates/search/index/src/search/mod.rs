@@ -2,6 +2,7 @@
 
 mod bm25;
 mod bounds;
+mod candidate_rows;
 mod extended;
 mod keyword;
 mod lists;
@@ -15,6 +16,7 @@ mod scope;
 use std::sync::LazyLock;
 
 use raftsearch_columns::CompiledFilter;
+use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
 
@@ -25,6 +27,8 @@ pub use query::{Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, St
 use crate::hashing::hash_term;
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
+use candidate_rows::CandidateRows;
+use extended::Matches;
 use lists::TermLists;
 use scope::Scopes;
 
@@ -55,6 +59,7 @@ impl<'a> SearchPlan<'a> {
             let message = format!("`statistics` has {frequency_count} document frequencies for {term_count} terms");
             return Err(IndexError::InvalidArgument(message));
         }
+        query.extension.as_ref().map_or(Ok(()), |extension| extended::check_text(query, extension))?;
         let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
         Ok(Self { query, space, extended_views, scopes, first_view_shards: None })
     }
@@ -82,28 +87,52 @@ impl<'a> SearchPlan<'a> {
     #[inline(always)]
     fn compute_candidates(self) -> Result<Candidates> {
         let Self { query, space, extended_views, mut scopes, first_view_shards } = self;
+        let extension = query.extension.as_deref();
+        if let Some(tenant_query) = extension.and_then(|extension| extension.tenants.as_ref()) {
+            let summary =
+                Summary { tenants: extended::list_tenants(&extended_views, tenant_query)?, ..Summary::default() };
+            return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
+        }
         scopes.compute_live_masks();
         first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             scopes.apply_filter(CompiledFilter::new(filter))?;
         }
-        if let Some(extension) = &query.extension {
-            return extended::execute_query(&extended_views, scopes, query, extension);
-        }
         let mut candidates = Candidates::default();
+        let term_hashes: SmallVec<[u64; 8]> = match extension.and_then(|extension| extension.text.as_ref()) {
+            Some(text) => text.patterns.iter().map(|pattern| hash_term(&pattern.term)).collect(),
+            None => query.keyword.iter().flat_map(|keyword| &keyword.terms).map(|term| hash_term(term)).collect(),
+        };
+        let mut lists = TermLists::find(&scopes, &term_hashes)?;
+        let matches = match (extension, extended_views.first()) {
+            (Some(extension), Some(view)) => Some(Matches::find(&scopes, query, extension, view.analyzer, &mut lists)?),
+            _ => None,
+        };
+        let matches = matches.as_ref();
+        if should_stop(0) {
+            return Ok(candidates);
+        }
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
-            let term_hashes: SmallVec<[u64; 8]> = terms.iter().map(|term| hash_term(term)).collect();
-            let lists = TermLists::find(&scopes, &term_hashes)?;
             candidates.statistics = Statistics {
                 document_count: scopes.document_count,
                 total_length: scopes.total_length,
                 document_frequencies: lists.count_documents(&scopes),
             };
-            let bm25 = Bm25::new(statistics.as_ref().unwrap_or(&candidates.statistics));
-            candidates.keyword = keyword::rank_documents(&scopes, &lists, &bm25, terms.len(), *limit)?;
+            let statistics = statistics.as_ref().unwrap_or(&candidates.statistics);
+            let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit());
+            let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.masks) };
+            let patterns = matches.and_then(|matches| matches.patterns.as_ref()).filter(|reader| !reader.is_plain());
+            candidates.keyword = keyword::rank_documents(rows, &lists, patterns, &bm25, *limit)?;
+            if let Some(matches) = matches {
+                matches.append_unscored_rows(&mut candidates.keyword, terms.len(), *limit)?;
+            }
         }
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
-            candidates.vector = nearest::rank_documents(&scopes, space, vector_query)?;
+            let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
+            candidates.vector = nearest::rank_documents(rows, space, vector_query)?;
+        }
+        if let Some(matches) = matches {
+            candidates.summary = Some(Box::new(matches.collect_summary(&candidates.vector)?));
         }
         Ok(candidates)
     }

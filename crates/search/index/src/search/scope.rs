@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
+use raftsearch_runtime::should_stop;
 
 use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
@@ -31,6 +32,8 @@ pub(crate) struct MaskId(u32);
 
 /// One tenant in one source. Bit `i` of each mask is row `rows.start + i`, and an absent mask has every bit set.
 pub(crate) struct Scope<'a> {
+    /// The index in [`Scopes::scopes`].
+    pub index: u32,
     /// The index of the view.
     pub view: u32,
     /// The index of the source in its view.
@@ -50,6 +53,12 @@ pub(crate) struct Scope<'a> {
 impl Scope<'_> {
     pub fn get_address(&self, row: u32) -> RowAddress {
         RowAddress { source: self.source, row }
+    }
+
+    /// Returns the time of computing one of the scope's masks.
+    #[inline]
+    fn estimate_mask_cost_ns(&self) -> usize {
+        50 + if matches!(self.tenant_rows, TenantRows::Memtable(..)) { self.rows.len() } else { self.get_word_count() }
     }
 
     fn get_word_count(&self) -> usize {
@@ -104,6 +113,7 @@ impl<'a> Scopes<'a> {
                 snapshot.prefetch_later_fields();
                 let (live_mask, candidate_mask, column_mask) = (None, None, None);
                 scopes.push(Scope {
+                    index: 0,
                     view: view_index,
                     source,
                     snapshot,
@@ -115,6 +125,7 @@ impl<'a> Scopes<'a> {
                 });
             }
         }
+        let mut scope_count = 0;
         scopes.retain_mut(|scope| {
             let partition = match &mut scope.tenant_rows {
                 TenantRows::Segment(_, partition) => partition.index,
@@ -127,6 +138,8 @@ impl<'a> Scopes<'a> {
             if scope.snapshot.counts.deletions > 0 {
                 scope.snapshot.get_changes().prefetch_deletions(&scope.rows, partition);
             }
+            scope.index = scope_count;
+            scope_count += 1;
             true
         });
         Ok(Self { tenant, scopes, document_count: 0, total_length: 0, words: Vec::new(), filter: None })
@@ -141,11 +154,14 @@ impl<'a> Scopes<'a> {
         self.scopes.iter().map(count_scope_rows).sum()
     }
 
-    /// Sets each scope's live mask and the tenant's statistics.
+    /// Sets each scope's live mask and the tenant's statistics. An interruption removes all scopes.
     #[inline(always)]
     pub fn compute_live_masks(&mut self) {
         self.words.reserve(self.scopes.iter().map(Scope::get_word_count).sum());
         for scope in &mut self.scopes {
+            if should_stop(scope.estimate_mask_cost_ns()) {
+                return self.scopes.clear();
+            }
             let (changes, deletion_count) = (scope.snapshot.get_changes(), scope.snapshot.counts.deletions);
             match scope.tenant_rows {
                 TenantRows::Segment(_, partition) => {
@@ -176,7 +192,9 @@ impl<'a> Scopes<'a> {
             scope.candidate_mask = scope.live_mask;
         }
         for scope in &self.scopes {
-            if let (TenantRows::Memtable(memtable, _), Some(mask)) = (scope.tenant_rows, scope.live_mask) {
+            if let (TenantRows::Memtable(memtable, _), Some(mask)) = (scope.tenant_rows, scope.live_mask)
+                && !should_stop(scope.estimate_mask_cost_ns())
+            {
                 for row in iterate_bits(&self.words[mask.0 as usize..][..scope.get_word_count()]) {
                     self.document_count += 1;
                     self.total_length = self.total_length.wrapping_add(memtable.get_length(row).into());
@@ -188,7 +206,7 @@ impl<'a> Scopes<'a> {
     /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.
     pub fn restrict_first_view(&mut self, shards: &[bool]) -> Result<(), Corruption> {
         let shard_count = shards.len() as u32;
-        for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0) {
+        for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0 && !should_stop(scope.rows.len())) {
             let (word_count, row_count) = (scope.get_word_count(), scope.rows.len() as u32);
             let id = *scope.live_mask.get_or_insert_with(|| {
                 let (id, mask) = allocate_mask(&mut self.words, word_count);
@@ -216,7 +234,7 @@ impl<'a> Scopes<'a> {
                 }
             }
             words.iter_mut().zip(&removed).for_each(|(word, removed)| *word &= !removed);
-            for offset in iterate_bits(&removed) {
+            for offset in iterate_bits(&removed).take_while(|_| !should_stop(5)) {
                 let length = scope.snapshot.read_length(scope.rows.start + offset)?;
                 self.document_count = self.document_count.saturating_sub(1);
                 self.total_length = self.total_length.wrapping_sub(length.into());
@@ -243,7 +261,7 @@ impl<'a> Scopes<'a> {
                 scope.snapshot.get_changes().prefetch_signatures(&scope.rows, filter.get_required_signature());
             }
         }
-        for scope in &mut self.scopes {
+        for scope in self.scopes.iter_mut().take_while(|scope| !should_stop(scope.estimate_mask_cost_ns())) {
             let word_count = scope.get_word_count();
             let (mut id, mask) = allocate_mask(&mut self.words, word_count);
             match scope.tenant_rows {
@@ -278,13 +296,6 @@ impl<'a> Scopes<'a> {
         }
         self.filter = Some(filter);
         Ok(())
-    }
-
-    /// Replaces the candidate mask of the scope at `index` with `mask`, which is a subset of it.
-    pub fn replace_candidates(&mut self, index: usize, mask: &[u64]) {
-        let (id, words) = allocate_mask(&mut self.words, mask.len());
-        words.copy_from_slice(mask);
-        self.scopes[index].candidate_mask = Some(id);
     }
 
     pub fn has_filter(&self) -> bool {

@@ -1,155 +1,137 @@
-//! Decides which rows of one source satisfy a text query. Bit `i` of each mask is row `i` of the scope.
+//! Decides which rows of one source satisfy the clauses of a text query. Bit `i` of each mask is row `i` of the scope.
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::PLAIN_TEXT_FIELD;
-use raftsearch_textquery::{Clause, Role, TextQuery};
+use raftsearch_runtime::should_stop;
+use raftsearch_textquery::{Clause, Role};
 
-use super::expansion::Expander;
-use super::occurrences::{Frequencies, Occurrences, unpack_position};
-use crate::bitmap::iterate_bits;
-use crate::search::scope::{Scope, Scopes};
-use crate::text::TextLayout;
+use super::occurrences::unpack_position;
+use super::patterns::PatternReader;
+use super::weighting::RowLayouts;
+use crate::bitmap::{clear_trailing_bits, set_bits};
+use crate::search::lists::{TermList, TermLists};
+use crate::search::scope::Scope;
 
-pub(super) struct ScopeMatches {
-    /// The rows that may be hits of either ranking.
-    pub eligible_mask: Vec<u64>,
-    /// The matches, which are eligible.
-    pub mask: Vec<u64>,
-    /// For each pattern, its frequencies in the live rows, whether they match or not. Only those of the patterns that
-    /// restrict fields are weighted, until [`ScopeMatches::weigh_frequencies`].
-    pub frequencies: Vec<Frequencies>,
+/// Evaluates a text query in one scope.
+pub(super) struct ClauseMatcher<'m, 'a> {
+    pub scope: &'a Scope<'a>,
+    pub live_mask: Option<&'a [u64]>,
+    pub patterns: &'m mut PatternReader<'a>,
+    pub lists: &'m TermLists<'a>,
+    /// The scope's part of `lists`, sorted by term.
+    pub scope_lists: &'m [&'m TermList<'a>],
 }
 
-impl ScopeMatches {
-    /// Starts with the rows of `mask`.
-    pub fn new(mask: Vec<u64>) -> Self {
-        Self { eligible_mask: mask.clone(), mask, frequencies: Vec::new() }
-    }
-
-    pub fn exclude_row(&mut self, row: u32) {
-        for word in
-            [&mut self.eligible_mask, &mut self.mask].into_iter().filter_map(|mask| mask.get_mut(row as usize / 64))
-        {
-            *word &= !(1 << (row % 64));
+impl ClauseMatcher<'_, '_> {
+    /// Removes the rows that may be in neither ranking from `eligible_mask`, and returns the matches among the rest.
+    /// Also fills the scope's part of [`PatternReader::derived`].
+    pub fn find_matches(&mut self, eligible_mask: &mut [u64]) -> Result<Vec<u64>, Corruption> {
+        let text = self.patterns.text;
+        for pattern in (0..text.patterns.len()).filter(|&pattern| text.patterns[pattern].is_expanded()) {
+            let frequencies = self.patterns.load_occurrences(self.scope)?.read_frequencies(pattern)?;
+            self.patterns.derived[self.scope.index as usize].insert(pattern, frequencies);
         }
-    }
+        let positions = self.resolve_positions(eligible_mask)?;
 
-    /// Keeps the rows that satisfy the clauses of `text`.
-    pub fn apply_text(
-        &mut self,
-        scopes: &Scopes<'_>,
-        scope: &Scope<'_>,
-        text: &TextQuery,
-        expander: &mut Expander<'_>,
-    ) -> Result<(), Corruption> {
-        let occurrences = Occurrences::find(scopes, scope, expander)?;
-        let frequencies = (0..text.patterns.len()).map(|pattern| occurrences.read_frequencies(pattern));
-        self.frequencies = frequencies.collect::<Result<_, _>>()?;
-        let positions = self.resolve_positions(&occurrences, scope, text)?;
-
-        let mut optional_mask = vec![0; self.mask.len()];
-        for clause in &text.clauses {
-            let clause_mask = match clause.words[..] {
-                [(pattern, _)] => self.create_pattern_mask(pattern),
-                _ => self.create_mask(clause.find_starts(&positions).map(|start| unpack_position(start).0)),
+        let needs_optional_clause =
+            text.has_role(Role::Optional) && !text.has_role(Role::Required) && !text.has_role(Role::Mandatory);
+        let mut mask = vec![if needs_optional_clause { 0 } else { u64::MAX }; eligible_mask.len()];
+        for clause in text.clauses.iter().take_while(|_| !should_stop(50)) {
+            let (target, inversion) = match clause.role {
+                Role::Optional => {
+                    if needs_optional_clause {
+                        self.mark_clause(clause, &positions, &mut mask);
+                    }
+                    continue;
+                }
+                Role::Required => (&mut *mask, 0),
+                Role::Mandatory => (&mut *eligible_mask, 0),
+                Role::Excluded => (&mut *eligible_mask, u64::MAX),
             };
-            match clause.role {
-                Role::Optional => combine_masks(&mut optional_mask, &clause_mask, |any, rows| any | rows),
-                Role::Required => combine_masks(&mut self.mask, &clause_mask, |all, rows| all & rows),
-                Role::Mandatory => combine_masks(&mut self.eligible_mask, &clause_mask, |all, rows| all & rows),
-                Role::Excluded => combine_masks(&mut self.eligible_mask, &clause_mask, |all, rows| all & !rows),
-            }
+            let mut clause_mask = vec![0; target.len()];
+            self.mark_clause(clause, &positions, &mut clause_mask);
+            combine_masks(target, &clause_mask, |all, rows| all & (rows ^ inversion));
         }
-        if text.has_role(Role::Optional) && !text.has_role(Role::Required) && !text.has_role(Role::Mandatory) {
-            combine_masks(&mut self.mask, &optional_mask, |all, rows| all & rows);
-        }
-        combine_masks(&mut self.mask, &self.eligible_mask, |all, rows| all & rows);
-        Ok(())
+        combine_masks(&mut mask, eligible_mask, |all, rows| all & rows);
+        Ok(mask)
     }
 
-    /// Returns the positions that phrases need, and weights the frequencies of the patterns that restrict fields.
-    fn resolve_positions(
-        &mut self,
-        occurrences: &Occurrences<'_>,
-        scope: &Scope<'_>,
-        text: &TextQuery,
-    ) -> Result<Vec<Vec<u64>>, Corruption> {
+    /// Returns the positions that phrases need, and derives the frequencies of the patterns that restrict fields.
+    fn resolve_positions(&mut self, eligible_mask: &[u64]) -> Result<Vec<Vec<u64>>, Corruption> {
+        let text = self.patterns.text;
         let field_patterns: Vec<_> =
             (0..text.patterns.len()).filter(|&pattern| text.restricts_fields(&text.patterns[pattern])).collect();
-        let mut is_needed = vec![false; text.patterns.len()];
-        let mut needed_rows = vec![0; self.mask.len()];
+        let mut phrases = text.clauses.iter().filter(|clause| clause.words.len() > 1).peekable();
+        if field_patterns.is_empty() && phrases.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        let (mut is_needed, mut field_rows) = (vec![false; text.patterns.len()], vec![0; eligible_mask.len()]);
         for &pattern in &field_patterns {
             is_needed[pattern] = true;
-            combine_masks(&mut needed_rows, &self.create_pattern_mask(pattern), |any, rows| any | rows);
+            self.mark_pattern(pattern, &mut field_rows);
         }
-        for phrase in text.clauses.iter().filter(|clause| clause.words.len() > 1) {
+        combine_masks(&mut field_rows, self.live_mask.unwrap_or_default(), |rows, live| rows & live);
+        clear_trailing_bits(&mut field_rows, self.scope.rows.len() as u32);
+        let mut needed_rows = field_rows.clone();
+        for phrase in phrases {
             phrase.words.iter().for_each(|&(pattern, _)| is_needed[pattern] = true);
-            combine_masks(&mut needed_rows, &self.find_phrase_candidates(phrase), |any, rows| any | rows);
+            combine_masks(&mut needed_rows, &self.find_phrase_candidates(phrase, eligible_mask), |any, rows| {
+                any | rows
+            });
         }
-        let mut positions = occurrences.read_positions(&is_needed, &needed_rows)?;
-        if !field_patterns.is_empty() {
-            self.weigh_frequencies(scope, text, &field_patterns, &needed_rows, &mut positions)?;
+        if should_stop(0) || needed_rows.iter().all(|&word| word == 0) {
+            return Ok(vec![Vec::new(); text.patterns.len()]);
+        }
+        let mut positions = self.patterns.load_occurrences(self.scope)?.read_positions(&is_needed, &needed_rows)?;
+        let layouts = RowLayouts::read(self.scope, &field_rows)?;
+        for pattern in field_patterns.into_iter().take_while(|_| !should_stop(100)) {
+            let frequencies = layouts.weigh_positions(text, pattern, &mut positions[pattern]);
+            self.patterns.derived[self.scope.index as usize].insert(pattern, frequencies);
         }
         Ok(positions)
     }
 
-    /// Replaces the frequencies of `patterns` with weighted ones, from their `positions` in `rows`. Removes the positions
-    /// that are no matches.
-    pub fn weigh_frequencies(
-        &mut self,
-        scope: &Scope<'_>,
-        text: &TextQuery,
-        patterns: &[usize],
-        rows: &[u64],
-        positions: &mut [Vec<u64>],
-    ) -> Result<(), Corruption> {
-        let read_layout = |row: u32| Ok((row, scope.snapshot.read_layout(scope.rows.start + row)?));
-        let layouts: Vec<_> = iterate_bits(rows).map(read_layout).collect::<Result<_, Corruption>>()?;
-        for &pattern in patterns {
-            let frequencies = &mut self.frequencies[pattern];
-            frequencies.clear();
-            let mut layouts = layouts.as_slice();
-            positions[pattern].retain(|&packed| {
-                let (row, position) = unpack_position(packed);
-                layouts = &layouts[layouts.partition_point(|(other, _)| *other < row)..];
-                let weight = text.get_occurrence_weight(&text.patterns[pattern], find_field(&layouts[0].1, position));
-                match frequencies.last_mut() {
-                    _ if weight == 0 => {}
-                    Some((last_row, frequency)) if *last_row == row => *frequency = frequency.saturating_add(weight),
-                    _ => frequencies.push((row, weight)),
-                }
-                weight > 0
-            });
+    /// Returns the rows of `eligible_mask` that have every word of `phrase`.
+    fn find_phrase_candidates(&self, phrase: &Clause, eligible_mask: &[u64]) -> Vec<u64> {
+        let mut candidates: Option<Vec<u64>> = None;
+        for &(pattern, _) in phrase.words.iter().take_while(|_| !should_stop(50)) {
+            let mut rows = vec![0; eligible_mask.len()];
+            self.mark_pattern(pattern, &mut rows);
+            combine_masks(&mut rows, candidates.as_deref().unwrap_or(eligible_mask), |rows, all| rows & all);
+            candidates = Some(rows);
         }
-        Ok(())
+        candidates.unwrap_or_default()
     }
 
-    /// Returns the eligible rows that have every word of `phrase`.
-    fn find_phrase_candidates(&self, phrase: &Clause) -> Vec<u64> {
-        let mut candidates = self.eligible_mask.clone();
-        for &(pattern, _) in &phrase.words {
-            combine_masks(&mut candidates, &self.create_pattern_mask(pattern), |all, rows| all & rows);
+    /// Sets the bits of the eligible rows that satisfy `clause`, and possibly those of rows that are not eligible.
+    fn mark_clause(&self, clause: &Clause, positions: &[Vec<u64>], mask: &mut [u64]) {
+        match clause.words[..] {
+            [(pattern, _)] => self.mark_pattern(pattern, mask),
+            _ if should_stop(mask.len()) => {}
+            _ => set_bits(mask, clause.find_starts(positions).map(|start| unpack_position(start).0)),
         }
-        candidates
     }
 
-    fn create_pattern_mask(&self, pattern: usize) -> Vec<u64> {
-        self.create_mask(self.frequencies[pattern].iter().map(|&(row, _)| row))
-    }
-
-    pub fn create_mask(&self, rows: impl Iterator<Item = u32>) -> Vec<u64> {
-        let mut mask = vec![0; self.mask.len()];
-        rows.for_each(|row| mask[row as usize / 64] |= 1 << (row % 64));
-        mask
+    /// Sets the bits of the live rows that have `pattern`, and possibly those of deleted rows.
+    fn mark_pattern(&self, pattern: usize, mask: &mut [u64]) {
+        let frequencies = self.patterns.derived[self.scope.index as usize].get(&pattern);
+        if should_stop(mask.len() + frequencies.map_or(0, Vec::len)) {
+            return;
+        }
+        if let Some(frequencies) = frequencies {
+            return set_bits(mask, frequencies.iter().map(|&(row, _)| row));
+        }
+        let start = self.scope_lists.partition_point(|list| (list.term as usize) < pattern);
+        for list in self.scope_lists[start..].iter().take_while(|list| list.term as usize == pattern) {
+            let (words, postings) = (&mut mask[list.first_row as usize / 64..], self.lists.get_postings(list));
+            if !list.bitmap.is_empty() {
+                words.iter_mut().zip(list.bitmap).for_each(|(word, &rows)| *word |= u64::from_le_bytes(rows));
+            } else if !should_stop(postings.len() * 2) {
+                set_bits(words, postings.iter().map(|posting| posting.get_row()));
+            }
+        }
     }
 }
 
 pub(super) fn combine_masks(target: &mut [u64], other: &[u64], combine: impl Fn(u64, u64) -> u64) {
     target.iter_mut().zip(other).for_each(|(word, &other)| *word = combine(*word, other));
-}
-
-/// Returns the name of the field that holds `position`.
-fn find_field(layout: &TextLayout, position: u32) -> &str {
-    let TextLayout::Fields(fields) = layout else { return PLAIN_TEXT_FIELD };
-    fields.iter().rfind(|field| field.first_position <= position).map_or(PLAIN_TEXT_FIELD, |field| &field.name)
 }

@@ -1,78 +1,153 @@
-//! Searches with an [`Extension`]: phrases, exclusions, prefixes, typing errors, field weights, sorting and facets.
+//! The steps that an [`Extension`] adds before and after the rankings.
 //!
-//! They are evaluated exhaustively, one source at a time, as bit masks over the tenant's rows. Totals and facets need
-//! every match anyway, and the pruning of plain searches stays free of these cases.
+//! Before them, clauses become one bit mask of matches per source, and patterns become posting lists. The scorer of plain
+//! searches then ranks these lists under these masks. After it, collectors read the masks for totals, facets and sorting.
 
 mod expansion;
 mod matching;
 mod metadata;
 mod occurrences;
+mod patterns;
 mod query;
-mod ranking;
 mod selection;
 mod tenants;
+mod weighting;
 
+use raftsearch_analyzer::Analyzer;
+use raftsearch_runtime::{HashSet, should_stop};
 use raftsearch_textquery::{Role, TextQuery};
+use smallvec::smallvec;
 
+pub(super) use patterns::PatternReader;
 pub use query::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
+pub(super) use tenants::list_tenants;
 
+use super::lists::TermLists;
 use super::scope::{Scope, Scopes};
-use super::{Candidate, Candidates, Query, nearest};
-use crate::bitmap::{count_bits, get_bit};
+use super::{Candidate, KeywordCandidate, Query};
+use crate::bitmap::{count_bits, get_bit, iterate_bits};
 use crate::hashing::HashedKey;
 use crate::source::Lookup;
-use crate::{IndexError, Result, View};
-use expansion::Expander;
-use matching::ScopeMatches;
+use crate::{IndexError, Result};
+use matching::ClauseMatcher;
 use metadata::MetadataReader;
+use selection::Selection;
 
-/// Answers `query`, whose filter is already applied to `scopes`.
-pub(super) fn execute_query(
-    views: &[&View],
-    mut scopes: Scopes<'_>,
-    query: &Query,
-    extension: &Extension,
-) -> Result<Candidates> {
-    let Some(&&View { space, analyzer, .. }) = views.first() else { return Ok(Candidates::default()) };
-    if let Some(tenant_query) = &extension.tenants {
-        let summary = Summary { tenants: tenants::list_tenants(views, tenant_query)?, ..Summary::default() };
-        return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
-    }
-    check_text(query, extension)?;
-    let mut expander = Expander::new(extension.text.as_ref().map_or(&[], |text| &text.patterns), analyzer, &scopes);
-    let mut all_matches = Vec::with_capacity(scopes.scopes.len());
-    for index in 0..scopes.scopes.len() {
-        let scope = &scopes.scopes[index];
-        let mut matches = ScopeMatches::new(metadata::compute_filter_mask(&scopes, scope));
-        if let Some(id) = &extension.excluded_id
-            && let Lookup::Live(row) = scope.snapshot.find_key(HashedKey::new(scopes.tenant, id))?
-        {
-            matches.exclude_row(row.wrapping_sub(scope.rows.start));
+/// The rows that a query with an extension selects, as one mask per scope.
+pub(super) struct Matches<'a> {
+    /// The rows that may be hits of either ranking.
+    pub eligible_masks: Vec<Vec<u64>>,
+    /// The matches, which are eligible.
+    pub masks: Vec<Vec<u64>>,
+    pub patterns: Option<PatternReader<'a>>,
+    scopes: &'a Scopes<'a>,
+    extension: &'a Extension,
+}
+
+impl<'a> Matches<'a> {
+    /// Finds the matches of `query`, whose filter is applied to `scopes`. `lists` has the exact term of each pattern
+    /// before the call, and the scored patterns after it. An interruption leaves some scopes without masks.
+    pub fn find(
+        scopes: &'a Scopes<'a>,
+        query: &Query,
+        extension: &'a Extension,
+        analyzer: Analyzer,
+        lists: &mut TermLists<'a>,
+    ) -> Result<Self> {
+        let mut patterns = extension.text.as_ref().map(|text| PatternReader::new(scopes, text, analyzer));
+        let (mut eligible_masks, mut masks, mut scope_lists) = (Vec::new(), Vec::new(), Vec::new());
+        let has_matches = selects_rows(query, extension.text.as_ref());
+        for (scope, range) in scopes.scopes.iter().zip(lists.group_by_scope(scopes)) {
+            if should_stop(200 + scope.rows.len() / 16 + (range.len() + lists.term_hashes.len()) * 20) {
+                break;
+            }
+            let mut eligible_mask = metadata::compute_filter_mask(scopes, scope);
+            if let Some(id) = &extension.excluded_id
+                && let Lookup::Live(row) = scope.snapshot.find_key(HashedKey::new(scopes.tenant, id))?
+                && scope.rows.contains(&row)
+            {
+                let offset = row - scope.rows.start;
+                eligible_mask[offset as usize / 64] &= !(1 << (offset % 64));
+            }
+            let mut mask = match &mut patterns {
+                Some(patterns) => {
+                    scope_lists.clear();
+                    scope_lists.extend(&lists.lists[range]);
+                    scope_lists.sort_by_key(|list| list.term);
+                    let live_mask = scopes.get_mask(scope, scope.live_mask);
+                    let mut matcher = ClauseMatcher { scope, live_mask, patterns, lists, scope_lists: &scope_lists };
+                    matcher.find_matches(&mut eligible_mask)?
+                }
+                None => eligible_mask.clone(),
+            };
+            if !has_matches {
+                mask.fill(0);
+            }
+            eligible_masks.push(eligible_mask);
+            masks.push(mask);
         }
-        if let Some(text) = &extension.text {
-            matches.apply_text(&scopes, scope, text, &mut expander)?;
+        if let (Some(patterns), Some(_)) = (&patterns, &query.keyword) {
+            patterns.select_scored_lists(lists)?;
         }
-        if !selects_rows(query, extension.text.as_ref()) {
-            matches.mask.fill(0);
-        }
-        if query.vector.is_some() {
-            scopes.replace_candidates(index, &matches.eligible_mask);
-        }
-        all_matches.push(matches);
+        Ok(Self { eligible_masks, masks, patterns, scopes, extension })
     }
 
-    let mut candidates = Candidates::default();
-    if let (Some(keyword), Some(text)) = (&query.keyword, &extension.text) {
-        candidates.statistics = ranking::compute_statistics(&scopes, &all_matches, text);
-        let statistics = keyword.statistics.as_ref().unwrap_or(&candidates.statistics);
-        candidates.keyword =
-            ranking::rank_documents(&scopes, &mut all_matches, text, &mut expander, statistics, keyword.limit)?;
+    fn iterate_masks(&self) -> impl Iterator<Item = (&Scope<'_>, &[u64])> {
+        let masks = self.masks.iter().map(Vec::as_slice).take_while(|mask| !should_stop(mask.len()));
+        self.scopes.scopes.iter().zip(masks)
     }
-    if let Some(vector_query) = &query.vector {
-        candidates.vector = nearest::rank_documents(&scopes, space, vector_query)?;
+
+    fn count_rows(&self) -> u64 {
+        self.iterate_masks().map(|(_, mask)| u64::from(count_bits(mask))).sum()
     }
-    candidates.summary = Some(Box::new(summarize_matches(&scopes, &all_matches, extension, &candidates.vector)?));
-    Ok(candidates)
+
+    /// Fills the scorer's `ranking` up to `limit` with matches that have no scored pattern, as exclusions select them.
+    pub fn append_unscored_rows(
+        &self,
+        ranking: &mut Vec<KeywordCandidate>,
+        term_count: usize,
+        limit: usize,
+    ) -> Result<()> {
+        if ranking.len() >= limit || ranking.len() as u64 >= self.count_rows() {
+            return Ok(());
+        }
+        let scored_ids: HashSet<_> = ranking.iter().map(|hit| hit.candidate.id.clone()).collect();
+        let mut first_rows = Selection::new(limit - ranking.len());
+        for (scope, mask) in self.iterate_masks() {
+            for row in iterate_bits(mask).map(|offset| scope.rows.start + offset).take_while(|_| !should_stop(100)) {
+                let (id, length) = scope.snapshot.read_id_and_length(row)?;
+                if !scored_ids.contains(id) {
+                    first_rows.push_item((id, scope.view, scope.get_address(row), length));
+                }
+            }
+        }
+        let rows = first_rows.into_sorted_items().into_iter().take_while(|_| !should_stop(50 + term_count));
+        ranking.extend(rows.map(|(id, view, row, length)| KeywordCandidate {
+            candidate: Candidate { view, row, id: id.into(), score: 0.0 },
+            length,
+            term_frequencies: smallvec![0; term_count],
+        }));
+        Ok(())
+    }
+
+    /// Runs the collectors on the matches, and on those of `vector_candidates` that are no matches.
+    pub fn collect_summary(&self, vector_candidates: &[Candidate]) -> Result<Summary> {
+        let reader = MetadataReader::new(self.extension);
+        let facets = reader.count_facets(self.iterate_masks())?;
+        let mut summary = Summary { match_count: self.count_rows(), facets, ..Summary::default() };
+        if let Some(sort) = &self.extension.sort {
+            summary.sorted = reader.select_first_rows(self.iterate_masks(), sort)?;
+        }
+        for candidate in vector_candidates.iter().take_while(|_| !should_stop(1000)) {
+            let is_earlier = |scope: &Scope<'_>| (scope.view, scope.source) < (candidate.view, candidate.row.source);
+            let index = self.scopes.scopes.partition_point(is_earlier);
+            let scope = &self.scopes.scopes[index];
+            if !get_bit(&self.masks[index], candidate.row.row - scope.rows.start) {
+                summary.neighbors.insert(candidate.id.clone(), reader.describe_neighbor(scope, candidate.row.row)?);
+            }
+        }
+        Ok(summary)
+    }
 }
 
 /// Returns whether any row can be a match. A query that only excludes selects all other rows, unless it has a vector
@@ -82,7 +157,7 @@ fn selects_rows(query: &Query, text: Option<&TextQuery>) -> bool {
     has_words || (query.vector.is_none() && text.is_none_or(|text| text.has_role(Role::Excluded)))
 }
 
-fn check_text(query: &Query, extension: &Extension) -> Result<()> {
+pub(super) fn check_text(query: &Query, extension: &Extension) -> Result<()> {
     let pattern_count = extension.text.as_ref().map(|text| text.patterns.len());
     if extension.text.as_ref().is_some_and(|text| !text.is_consistent())
         || query.keyword.as_ref().is_some_and(|keyword| Some(keyword.terms.len()) != pattern_count)
@@ -90,31 +165,4 @@ fn check_text(query: &Query, extension: &Extension) -> Result<()> {
         return Err(IndexError::InvalidArgument("the patterns of `text` do not match its clauses or terms".into()));
     }
     Ok(())
-}
-
-fn summarize_matches(
-    scopes: &Scopes<'_>,
-    all_matches: &[ScopeMatches],
-    extension: &Extension,
-    vector_candidates: &[Candidate],
-) -> Result<Summary> {
-    let reader = MetadataReader::new(extension);
-    let masks = || scopes.scopes.iter().zip(all_matches.iter().map(|matches| matches.mask.as_slice()));
-    let mut summary = Summary {
-        match_count: masks().map(|(_, mask)| u64::from(count_bits(mask))).sum(),
-        facets: reader.count_facets(masks())?,
-        ..Summary::default()
-    };
-    if let Some(sort) = &extension.sort {
-        summary.sorted = reader.select_first_rows(masks(), sort)?;
-    }
-    for candidate in vector_candidates {
-        let locate = |scope: &Scope<'_>| (scope.view, scope.source);
-        let index = scopes.scopes.partition_point(|scope| locate(scope) < (candidate.view, candidate.row.source));
-        let scope = &scopes.scopes[index];
-        if !get_bit(&all_matches[index].mask, candidate.row.row - scope.rows.start) {
-            summary.neighbors.insert(candidate.id.clone(), reader.describe_neighbor(scope, candidate.row.row)?);
-        }
-    }
-    Ok(summary)
 }

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use raftsearch_blockfile::Corruption;
+use raftsearch_runtime::should_stop;
 
 use super::TenantQuery;
 use crate::View;
 use crate::source::Source;
 
 /// Returns the first tenants that `query` asks for and that have a live document in `views`.
-pub(super) fn list_tenants(views: &[&View], query: &TenantQuery) -> Result<BTreeMap<String, u64>, Corruption> {
+pub(in crate::search) fn list_tenants(
+    views: &[&View],
+    query: &TenantQuery,
+) -> Result<BTreeMap<String, u64>, Corruption> {
     let mut counts = BTreeMap::<&str, u64>::new();
     let mut add_documents = |tenant, count: usize| {
         if count > 0 && tenant > query.after.as_str() {
@@ -20,10 +24,13 @@ pub(super) fn list_tenants(views: &[&View], query: &TenantQuery) -> Result<BTree
         }
     };
     for snapshot in views.iter().flat_map(|view| &view.snapshots) {
+        if should_stop(snapshot.counts.rows as usize) {
+            break;
+        }
         let live_flags = snapshot.list_live_flags();
         match &snapshot.source {
             Source::Segment(segment) => {
-                for partition in segment.rows.iterate_tenants() {
+                for partition in segment.rows.iterate_tenants().take_while(|_| !should_stop(200)) {
                     let partition = partition?;
                     let rows = partition.get_tenant_rows();
                     let live_count =
@@ -32,7 +39,7 @@ pub(super) fn list_tenants(views: &[&View], query: &TenantQuery) -> Result<BTree
                 }
             }
             Source::Memtable(_) => {
-                for (row, is_live) in (0..).zip(live_flags) {
+                for (row, is_live) in (0..).zip(live_flags).take_while(|_| !should_stop(100)) {
                     add_documents(snapshot.read_tenant(row)?, is_live.into());
                 }
             }
