@@ -3,13 +3,26 @@
 import asyncio
 import os
 import signal
+import ssl
+import subprocess
 from datetime import UTC, datetime
+from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
-from conftest import LocalCluster
+from conftest import BINARY, LocalCluster
 
-from raftsearch import ApiError, AsyncClient, BulkError, BulkLine, Client, Document, VersionConflictError
+from raftsearch import (
+    ApiError,
+    AsyncClient,
+    BulkError,
+    BulkLine,
+    CertificateError,
+    Client,
+    Document,
+    VersionConflictError,
+)
 
 
 @pytest.mark.parametrize("id", ["1", "...", "a/b?c=%20 é"])
@@ -100,3 +113,49 @@ def test_client_fails_over_when_a_node_dies(private_cluster: LocalCluster, name:
                 os.kill(private_cluster.process_ids[0], signal.SIGKILL)
             assert session.put(str(number), text="ticket", if_version=0).result == "created"
             assert len(session.search("ticket", limit=50).hits) == number + 1
+
+
+def test_integers_are_accepted_as_ids_and_tenants(client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1, multi_tenant=True)
+    session = client.open_collection(name).start_session()
+    session.put(0, tenant=7, text="refund", vector=[1, 0])
+    session.write_bulk([{"id": np.int64(1), "tenant": 7, "vector": [1, 1]}])
+    assert [(hit.tenant, hit.id) for hit in session.search("refund", tenant=7).hits] == [("7", "0")]
+    assert session.search(similar_to=0, tenant=7).hits[0].id == "1"
+    documents = session.get_many(range(10_001, -1, -1), tenant=7)
+    assert documents == [None] * 10_000 + [session.get(1, tenant=7), session.get(0, tenant=7)]
+    assert (session.count(tenant=7), session.delete_tenant(7)) == (2, 2)
+    with pytest.raises(ValueError, match=r"`tenant` is 7\.0"):
+        session.put("1", tenant=7.0)
+
+
+async def test_many_concurrent_searches_share_few_connections(cluster: LocalCluster, name: str) -> None:
+    in_progress_counts = [0]
+
+    async def record_event(event: httpx.Request | httpx.Response) -> None:
+        in_progress_counts.append(in_progress_counts[-1] + (1 if isinstance(event, httpx.Request) else -1))
+
+    async with AsyncClient(cluster.urls) as client:
+        await client.create_collection(name, 2, shards=1)
+        session = client.open_collection(name).start_session()
+        await session.put("1", text="ticket")
+        client._http.event_hooks = {"request": [record_event], "response": [record_event]}
+        results = await asyncio.gather(*(session.search("ticket", timeout_ms=60_000) for _ in range(500)))
+    assert ([len(result.hits) for result in results], max(in_progress_counts)) == ([1] * 500, 16)
+
+
+async def test_untrusted_certificate_is_not_retried(tmp_path: Path) -> None:
+    subprocess.run([BINARY, "create-credentials", tmp_path], check=True)
+    context, handshakes = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
+    context.load_cert_chain(tmp_path / "node/http.pem", tmp_path / "node/http-key.pem")
+    context.sni_callback = lambda *arguments: handshakes.append(arguments)
+    async with await asyncio.start_server(lambda *_: None, "127.0.0.1", 0, ssl=context) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        with pytest.raises(CertificateError, match="`ca_file`"):
+            await AsyncClient(url).open_collection("tickets").put("1")
+        with pytest.raises(CertificateError, match="`ca_file`"):
+            await asyncio.to_thread(Client(url).list_collections)
+        result = await asyncio.to_thread(
+            subprocess.run, [BINARY, "search", "c", "a", "--url", url], capture_output=True
+        )
+    assert b"certificate" in result.stderr and len(handshakes) == 3

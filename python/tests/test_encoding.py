@@ -1,4 +1,4 @@
-"""The JSON of request bodies."""
+"""The JSON of requests and responses."""
 
 import json
 from typing import Any
@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from raftsearch._encoding import encode_json
+from raftsearch._encoding import decode_json, encode_json
 
 
 @pytest.mark.parametrize(
@@ -29,3 +29,15 @@ def test_vectors_of_every_kind_are_encoded(vector: Any) -> None:
 def test_non_finite_numbers_are_refused(body: dict[str, Any]) -> None:
     with pytest.raises(ValueError, match=r"finite|Out of range"):
         encode_json(body)
+
+
+def test_numpy_times_are_encoded_as_timestamps() -> None:
+    times = {"a": np.array(["2024-03-15T10:00"], "datetime64[ns]"), "b": np.datetime64("2024-03-15")}
+    assert json.loads(encode_json(times)) == {"a": ["2024-03-15T10:00:00.000000000"], "b": "2024-03-15"}
+    with pytest.raises(ValueError, match="NaT"):
+        encode_json({"a": np.datetime64("NaT", "ns")})
+
+
+@pytest.mark.parametrize("number", [89014103211118510721, -(2**63) - 1, 2**64 - 1])
+def test_large_integers_keep_their_digits(number: int) -> None:
+    assert decode_json(encode_json({"a": [number]})) == {"a": [number]}

@@ -32,3 +32,24 @@ def test_hybrid_search_is_filtered_and_confined_to_its_tenant(client: Client, na
     [(document, score)] = globex.similarity_search_with_relevance_scores("refund form", k=1)
     assert document.page_content == "refund form" and 0.999 < score <= 1
     assert len(globex.max_marginal_relevance_search("refund form", k=2)) == 2
+
+
+async def test_tenant_of_a_call_overrides_that_of_the_store(client: Client, name: str) -> None:
+    store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=4), tenant="acme")
+    store.add_texts(["own"], ids=["1"])
+    store.add_texts(["foreign"], ids=["1"], tenant="other")
+    await store.aadd_texts(["foreign"], ids=["2"], tenant="other")
+    assert [document.page_content for document in store.similarity_search("a", tenant="other")] == ["foreign"] * 2
+    store.delete(["1"], tenant="other")
+    assert client.open_collection(name).list_tenants() == {"acme": 1, "other": 1}
+    with pytest.raises(TypeError, match="namespace"):
+        store.add_texts(["foreign"], namespace="other")
+    with pytest.raises(TypeError, match="filter"):
+        store.delete(["1"], filter={"n": 1})
+
+
+def test_get_by_ids_skips_any_number_of_absent_ids(client: Client, name: str) -> None:
+    store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=4))
+    store.add_texts(["refund"], ids=["10000"])
+    documents = store.get_by_ids(["", "a" * 2000, *map(str, range(10_001))])
+    assert [document.id for document in documents] == ["10000"]

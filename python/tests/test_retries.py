@@ -1,19 +1,21 @@
 """Retries against scripted responses."""
 
 import json
+import time
+from email.utils import formatdate
 from typing import Any
 
 import httpx
 import pytest
 
-from raftsearch import ApiError, Client, Collection, OutcomeUnknownError, UnavailableError
+from raftsearch import ApiError, Client, Collection, OutcomeUnknownError, ProxyError, UnavailableError
 
 COMMITTED = {"token": "t", "shard": 0, "version": 5, "result": "deleted"}
 REFUSED = {"error": {"code": "no_quorum", "message": "scripted"}}
 
 
 def open_collection(
-    script: list[dict[str, Any] | Exception], retry_timeout: float
+    script: list[dict[str, Any] | httpx.Response | Exception], retry_timeout: float
 ) -> tuple[Collection, list[httpx.Request]]:
     requests: list[httpx.Request] = []
 
@@ -22,6 +24,8 @@ def open_collection(
         step = script.pop(0)
         if isinstance(step, Exception):
             raise step
+        if isinstance(step, httpx.Response):
+            return step
         return httpx.Response(503 if "error" in step else 200, json=step)
 
     client = Client(["first.invalid", "second.invalid"], retry_timeout=retry_timeout)
@@ -40,6 +44,8 @@ def test_attempts_share_one_key_and_skip_a_failed_node() -> None:
     ("script", "expected"),
     [
         ([httpx.ReadTimeout("scripted"), REFUSED], OutcomeUnknownError),
+        ([httpx.ReadTimeout("scripted"), httpx.Response(413)], OutcomeUnknownError),
+        ([httpx.Response(413)], ProxyError),
         ([httpx.ConnectError("scripted"), REFUSED], ApiError),
         ([httpx.ConnectError("scripted"), httpx.ConnectError("scripted")], UnavailableError),
     ],
@@ -65,3 +71,19 @@ def test_session_sends_the_newest_token_of_each_shard() -> None:
         session.search("a", tokens=["own"])
     assert json.loads(requests[1].content)["tokens"] == ["own", "t", "other"]
     assert collection.tokens == []
+
+
+def test_retry_after_sets_the_delay(monkeypatch: pytest.MonkeyPatch) -> None:
+    delays: list[float] = []
+    monkeypatch.setattr(time, "sleep", delays.append)
+    monkeypatch.setattr(time, "time", lambda: 1e9)
+    overloaded = {"error": {"code": "overloaded", "message": "scripted"}}
+    script: list[Any] = [
+        httpx.Response(429, json=overloaded, headers={"Retry-After": "3"}),
+        httpx.Response(429, headers={"Retry-After": formatdate(1e9 + 7, usegmt=True)}),
+        REFUSED,
+        httpx.Response(429, json=overloaded, headers={"Retry-After": "3600"}),
+    ]
+    with pytest.raises(ApiError, match="overloaded"):
+        open_collection(script, 60)[0].delete("1")
+    assert [int(delay) for delay in delays] == [3, 7, 0]

@@ -1,7 +1,15 @@
 """Client of raftsearch, a sharded document store for hybrid keyword and vector search."""
 
 from ._clients import AsyncClient, AsyncCollection, Client, Collection
-from ._errors import ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError, VersionConflictError
+from ._errors import (
+    ApiError,
+    CertificateError,
+    OutcomeUnknownError,
+    ProxyError,
+    RaftsearchError,
+    UnavailableError,
+    VersionConflictError,
+)
 from ._types import (
     BulkError,
     BulkLine,
@@ -9,6 +17,7 @@ from ._types import (
     CollectionInfo,
     Document,
     Hit,
+    Identifier,
     ScrollOptions,
     ScrollPage,
     SearchOptions,
@@ -27,12 +36,15 @@ __all__ = [
     "BulkError",
     "BulkLine",
     "BulkResult",
+    "CertificateError",
     "Client",
     "Collection",
     "CollectionInfo",
     "Document",
     "Hit",
+    "Identifier",
     "OutcomeUnknownError",
+    "ProxyError",
     "RaftsearchError",
     "ScrollOptions",
     "ScrollPage",

@@ -2,14 +2,15 @@
 
 import base64
 import copy
+import hashlib
 import threading
 import uuid
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal, Self, Unpack
-from urllib.parse import quote
 
-from ._encoding import encode_json
-from ._errors import ApiError, RaftsearchError, UnavailableError, parse_error
+from ._encoding import encode_json, format_identifier
+from ._errors import ApiError, ProxyError, RaftsearchError, parse_error
+from ._paths import escape_segment, is_path_safe
 from ._retries import Call, Cluster, Outcome, Request
 from ._types import (
     BulkError,
@@ -18,6 +19,7 @@ from ._types import (
     CollectionInfo,
     Document,
     Hit,
+    Identifier,
     Json,
     ScrollOptions,
     ScrollPage,
@@ -36,17 +38,27 @@ _DEFAULT_TIMEOUT_MS = 5000
 _SEARCH_TIMEOUT_MS = 1000
 _DELETION_TIMEOUT_MS = 60_000
 _TENANT_PAGE_SIZE = 10_000
+_MAX_IDS_PER_REQUEST = 10_000
 _TOKEN_CHECKSUM_BYTES = 4
 _BULK_REQUEST_BYTES = 4 << 20
 
 
-def _escape(segment: str) -> str:
-    """Percent-encode a path segment. Dots are included, because `.` and `..` would be removed from the path."""
-    return quote(segment, safe="").replace(".", "%2E")
-
-
 def _format_collection_path(name: str) -> str:
-    return f"/v1/collections/{_escape(name)}"
+    return f"/v1/collections/{escape_segment('name', name)}"
+
+
+def _format_alias_path(alias: str) -> str:
+    return f"/v1/aliases/{escape_segment('alias', alias)}"
+
+
+def _format_tenant(tenant: Identifier | None) -> str | None:
+    return None if tenant is None else format_identifier("tenant", tenant)
+
+
+def _require_identifier(parameter: str, value: Identifier) -> str:
+    if not (text := format_identifier(parameter, value)):
+        raise ValueError(f"`{parameter}` is '', but it must not be empty")
+    return text
 
 
 class ClusterCalls:
@@ -56,6 +68,9 @@ class ClusterCalls:
 
     def _send(self, method: str, path: str, body: bytes = b"", **parameters: object) -> Call[Json]:
         return self._cluster.send_idempotent(Request(method, path, _ADMINISTRATION_TIMEOUT, body, parameters))
+
+    def _delete_resource(self, resource: str, path: str) -> Call[Json]:
+        return self._cluster.send_idempotent(Request("DELETE", path, _ADMINISTRATION_TIMEOUT, resource=resource))
 
     def _create_collection(
         self,
@@ -86,7 +101,7 @@ class ClusterCalls:
 
     def _drop_collection(self, name: str) -> Call[None]:
         """Drop a collection with all its documents."""
-        yield from self._send("DELETE", _format_collection_path(name))
+        yield from self._delete_resource("collection", _format_collection_path(name))
 
     def _get_shards(self, name: str, *, digest: bool = False) -> Call[list[Json]]:
         """Return the leader and the replicas of each shard of a collection."""
@@ -94,7 +109,7 @@ class ClusterCalls:
 
     def _set_alias(self, alias: str, collection: str) -> Call[None]:
         """Create an alias, or move it to another collection atomically."""
-        yield from self._send("PUT", f"/v1/aliases/{_escape(alias)}", encode_json({"collection": collection}))
+        yield from self._send("PUT", _format_alias_path(alias), encode_json({"collection": collection}))
 
     def _list_aliases(self) -> Call[dict[str, str]]:
         """Return the collection of each alias."""
@@ -102,7 +117,7 @@ class ClusterCalls:
 
     def _remove_alias(self, alias: str) -> Call[None]:
         """Remove an alias. Its collection stays."""
-        yield from self._send("DELETE", f"/v1/aliases/{_escape(alias)}")
+        yield from self._delete_resource("alias", _format_alias_path(alias))
 
     def _get_nodes(self) -> Call[list[Json]]:
         """Return the id, zone and state of each node."""
@@ -164,7 +179,7 @@ class CollectionCalls:
 
     def _put(
         self,
-        id: str,
+        id: Identifier,
         *,
         text: Text | None = None,
         vector: Vector | None = None,
@@ -172,26 +187,32 @@ class CollectionCalls:
         **options: Unpack[WriteOptions],
     ) -> Call[WriteResult]:
         """Create or replace a whole document."""
-        return self._write("PUT", id, encode_json({"text": text, "vector": vector, "metadata": metadata}), options)
+        return self._write("PUT", id, {"text": text, "vector": vector, "metadata": metadata}, options)
 
     def _patch(
         self,
-        id: str,
+        id: Identifier,
         *,
         text: Text | None = None,
         vector: Vector | None = None,
         metadata: Mapping[str, Any] | None = None,
         **options: Unpack[WriteOptions],
     ) -> Call[WriteResult]:
-        """Merge `metadata` into a document, where None removes a key, and replace `text` and `vector` if given."""
-        return self._write("PATCH", id, encode_json({"text": text, "vector": vector, "metadata": metadata}), options)
+        """Merge the keys of `metadata` and the fields of `text` into a document, where None removes one.
 
-    def _delete(self, id: str, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
+        A `text` that is a string, and `vector`, replace the old ones.
+        """
+        return self._write("PATCH", id, {"text": text, "vector": vector, "metadata": metadata}, options)
+
+    def _delete(self, id: Identifier, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
         """Delete a document, if it exists."""
-        return self._write("DELETE", id, b"", options)
+        return self._write("DELETE", id, {}, options)
 
-    def _get(self, id: str, *, tenant: str | None = None) -> Call[Document | None]:
+    def _get(self, id: Identifier, *, tenant: Identifier | None = None) -> Call[Document | None]:
         """Return the current version of a document, or None if it does not exist."""
+        id, tenant = _require_identifier("id", id), _format_tenant(tenant)
+        if not is_path_safe(id):
+            return (yield from self._get_many([id], tenant=tenant))[0]
         request = Request("GET", self._format_path(id), _DEFAULT_TIMEOUT_MS / 1000, parameters={"tenant": tenant})
         try:
             return parse_result(Document, (yield from self._cluster.send_idempotent(request)))
@@ -205,20 +226,28 @@ class CollectionCalls:
     ) -> Call[BulkResult]:
         """Apply each of `lines` at most once, in requests of about 4 MiB that are sent one after another.
 
+        If a proxy refuses the size of a request, smaller ones are sent.
+
         Raises:
             BulkError: If a line failed and `raise_on_error` is true. The other lines were applied.
             UnavailableError: If no node could be reached. The lines of earlier requests were applied.
         """
         result = BulkResult([])
-        for batch in _split_batches(lines):
-            parameters = {"timeout_ms": timeout_ms}
-            body = b"\n".join(batch)
-            request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, uuid.uuid4().hex)
-            for outcome in (yield from self._cluster.send_write(request, len(batch), _parse_bulk_items)):
-                if not isinstance(outcome, WriteResult | ApiError):
-                    raise UnavailableError(f"the lines from index {len(result.items)} were not sent: {outcome}")
-                self._record_outcome(outcome)
-                result.items.append(outcome)
+        max_bytes = _BULK_REQUEST_BYTES
+        for pending_lines in _split_batches(map(encode_json, lines), _BULK_REQUEST_BYTES):
+            while batch := next(_split_batches(pending_lines, max_bytes), None):
+                outcomes = yield from self._send_bulk(batch, timeout_ms, uuid.uuid4().hex)
+                if len(batch) > 1 and all(
+                    isinstance(item, ProxyError) and item.code == "too_large" for item in outcomes
+                ):
+                    max_bytes = sum(map(len, batch)) // 2
+                    continue
+                del pending_lines[: len(batch)]
+                for outcome in outcomes:
+                    if not isinstance(outcome, WriteResult | ApiError):
+                        raise type(outcome)(f"the lines from index {len(result.items)} were not sent: {outcome}")
+                    self._record_outcome(outcome)
+                    result.items.append(outcome)
         if raise_on_error and result.errors:
             raise BulkError(result)
         return result
@@ -230,10 +259,15 @@ class CollectionCalls:
         body = yield from self._query("search", {"text": text, "vector": vector, **options}, _SEARCH_TIMEOUT_MS)
         return parse_result(SearchResult, body | {"hits": [parse_result(Hit, hit) for hit in body["hits"]]})
 
-    def _get_many(self, ids: Sequence[str], *, tenant: str | None = None) -> Call[list[Document | None]]:
-        """Return the document of each of up to 10,000 `ids`, in order, or None where it does not exist."""
-        body = yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, encode_json({"tenant": tenant, "ids": ids}))
-        return [document and parse_result(Document, document) for document in body["documents"]]
+    def _get_many(self, ids: Iterable[Identifier], *, tenant: Identifier | None = None) -> Call[list[Document | None]]:
+        """Return the document of each of `ids`, in order, or None where it does not exist."""
+        if isinstance(ids, str):
+            raise ValueError(f"`ids` is {ids!r:.64}, but it must be a list of ids")
+        all_ids, documents = [format_identifier("id", id) for id in ids], []
+        for start in range(0, len(all_ids), _MAX_IDS_PER_REQUEST):
+            body = encode_json({"tenant": tenant, "ids": all_ids[start : start + _MAX_IDS_PER_REQUEST]})
+            documents += (yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, body))["documents"]
+        return [document and parse_result(Document, document) for document in documents]
 
     def _count(self, text: str | None = None, **selection: Unpack[Selection]) -> Call[int]:
         """Count the documents that match `text` and the filter."""
@@ -244,13 +278,27 @@ class CollectionCalls:
         body = yield from self._query("scroll", {"text": text, **options}, _DEFAULT_TIMEOUT_MS)
         return ScrollPage([parse_result(Document, document) for document in body["documents"]], body["cursor"])
 
-    def _delete_by_query(self, text: str | None = None, **selection: Unpack[Selection]) -> Call[int]:
-        """Delete the documents that match `text` and the filter, and return how many the last attempt deleted."""
-        return self._record_deletion(self._query("delete_by_query", {"text": text, **selection}, _DELETION_TIMEOUT_MS))
+    def _delete_by_query(
+        self, text: str | None = None, *, dry_run: bool = False, **selection: Unpack[Selection]
+    ) -> Call[int]:
+        """Delete the documents that match every word of `text` and the filter.
 
-    def _delete_tenant(self, tenant: str) -> Call[int]:
+        Returns how many the last attempt deleted. With `dry_run`, deletes nothing and returns how many match.
+        """
+        body = {"text": text, **selection}
+        if dry_run:
+            response = yield from self._query("delete_by_query", body | {"dry_run": True}, _DELETION_TIMEOUT_MS)
+            return int(response["matched"])
+        return (yield from self._record_deletion(self._query("delete_by_query", body, _DELETION_TIMEOUT_MS)))
+
+    def _delete_tenant(self, tenant: Identifier) -> Call[int]:
         """Delete all documents of `tenant`, and return how many the last attempt deleted."""
-        return self._record_deletion(self._send("DELETE", f"tenants/{_escape(tenant)}", _DELETION_TIMEOUT_MS))
+        tenant = _require_identifier("tenant", tenant)
+        if not is_path_safe(tenant):
+            return self._delete_by_query(tenant=tenant, filter={})
+        path = f"{self._path}/tenants/{escape_segment('tenant', tenant)}"
+        request = Request("DELETE", path, _DELETION_TIMEOUT_MS / 1000, resource="tenant")
+        return self._record_deletion(self._cluster.send_idempotent(request))
 
     def _list_tenants(self) -> Call[dict[str, int]]:
         """Return the document count of each tenant that has documents."""
@@ -282,12 +330,26 @@ class CollectionCalls:
         timeout_ms = body.get("timeout_ms", default_timeout_ms)
         return self._send("POST", route, timeout_ms, encode_json(body | {"tokens": tokens}))
 
-    def _write(self, method: str, id: str, body: bytes, options: WriteOptions) -> Call[WriteResult]:
-        parameters: Json = dict(options)
+    def _send_bulk(self, lines: list[bytes], timeout_ms: int, key: str) -> Call[list[Outcome]]:
+        body, parameters = b"\n".join(lines), {"timeout_ms": timeout_ms}
+        request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, key)
+        return self._cluster.send_write(request, len(lines), _parse_bulk_items)
+
+    def _write(self, method: str, id: Identifier, content: Json, options: WriteOptions) -> Call[WriteResult]:
+        id, tenant = _require_identifier("id", id), _format_tenant(options.get("tenant"))
+        parameters: Json = {**options, "tenant": tenant}
         key = parameters.pop("idempotency_key", None) or uuid.uuid4().hex
-        timeout = options.get("timeout_ms", _DEFAULT_TIMEOUT_MS) / 1000
-        request = Request(method, self._format_path(id), timeout, body, parameters, key)
-        [outcome] = yield from self._cluster.send_write(request, 1, lambda body: [parse_result(WriteResult, body)])
+        timeout_ms = options.get("timeout_ms", _DEFAULT_TIMEOUT_MS)
+        if is_path_safe(id):
+            body, resource = (b"", "document") if method == "DELETE" else (encode_json(content), None)
+            request = Request(method, self._format_path(id), timeout_ms / 1000, body, parameters, key, resource)
+            [outcome] = yield from self._cluster.send_write(request, 1, lambda body: [parse_result(WriteResult, body)])
+        else:
+            parameters.pop("timeout_ms", None)
+            line = encode_json({**parameters, "op": method.lower(), "id": id, **content})
+            # A bulk request's key is scoped to the shard, and a single write's to the document.
+            key = hashlib.sha256(encode_json({"tenant": tenant, "id": id, "key": key})).hexdigest()
+            [outcome] = yield from self._send_bulk([line], timeout_ms, key)
         if isinstance(outcome, RaftsearchError):
             raise outcome
         self._record_outcome(outcome)
@@ -298,20 +360,19 @@ class CollectionCalls:
             self._session.add_token(outcome.token, outcome.shard, outcome.version)
 
     def _format_path(self, id: str) -> str:
-        if not isinstance(id, str) or not id:
-            raise ValueError(f"`id` is {id!r}, but it must be a non-empty string")
-        return f"{self._path}/documents/{_escape(id)}"
+        return f"{self._path}/documents/{escape_segment('id', id)}"
 
 
-def _split_batches(lines: Iterable[BulkLine]) -> Iterator[list[bytes]]:
+def _split_batches(lines: Iterable[bytes], max_bytes: int) -> Iterator[list[bytes]]:
+    """Group `lines` into batches of up to `max_bytes`, or of one longer line."""
     batch: list[bytes] = []
     byte_count = 0
     for line in lines:
-        batch.append(encode_json(line))
-        byte_count += len(batch[-1])
-        if byte_count >= _BULK_REQUEST_BYTES:
+        if batch and byte_count + len(line) > max_bytes:
             yield batch
             batch, byte_count = [], 0
+        batch.append(line)
+        byte_count += len(line) + 1
     if batch:
         yield batch
 

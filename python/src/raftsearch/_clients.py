@@ -4,6 +4,7 @@ import asyncio
 import functools
 import os
 import ssl
+import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, ParamSpec, Self
@@ -19,7 +20,7 @@ P = ParamSpec("P")
 
 
 def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callable[Concatenate[Any, P], T]:
-    """Turn a call into a method of a class whose `_http` is an `httpx.Client`."""
+    """Turn a call into a method of a class with an `httpx.Client` in `_http` and a semaphore in `_permits`."""
 
     @functools.wraps(start_call)
     def run_call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -35,7 +36,8 @@ def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callab
                 time.sleep(step)
                 continue
             try:
-                reply = self._http.send(step.build_request(self._http))
+                with self._permits:
+                    reply = self._http.send(step.build_request(self._http))
             except httpx.RequestError as error:
                 reply = error
 
@@ -45,7 +47,7 @@ def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callab
 def _make_async(
     start_call: Callable[Concatenate[Any, P], Call[T]],
 ) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
-    """Turn a call into a method of a class whose `_http` is an `httpx.AsyncClient`."""
+    """Turn a call into a method of a class with an `httpx.AsyncClient` in `_http` and a semaphore in `_permits`."""
 
     @functools.wraps(start_call)
     async def run_call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -61,7 +63,8 @@ def _make_async(
                 await asyncio.sleep(step)
                 continue
             try:
-                reply = await self._http.send(step.build_request(self._http))
+                async with self._permits:
+                    reply = await self._http.send(step.build_request(self._http))
             except httpx.RequestError as error:
                 reply = error
 
@@ -76,6 +79,7 @@ class _ClientBase(ClusterCalls):
         api_key: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         retry_timeout: float = 10.0,
+        max_concurrency: int = 16,
     ) -> None:
         """Create a client, which connects on first use.
 
@@ -85,25 +89,32 @@ class _ClientBase(ClusterCalls):
             ca_file: The PEM certificate that signed the nodes' certificates. By default `$RAFTSEARCH_CA_FILE`, or else
                 the public authorities.
             retry_timeout: How many seconds transient errors are retried.
+            max_concurrency: The requests in progress at once. Further calls wait in order, without a timeout.
         """
+        if max_concurrency < 1:
+            raise ValueError(f"`max_concurrency` is {max_concurrency}, but it must be at least 1")
         self._cluster = Cluster(os.getenv("RAFTSEARCH_URL", _DEFAULT_URL) if urls is None else urls, retry_timeout)
         api_key = api_key or os.getenv("RAFTSEARCH_API_KEY")
         ca_file = ca_file or os.getenv("RAFTSEARCH_CA_FILE")
         headers = {"Content-Type": "application/json"}
         if api_key:
             headers["Authorization"] = f"Bearer {api_key.strip()}"
-        self._open_pool(headers=headers, verify=ssl.create_default_context(cafile=ca_file) if ca_file else True)
+        verify = ssl.create_default_context(cafile=ca_file) if ca_file else True
+        # Calls wait for a semaphore, because the CPU time of httpx's own queue is quadratic in its length.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=2 * max_concurrency)
+        self._open_pool(max_concurrency, headers=headers, verify=verify, limits=limits)
 
-    def _open_pool(self, **options: Any) -> None:
+    def _open_pool(self, max_concurrency: int, **options: Any) -> None:
         raise NotImplementedError
 
 
 class Collection(CollectionCalls):
     """A handle for the documents of a collection. It may be shared by threads."""
 
-    def __init__(self, http: httpx.Client, cluster: Cluster, name: str) -> None:
+    def __init__(self, http: httpx.Client, permits: threading.Semaphore, cluster: Cluster, name: str) -> None:
         super().__init__(cluster, name)
         self._http = http
+        self._permits = permits
 
     put = _make_blocking(CollectionCalls._put)
     patch = _make_blocking(CollectionCalls._patch)
@@ -123,12 +134,13 @@ class Collection(CollectionCalls):
 class Client(_ClientBase):
     """A connection pool to a cluster. It fails over between nodes, and retries writes under idempotency keys."""
 
-    def _open_pool(self, **options: Any) -> None:
+    def _open_pool(self, max_concurrency: int, **options: Any) -> None:
         self._http = httpx.Client(**options)
+        self._permits = threading.Semaphore(max_concurrency)
 
     def open_collection(self, name: str) -> Collection:
         """Return a handle for the collection `name`, without checking that it exists."""
-        return Collection(self._http, self._cluster, name)
+        return Collection(self._http, self._permits, self._cluster, name)
 
     create_collection = _make_blocking(ClusterCalls._create_collection)
     get_collection = _make_blocking(ClusterCalls._get_collection)
@@ -154,9 +166,10 @@ class Client(_ClientBase):
 class AsyncCollection(CollectionCalls):
     """The asynchronous form of `Collection`."""
 
-    def __init__(self, http: httpx.AsyncClient, cluster: Cluster, name: str) -> None:
+    def __init__(self, http: httpx.AsyncClient, permits: asyncio.Semaphore, cluster: Cluster, name: str) -> None:
         super().__init__(cluster, name)
         self._http = http
+        self._permits = permits
 
     put = _make_async(CollectionCalls._put)
     patch = _make_async(CollectionCalls._patch)
@@ -176,12 +189,13 @@ class AsyncCollection(CollectionCalls):
 class AsyncClient(_ClientBase):
     """The asynchronous form of `Client`, for `asyncio`."""
 
-    def _open_pool(self, **options: Any) -> None:
+    def _open_pool(self, max_concurrency: int, **options: Any) -> None:
         self._http = httpx.AsyncClient(**options)
+        self._permits = asyncio.Semaphore(max_concurrency)
 
     def open_collection(self, name: str) -> AsyncCollection:
         """Return a handle for the collection `name`, without checking that it exists."""
-        return AsyncCollection(self._http, self._cluster, name)
+        return AsyncCollection(self._http, self._permits, self._cluster, name)
 
     create_collection = _make_async(ClusterCalls._create_collection)
     get_collection = _make_async(ClusterCalls._get_collection)

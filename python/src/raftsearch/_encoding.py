@@ -1,18 +1,58 @@
-"""Encodes request bodies."""
+"""Encodes request bodies and decodes response bodies."""
 
 import json
+import operator
 from collections.abc import Mapping
 from datetime import date
 from typing import Any
+from uuid import UUID
 
 import orjson
 
+from ._types import Identifier
+
+_IDENTIFIER_FIELDS = ("id", "tenant", "similar_to")
+# Maps digits to 0, and the bytes that can precede an integer's digits to a colon.
+_NUMBER_SHAPES = bytes.maketrans(b"123456789,[-", b"000000000:::")
+_LONG_INTEGER_SHAPE = b":" + b"0" * 19
+
+
+def format_identifier(parameter: str, value: Identifier) -> str:
+    """Return the id or tenant `value`, the argument `parameter`, as a string."""
+    if isinstance(value, str):
+        return value
+    if isinstance(value, UUID):
+        return str(value)
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise ValueError(f"`{parameter}` is {value!r:.64}, but it must be a string, an integer or a UUID")
+    return str(operator.index(value))
+
+
+def format_identifiers(fields: Mapping[str, Any]) -> dict[str, Any]:
+    """Return a copy of `fields` whose integer and UUID identifiers are strings. The server refuses other types."""
+    result = dict(fields)
+    for name in _IDENTIFIER_FIELDS:
+        value: Any = result.get(name)
+        if isinstance(value, UUID) or (hasattr(value, "__index__") and not isinstance(value, bool)):
+            result[name] = format_identifier(name, value)
+    return result
+
 
 def _convert_value(value: Any) -> object:
+    is_numpy_time = getattr(getattr(value, "dtype", None), "kind", None) == "M"
+    if is_numpy_time and value.ndim:
+        return list(value)
+    if is_numpy_time or isinstance(value, date):
+        if value != value:
+            raise ValueError("NaT cannot be encoded as JSON; use None for a missing time")
+        if not is_numpy_time:
+            return value.isoformat()
+        # `tolist` gives an integer for a time with nanoseconds.
+        return value.item() if isinstance(value.item(), date) else str(value)
     if hasattr(value, "tolist"):
         return value.tolist()
-    if isinstance(value, date):
-        return value.isoformat()
+    if isinstance(value, UUID):
+        return str(value)
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"{value!r:.64} of type {type(value).__name__} cannot be encoded as JSON")
@@ -22,12 +62,12 @@ _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_con
 
 
 def encode_json(body: Mapping[str, Any]) -> bytes:
-    """Encode `body`, which may hold NumPy values, mappings and dates.
+    """Encode `body`, which may hold NumPy values, mappings, dates and UUIDs.
 
     orjson encodes a vector many times faster than `json`. It gets nothing else, because it writes NaN as null, which in
     a patch would remove a metadata key.
     """
-    fields = dict(body)
+    fields = format_identifiers(body)
     vector = fields.pop("vector", None)
     encoded_fields = _ENCODER.encode(fields).encode()
     if vector is None:
@@ -36,3 +76,8 @@ def encode_json(body: Mapping[str, Any]) -> bytes:
     if b"null" in encoded_vector:
         raise ValueError(f"`vector` is {vector!r:.64}, but it must hold only finite numbers")
     return b'{"vector":' + encoded_vector + (b"," if fields else b"") + encoded_fields[1:]
+
+
+def decode_json(content: bytes) -> Any:
+    """Decode `content` with orjson, unless it may have an integer beyond 64 bits, which orjson would round."""
+    return json.loads(content) if _LONG_INTEGER_SHAPE in content.translate(_NUMBER_SHAPES) else orjson.loads(content)

@@ -30,6 +30,15 @@ class UnavailableError(RaftsearchError):
         return True
 
 
+class CertificateError(UnavailableError):
+    """A node's certificate is not trusted. Each other node is tried once, and the request is not retried."""
+
+    @property
+    def is_transient(self) -> bool:
+        """Always false."""
+        return False
+
+
 class ApiError(RaftsearchError):
     """An error response.
 
@@ -60,6 +69,10 @@ class VersionConflictError(ApiError):
 
 class OutcomeUnknownError(ApiError):
     """The write may or may not have been applied."""
+
+
+class ProxyError(ApiError):
+    """A proxy refused the request, so this attempt reached no node. `code` is derived from the HTTP status."""
 
 
 def parse_error(error: Mapping[str, Any]) -> ApiError:

@@ -4,17 +4,27 @@ A `Call` is a generator that yields an `Attempt` or a delay in seconds. The sync
 perform these steps, so they share all other logic.
 """
 
+import email.utils
 import itertools
 import random
+import ssl
 import time
 from collections.abc import Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
 import httpx
-import orjson
 
-from ._errors import ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError, parse_error
+from ._encoding import decode_json
+from ._errors import (
+    ApiError,
+    CertificateError,
+    OutcomeUnknownError,
+    ProxyError,
+    RaftsearchError,
+    UnavailableError,
+    parse_error,
+)
 from ._types import Json, WriteResult
 
 CONNECT_TIMEOUT = 1.0
@@ -24,11 +34,15 @@ _INITIAL_DELAY = 0.02
 _MAX_DELAY = 1.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 _REJECTION_CODES = frozenset({"invalid_request", "not_found", "version_conflict", "idempotency_conflict", "too_large"})
+_PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
 
 @dataclass(frozen=True)
 class Request:
-    """A request that any node can answer. `timeout` is how many seconds the node may work on it."""
+    """A request that any node can answer. `timeout` is how many seconds the node may work on it.
+
+    `resource` is the kind of thing that a DELETE removes. A node refuses the request if its path names another kind.
+    """
 
     method: str
     path: str
@@ -36,6 +50,7 @@ class Request:
     body: bytes = b""
     parameters: Mapping[str, Any] = field(default_factory=dict)
     idempotency_key: str | None = None
+    resource: str | None = None
 
 
 @dataclass(frozen=True)
@@ -48,12 +63,13 @@ class Attempt:
     def build_request(self, http: httpx.Client | httpx.AsyncClient) -> httpx.Request:
         """Return the HTTP request."""
         request = self.request
+        headers = {"Idempotency-Key": request.idempotency_key, "Raftsearch-Resource": request.resource}
         return http.build_request(
             request.method,
             self.url + request.path,
             params={name: value for name, value in request.parameters.items() if value is not None} or None,
             content=request.body,
-            headers={} if request.idempotency_key is None else {"Idempotency-Key": request.idempotency_key},
+            headers={name: value for name, value in headers.items() if value is not None},
             timeout=httpx.Timeout(request.timeout + _TRANSFER_TIMEOUT, connect=CONNECT_TIMEOUT),
         )
 
@@ -65,19 +81,25 @@ Outcome: TypeAlias = WriteResult | RaftsearchError
 
 
 class _Backoff:
-    """Exponential backoff with jitter. While nodes fail to respond, each other node is first tried at once."""
+    """Exponential backoff with jitter. While nodes fail to respond, each other node is first tried at once.
+
+    `retry_timeout` starts at the first failure, so the wait for a free connection does not use it up.
+    """
 
     def __init__(self, retry_timeout: float, node_count: int) -> None:
-        self._deadline = time.monotonic() + retry_timeout
+        self.retry_after = 0.0
+        self._retry_timeout = retry_timeout
+        self._deadline: float | None = None
         self._delay = _INITIAL_DELAY
         self._failover_count = node_count - 1
 
     def compute_delay(self, error: RaftsearchError) -> float | None:
         """Return the seconds until the next attempt after `error`, or None if there is none."""
+        self._deadline = self._deadline or time.monotonic() + self._retry_timeout
         if isinstance(error, UnavailableError) and self._failover_count > 0:
             self._failover_count -= 1
             return 0.0
-        delay = self._delay * random.uniform(0.5, 1)
+        delay = self.retry_after + self._delay * random.uniform(0.5, 1)
         self._delay = min(2 * self._delay, _MAX_DELAY)
         return delay if error.is_transient and time.monotonic() + delay <= self._deadline else None
 
@@ -98,7 +120,7 @@ class Cluster:
         """Send a request that is safe to repeat."""
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         while True:
-            reply = yield from self._send_once(request)
+            reply = yield from self._send_once(request, backoff)
             if not isinstance(reply, RaftsearchError):
                 return reply
             if (delay := backoff.compute_delay(reply)) is None:
@@ -110,7 +132,7 @@ class Cluster:
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         known: list[Outcome] = [UnavailableError("the write was not sent")] * count
         while True:
-            reply = yield from self._send_once(request)
+            reply = yield from self._send_once(request, backoff)
             attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
             # A refusal speaks of its own attempt alone, so it never hides an earlier result.
             known = [max(new, old, key=_rank_outcome) for new, old in zip(attempt, known, strict=True)]
@@ -120,22 +142,44 @@ class Cluster:
                 return known
             yield delay
 
-    def _send_once(self, request: Request) -> Call[Json | RaftsearchError]:
+    def _send_once(self, request: Request, backoff: _Backoff) -> Call[Json | RaftsearchError]:
         start, now = next(self._counter) % len(self._urls), time.monotonic()
         url = min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
-        reply = _parse_reply(url, (yield Attempt(url, request)))
+        response = yield Attempt(url, request)
+        reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
         return reply
 
 
 def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
     if not isinstance(reply, httpx.Response):
+        if _is_certificate_error(reply):
+            return CertificateError(f"the certificate of {url} is not trusted; check the URL and `ca_file`: {reply}")
         return UnavailableError(f"no response from {url}: {reply!r}", not isinstance(reply, _NOT_SENT_ERRORS))
     try:
-        body: Json = orjson.loads(reply.content)
+        body: Json = decode_json(reply.content)
         return body if reply.is_success else parse_error(body["error"])
     except (ValueError, KeyError, TypeError):
-        return UnavailableError(f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}", True)
+        message = f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}"
+        if 300 <= reply.status_code < 500 and reply.status_code != httpx.codes.REQUEST_TIMEOUT:
+            return ProxyError(_PROXY_CODES.get(reply.status_code, "invalid_request"), message)
+        return UnavailableError(message, True)
+
+
+def _is_certificate_error(error: BaseException | None) -> bool:
+    while error is not None and not isinstance(error, OSError):
+        error = error.__cause__ or error.__context__
+    return isinstance(error, ssl.SSLCertVerificationError)
+
+
+def _parse_retry_after(reply: Reply) -> float:
+    """Return the seconds that the `Retry-After` header asks for, as a number or as a date."""
+    if not isinstance(reply, httpx.Response) or reply.is_success:
+        return 0.0
+    header = reply.headers.get("Retry-After", "")
+    if date := email.utils.parsedate_tz(header):
+        return max(email.utils.mktime_tz(date) - time.time(), 0.0)
+    return float(header) if header.isdecimal() else 0.0
 
 
 def _mark_outcome_unknown(error: RaftsearchError) -> Outcome:
@@ -148,6 +192,8 @@ def _rank_outcome(outcome: Outcome) -> int:
     """Return how much `outcome` says about the write: not sent < refused < unknown < rejected < committed."""
     if isinstance(outcome, WriteResult):
         return 4
+    if isinstance(outcome, ProxyError):
+        return 1
     if isinstance(outcome, ApiError):
         return 3 if outcome.code in _REJECTION_CODES else 2 if outcome.code == "outcome_unknown" else 1
     return 0

@@ -2,7 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, Protocol, Required, TypeAlias, TypedDict, TypeVar
+from typing import Any, Literal, Protocol, Required, SupportsIndex, TypeAlias, TypedDict, TypeVar
+from uuid import UUID
 
 from ._errors import ApiError, RaftsearchError
 
@@ -15,7 +16,9 @@ class Array(Protocol):
 
 
 Vector: TypeAlias = Sequence[float] | Array
-Text: TypeAlias = str | Mapping[str, str]
+Text: TypeAlias = str | Mapping[str, str | None]
+# An id or a tenant. It is stored, and returned, as a string.
+Identifier: TypeAlias = str | SupportsIndex | UUID
 Json: TypeAlias = dict[str, Any]
 
 
@@ -29,7 +32,7 @@ class WriteOptions(TypedDict, total=False):
         idempotency_key: Shared by all attempts; random by default.
     """
 
-    tenant: str | None
+    tenant: Identifier | None
     if_version: int | None
     timeout_ms: int
     idempotency_key: str
@@ -39,8 +42,8 @@ class BulkLine(TypedDict, total=False):
     """One operation of a bulk write. `op` is `put` by default."""
 
     op: Literal["put", "patch", "delete"]
-    id: Required[str]
-    tenant: str | None
+    id: Required[Identifier]
+    tenant: Identifier | None
     text: Text | None
     vector: Vector | None
     metadata: Mapping[str, Any] | None
@@ -50,7 +53,7 @@ class BulkLine(TypedDict, total=False):
 class Selection(TypedDict, total=False):
     """The keyword arguments that select documents in a search, count, scroll or deletion."""
 
-    tenant: str | None
+    tenant: Identifier | None
     filter: Mapping[str, Any] | None
     syntax: Literal["plain", "simple"]
     operator: Literal["or", "and"]
@@ -78,7 +81,7 @@ class SearchOptions(ScrollOptions, total=False):
     rank_window: int
     fusion: Mapping[str, Any]
     exact: bool
-    similar_to: str
+    similar_to: Identifier
     min_vector_score: float
     sort: Sequence[Mapping[str, Literal["asc", "desc"]]]
     facets: Sequence[str | Mapping[str, Any]]

@@ -10,17 +10,29 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
-from . import BulkLine, Client, Hit, _types
+from . import BulkLine, Client, Hit, Identifier, _types
+from ._encoding import format_identifier
+
+_MAX_ID_BYTES = 1024
+# Keeps a response with large vectors below the size limit.
+_IDS_PER_REQUEST = 1000
 
 
 class RaftsearchVectorStore(VectorStore):
     """Stores documents in a collection, and searches with the tokens of its own writes.
 
-    Keyword arguments of searches, such as `filter={"status": "open"}`, are those of `Collection.search`.
+    Keyword arguments of searches, such as `filter={"status": "open"}`, are those of `Collection.search`. The `tenant`
+    of a search, an addition or a deletion overrides the store's.
     """
 
     def __init__(
-        self, client: Client, collection: str, embedding: Embeddings, *, tenant: str | None = None, hybrid: bool = False
+        self,
+        client: Client,
+        collection: str,
+        embedding: Embeddings,
+        *,
+        tenant: Identifier | None = None,
+        hybrid: bool = False,
     ) -> None:
         """Open the collection, and create it with default settings if it does not exist.
 
@@ -28,7 +40,7 @@ class RaftsearchVectorStore(VectorStore):
             client: The cluster.
             collection: The collection's name.
             embedding: The model that embeds documents and queries.
-            tenant: The tenant of all documents and searches. Required exactly in a multi-tenant collection.
+            tenant: The default tenant of documents and searches. Required exactly in a multi-tenant collection.
             hybrid: Whether a search by text fuses a BM25 ranking with the vector ranking.
         """
         if collection not in client.list_collections() and collection not in client.list_aliases():
@@ -69,14 +81,16 @@ class RaftsearchVectorStore(VectorStore):
         **kwargs: Any,
     ) -> list[str]:
         """Embed and store `texts`, replacing documents with the same ids, and return the ids."""
-        texts = list(texts)
-        stored_ids = [id or str(uuid.uuid4()) for id in ids or [None] * len(texts)]
+        tenant, texts = self._select_tenant(**kwargs), list(texts)
+        stored_ids = [
+            format_identifier("id", uuid.uuid4() if id is None or id == "" else id) for id in ids or [None] * len(texts)
+        ]
         rows = zip(
             stored_ids, texts, self._embedding.embed_documents(texts), metadatas or [{}] * len(texts), strict=True
         )
         self._session.write_bulk(
             [
-                BulkLine(id=id, tenant=self._tenant, text=text, vector=vector, metadata=metadata)
+                BulkLine(id=id, tenant=tenant, text=text, vector=vector, metadata=metadata)
                 for id, text, vector, metadata in rows
             ]
         )
@@ -86,12 +100,15 @@ class RaftsearchVectorStore(VectorStore):
         """Delete the documents of `ids` that exist."""
         if ids is None:
             raise ValueError("`ids` is None, but it must list the documents to delete")
-        self._session.write_bulk(BulkLine(op="delete", id=id, tenant=self._tenant) for id in ids)
+        tenant = self._select_tenant(**kwargs)
+        self._session.write_bulk(BulkLine(op="delete", id=id, tenant=tenant) for id in _filter_valid_ids(ids))
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents of `ids` that exist."""
-        documents = self._session.get_many(list(ids), tenant=self._tenant)
+        ids, documents = _filter_valid_ids(ids), []
+        for start in range(0, len(ids), _IDS_PER_REQUEST):
+            documents += self._session.get_many(ids[start : start + _IDS_PER_REQUEST], tenant=self._tenant)
         return [_convert_document(document) for document in documents if document]
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
@@ -129,7 +146,19 @@ class RaftsearchVectorStore(VectorStore):
         return lambda similarity: min(max(similarity, 0.0), 1.0)
 
     def _search(self, text: str | None, vector: list[float], limit: int, options: dict[str, Any]) -> list[Hit]:
-        return self._session.search(text, vector=vector, limit=limit, tenant=self._tenant, **options).hits
+        options = options | {"tenant": self._select_tenant(options.get("tenant"))}
+        return self._session.search(text, vector=vector, limit=limit, **options).hits
+
+    def _select_tenant(self, tenant: Identifier | None = None, **kwargs: Any) -> Identifier | None:
+        """Return the tenant of a call, and refuse its other arguments, except the hint of LangChain's indexing API."""
+        if unknown_names := sorted(kwargs.keys() - {"batch_size"}):
+            raise TypeError(f"unexpected keyword arguments {unknown_names}")
+        return self._tenant if tenant is None else tenant
+
+
+def _filter_valid_ids(ids: Iterable[str]) -> list[str]:
+    """Return the distinct `ids` that a document can have."""
+    return [id for id in dict.fromkeys(ids) if 0 < len(str(id).encode(errors="replace")) <= _MAX_ID_BYTES]
 
 
 def _convert_document(document: _types.Document) -> Document:

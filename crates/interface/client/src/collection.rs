@@ -13,6 +13,7 @@ use raftsearch_model::{
 };
 
 use crate::client::escape;
+use crate::path::is_path_safe;
 use crate::retry::{Outcomes, send_idempotent, send_write};
 use crate::transport::{DecodeBody, Request, Transport};
 use crate::{ClientError, Result};
@@ -79,6 +80,18 @@ impl Collection {
 
     /// Applies `operation` at most once. A random idempotency key is used unless `options` has one.
     pub async fn write(&self, operation: &Operation, options: &WriteOptions) -> Result<WriteResult> {
+        if !is_path_safe(&operation.key.id) {
+            // A bulk request's key is scoped to the shard, and a single write's to the document.
+            let scope_key =
+                |key| format!("{:016x}{:016x}", operation.key.compute_hash(), DocumentKey::hash_parts("", key));
+            let options =
+                WriteOptions { idempotency_key: options.idempotency_key.as_deref().map(scope_key), ..options.clone() };
+            return self
+                .write_bulk(std::slice::from_ref(operation), &options)
+                .await?
+                .remove(0)
+                .map_err(ClientError::Api);
+        }
         let (method, body) = match &operation.change {
             Change::Put(content) => (Method::PUT, json::encode_content(content)),
             Change::Patch(content) => (Method::PATCH, json::encode_content(content)),
@@ -119,6 +132,9 @@ impl Collection {
 
     /// Returns the current version of a document, or `None` if it does not exist. The read is linearizable.
     pub async fn get(&self, key: &DocumentKey) -> Result<Option<Document>> {
+        if !is_path_safe(&key.id) {
+            return Ok(self.get_many(&key.tenant, &[&key.id]).await?.pop().flatten());
+        }
         let target = self.format_document_target(key, READ_TIMEOUT);
         let request = Request::new(Method::GET, target, Bytes::new(), READ_TIMEOUT);
         match send_idempotent(&self.transport, &request, json::decode_document).await {

@@ -24,6 +24,7 @@ mod client;
 mod collection;
 mod connector;
 mod error;
+mod path;
 mod retry;
 mod selection;
 mod transport;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use raftsearch_model::{Error, ErrorCode, WriteResult};
 
-use crate::transport::{DecodeBody, Request, Transport};
+use crate::transport::{DecodeBody, Failure, Request, Transport};
 use crate::{ClientError, Result};
 
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
@@ -24,8 +24,8 @@ impl Backoff {
         Self { deadline, delay: INITIAL_DELAY, failover_count: transport.get_node_count() - 1 }
     }
 
-    /// Waits for the next attempt after `error`. Returns false if there is none.
-    async fn wait(&mut self, error: &ClientError) -> bool {
+    /// Waits for the next attempt after a failure. Returns false if there is none.
+    async fn wait(&mut self, Failure { error, retry_after, .. }: &Failure) -> bool {
         if !error.is_transient() {
             return false;
         }
@@ -33,8 +33,8 @@ impl Backoff {
             self.failover_count -= 1;
             return true;
         }
-        let delay = self.delay.mul_f64(rand::random_range(0.5..1.0));
-        if Instant::now() + delay > self.deadline {
+        let delay = self.delay.mul_f64(rand::random_range(0.5..1.0)).saturating_add(*retry_after);
+        if delay > self.deadline.saturating_duration_since(Instant::now()) {
             return false;
         }
         tokio::time::sleep(delay).await;
@@ -52,8 +52,8 @@ pub(crate) async fn send_idempotent<T>(
     let mut backoff = Backoff::new(transport);
     loop {
         match transport.send(request, decode_body).await {
-            Err(error) if backoff.wait(&error).await => {}
-            result => return result,
+            Err(failure) if backoff.wait(&failure).await => {}
+            result => return result.map_err(|failure| failure.error),
         }
     }
 }
@@ -71,19 +71,23 @@ pub(crate) async fn send_write(
     let mut backoff = Backoff::new(transport);
     let mut known: Option<Result<Outcomes>> = None;
     loop {
-        let attempt = transport.send(request, decode_body).await;
-        let attempt_error = attempt.as_ref().err().cloned();
-        let attempt = attempt.map_err(mark_outcome_unknown);
+        let (attempt, failure) = match transport.send(request, decode_body).await {
+            Ok(outcomes) => (Ok(outcomes), None),
+            Err(failure) => (Err(mark_outcome_unknown(failure.error.clone())), Some(failure)),
+        };
+        let is_from_proxy = failure.as_ref().is_some_and(|failure| failure.is_from_proxy);
+        let is_refusal = |error: &ClientError| rank_code(error.get_code()) <= Evidence::Refused;
         let merged = match known {
+            Some(earlier) if is_from_proxy && !earlier.as_ref().is_err_and(is_refusal) => earlier,
             Some(earlier) => merge_attempts(earlier, attempt),
             None => attempt,
         };
-        let error = attempt_error.or_else(|| {
+        let failure = failure.or_else(|| {
             let errors = merged.iter().flatten().filter_map(|outcome| outcome.clone().err());
-            errors.map(ClientError::Api).find(ClientError::is_transient)
+            errors.map(ClientError::Api).find(ClientError::is_transient).map(Failure::from)
         });
-        match error {
-            Some(error) if backoff.wait(&error).await => known = Some(merged),
+        match failure {
+            Some(failure) if backoff.wait(&failure).await => known = Some(merged),
             _ => return merged,
         }
     }

@@ -3,15 +3,18 @@
 //! A selection is a [`SearchRequest`] of which only `tenant`, `text`, `text_options`, `filter`, `tokens` and `timeout`
 //! are set. Its reads are linearizable. A `timeout` below the server's default for the call is raised to that default.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{Deletion, Document, SearchRequest};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
 use crate::client::escape;
+use crate::path::is_path_safe;
 use crate::retry::send_idempotent;
 use crate::transport::{DecodeBody, Request};
 use crate::{Collection, Result};
@@ -54,6 +57,12 @@ impl Collection {
 
     /// Deletes all documents of `tenant`.
     pub async fn delete_tenant(&self, tenant: &str) -> Result<Deletion> {
+        if !tenant.is_empty() && !is_path_safe(tenant) {
+            let filter = json::decode_filter("{}").ok();
+            return self
+                .delete_by_query(SearchRequest { tenant: tenant.to_owned(), filter, ..SearchRequest::default() })
+                .await;
+        }
         let route = format!("tenants/{}", escape(tenant));
         let deletion = self.call(Method::DELETE, &route, Vec::new(), DEFAULT_DELETION_TIMEOUT, json::decode_deletion);
         deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
@@ -87,9 +96,12 @@ impl Collection {
     ) -> Result<T> {
         selection.tokens.extend(self.get_tokens());
         selection.timeout = selection.timeout.max(default_timeout);
-        let mut body: Value =
+        // The values stay unparsed, because a `Value` would round integers beyond 64 bits.
+        let mut body: BTreeMap<String, Box<RawValue>> =
             json::decode(&json::encode_search_request(&selection)).map_err(crate::ClientError::Api)?;
-        fields.iter().for_each(|(name, value)| body[name] = value.clone());
+        body.extend(
+            fields.iter().map(|(name, value)| (name.to_string(), to_raw_value(value).expect("a value serializes"))),
+        );
         self.call(Method::POST, route, json::encode(&body), selection.timeout, decode_body).await
     }
 

@@ -1,18 +1,21 @@
 //! Single HTTP attempts, and the choice of the node that gets the next one.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::http::response::Parts;
 use hyper::{Method, StatusCode, Uri};
 use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
+use raftsearch_model::{Error, ErrorCode};
 
 use crate::connector::{Connector, create_connector};
+use crate::path::{check_target, get_resource_kind};
 use crate::{ClientError, ClientOptions, Result};
 
 /// How long a node that failed to respond is skipped while another node is available.
@@ -36,6 +39,21 @@ pub(crate) struct Request {
 impl Request {
     pub fn new(method: Method, target: String, body: impl Into<Bytes>, timeout: Duration) -> Self {
         Self { method, target, body: body.into(), idempotency_key: None, timeout }
+    }
+}
+
+/// A failed attempt.
+pub(crate) struct Failure {
+    pub error: ClientError,
+    /// The least delay before a retry. It is [`Duration::MAX`] if only another node can help.
+    pub retry_after: Duration,
+    /// Whether a proxy refused the request, so that it reached no node.
+    pub is_from_proxy: bool,
+}
+
+impl From<ClientError> for Failure {
+    fn from(error: ClientError) -> Self {
+        Self { error, retry_after: Duration::ZERO, is_from_proxy: false }
     }
 }
 
@@ -73,10 +91,12 @@ impl Transport {
     }
 
     /// Sends `request` once, to the next node in turn, and decodes a successful response with `decode_body`.
-    pub async fn send<T>(&self, request: &Request, decode_body: DecodeBody<T>) -> Result<T> {
+    pub async fn send<T>(&self, request: &Request, decode_body: DecodeBody<T>) -> Result<T, Failure> {
+        check_target(&request.target)?;
         let endpoint = self.select_endpoint();
         let result = self.send_to(&endpoint.url, request, decode_body).await;
-        let has_failed = matches!(result, Err(ClientError::Connection { .. } | ClientError::Response { .. }));
+        let has_failed =
+            matches!(result, Err(Failure { error: ClientError::Connection { .. } | ClientError::Response { .. }, .. }));
         *endpoint.failed_at.lock() = has_failed.then(Instant::now);
         result
     }
@@ -91,23 +111,27 @@ impl Transport {
             .expect("there is at least one endpoint")
     }
 
-    async fn send_to<T>(&self, url: &str, request: &Request, decode_body: DecodeBody<T>) -> Result<T> {
+    async fn send_to<T>(&self, url: &str, request: &Request, decode_body: DecodeBody<T>) -> Result<T, Failure> {
         let upload_time = Duration::from_secs(request.body.len() as u64 / MIN_BYTES_PER_SECOND);
         let timeout = request.timeout + self.options.connect_timeout + upload_time + TRANSFER_TIMEOUT;
         let describe = |reason| ClientError::Response { url: url.to_owned(), reason };
-        let (status, body) = tokio::time::timeout(timeout, self.exchange(url, request))
+        let (Parts { status, headers, .. }, body) = tokio::time::timeout(timeout, self.exchange(url, request))
             .await
             .map_err(|_| describe(format!("timed out after {timeout:?}")))??;
         if status.is_success() {
-            return decode_body(&body).map_err(|error| describe(error.message));
+            return decode_body(&body).map_err(|error| describe(error.message).into());
         }
-        Err(match json::decode::<ErrorResponseJson>(&body) {
-            Ok(error) => ClientError::Api(error.into()),
-            Err(_) => describe(format!("status {status} with the body \"{:.200}\"", String::from_utf8_lossy(&body))),
-        })
+        let retry_after = headers.get(RETRY_AFTER).and_then(parse_retry_after).unwrap_or_default();
+        let reason = format!("status {status} with the body {:?}", format!("{:.200}", String::from_utf8_lossy(&body)));
+        let (error, is_from_proxy) = match (json::decode::<ErrorResponseJson>(&body), classify_proxy_status(status)) {
+            (Ok(error), _) => (ClientError::Api(error.into()), false),
+            (Err(_), Some(code)) => (ClientError::Api(Error::new(code, format!("{url} gave {reason}"))), true),
+            (Err(_), None) => (describe(reason), false),
+        };
+        Err(Failure { error, retry_after, is_from_proxy })
     }
 
-    async fn exchange(&self, url: &str, request: &Request) -> Result<(StatusCode, Bytes)> {
+    async fn exchange(&self, url: &str, request: &Request) -> Result<(Parts, Bytes), Failure> {
         let mut builder = hyper::Request::builder()
             .method(&request.method)
             .uri(format!("{url}{}", request.target))
@@ -118,21 +142,56 @@ impl Transport {
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("idempotency-key", key);
         }
+        if request.method == Method::DELETE {
+            builder = builder.header("raftsearch-resource", get_resource_kind(&request.target));
+        }
         let http_request = builder.body(Full::new(request.body.clone())).map_err(|error| {
             ClientError::InvalidArgument(format!("cannot build the request for {:.200}: {error}", request.target))
         })?;
         let response = self.http.request(http_request).await.map_err(|error| {
             let (url, reason) = (url.to_owned(), describe_root_cause(&error));
             if error.is_connect() {
-                ClientError::Connection { url, reason }
+                let retry_after = if is_certificate_error(&error) { Duration::MAX } else { Duration::ZERO };
+                Failure { retry_after, ..ClientError::Connection { url, reason }.into() }
             } else {
-                ClientError::Response { url, reason }
+                ClientError::Response { url, reason }.into()
             }
         })?;
-        let status = response.status();
-        match response.into_body().collect().await {
-            Ok(body) => Ok((status, body.to_bytes())),
-            Err(error) => Err(ClientError::Response { url: url.to_owned(), reason: describe_root_cause(&error) }),
+        let (parts, body) = response.into_parts();
+        match body.collect().await {
+            Ok(body) => Ok((parts, body.to_bytes())),
+            Err(error) => {
+                Err(ClientError::Response { url: url.to_owned(), reason: describe_root_cause(&error) }.into())
+            }
+        }
+    }
+}
+
+/// Returns the code of a status that a node did not send, or `None` if the request may have reached a node.
+fn classify_proxy_status(status: StatusCode) -> Option<ErrorCode> {
+    match status {
+        StatusCode::UNAUTHORIZED => Some(ErrorCode::Unauthenticated),
+        StatusCode::FORBIDDEN => Some(ErrorCode::Forbidden),
+        StatusCode::PAYLOAD_TOO_LARGE => Some(ErrorCode::TooLarge),
+        StatusCode::TOO_MANY_REQUESTS => Some(ErrorCode::Overloaded),
+        StatusCode::REQUEST_TIMEOUT => None,
+        _ => (status.is_redirection() || status.is_client_error()).then_some(ErrorCode::InvalidRequest),
+    }
+}
+
+fn parse_retry_after(header: &HeaderValue) -> Option<Duration> {
+    let text = header.to_str().ok()?;
+    let parse_date = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    text.parse().ok().map(Duration::from_secs).or_else(parse_date)
+}
+
+fn is_certificate_error(error: &(dyn std::error::Error + 'static)) -> bool {
+    // The `source` of an I/O error skips the error that it wraps.
+    match error.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref) {
+        Some(inner) => is_certificate_error(inner),
+        None => {
+            matches!(error.downcast_ref(), Some(rustls::Error::InvalidCertificate(_)))
+                || error.source().is_some_and(is_certificate_error)
         }
     }
 }

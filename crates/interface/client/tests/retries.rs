@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_client::model::json::{self, ErrorResponseJson, WriteResultJson};
@@ -19,16 +19,20 @@ type RecordedRequest = (Option<String>, Bytes);
 struct MockNode {
     url: String,
     requests: Arc<Mutex<Vec<RecordedRequest>>>,
+    paths: Arc<Mutex<Vec<String>>>,
 }
 
 async fn start_mock_node(responses: Vec<Response>) -> MockNode {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let node = MockNode { url: listener.local_addr().unwrap().to_string(), requests: Arc::default() };
-    let requests = node.requests.clone();
-    let router = axum::Router::new().fallback(move |headers: HeaderMap, body: Bytes| async move {
+    let node =
+        MockNode { url: listener.local_addr().unwrap().to_string(), requests: Arc::default(), paths: Arc::default() };
+    let (requests, paths) = (node.requests.clone(), node.paths.clone());
+    let router = axum::Router::new().fallback(move |uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        paths.lock().push(uri.path().to_owned());
         let mut requests = requests.lock();
         requests.push((headers.get("idempotency-key").map(|key| key.to_str().unwrap().to_owned()), body));
-        responses[requests.len().min(responses.len()) - 1].clone()
+        let (status, body) = responses[requests.len().min(responses.len()) - 1].clone();
+        (status, (status == StatusCode::TOO_MANY_REQUESTS).then_some([("retry-after", "1")]), body)
     });
     tokio::spawn(axum::serve(listener, router).into_future());
     node
@@ -108,4 +112,43 @@ async fn session_sends_the_newest_token_of_each_shard() {
     session.search(SearchRequest::default()).await.unwrap_err();
     let search = json::decode_search_request(&node.requests.lock()[3].1).unwrap();
     assert_eq!(search.tokens, [results[0].token, results[2].token]);
+}
+
+#[tokio::test]
+async fn refusal_by_a_proxy_is_final_and_hides_no_earlier_attempt() {
+    let refusal = (StatusCode::PAYLOAD_TOO_LARGE, b"<html>".to_vec());
+    let node = start_mock_node(vec![(StatusCode::BAD_GATEWAY, Vec::new()), refusal]).await;
+    for expected in [(Some(ErrorCode::OutcomeUnknown), 2), (Some(ErrorCode::TooLarge), 3)] {
+        let error = open_collection(&[&node], LONG_TIMEOUT).delete(DocumentKey::new("", "1")).await.unwrap_err();
+        assert_eq!((error.get_code(), node.requests.lock().len()), expected);
+    }
+}
+
+#[tokio::test]
+async fn no_retry_precedes_retry_after() {
+    let overloaded = create_failure(ErrorCode::Overloaded);
+    let node = start_mock_node(vec![overloaded.clone(), overloaded, create_success(create_result(0, 5))]).await;
+    open_collection(&[&node], Duration::from_millis(900)).delete(DocumentKey::new("", "1")).await.unwrap_err();
+    assert_eq!(node.requests.lock().len(), 1);
+    let start = std::time::Instant::now();
+    open_collection(&[&node], LONG_TIMEOUT).delete(DocumentKey::new("", "1")).await.unwrap();
+    assert!(start.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn no_path_holds_a_value_that_a_proxy_would_normalize() {
+    let node = start_mock_node(vec![create_failure(ErrorCode::Forbidden)]).await;
+    let client = Client::new([&node.url]).unwrap();
+    let collection = client.open_collection("tickets");
+    for value in ["..", ".", "../../other", "a/", "%2E%2E", "a\\.."] {
+        collection.delete(DocumentKey::new("", value)).await.unwrap_err();
+        collection.get(&DocumentKey::new("", value)).await.unwrap_err();
+        collection.delete_tenant(value).await.unwrap_err();
+        client.drop_collection(value).await.unwrap_err();
+        client.remove_alias(value).await.unwrap_err();
+        let expected = ["bulk", "mget", "delete_by_query"].map(|route| format!("/v1/collections/tickets/{route}"));
+        assert_eq!(std::mem::take(&mut *node.paths.lock()), expected);
+    }
+    collection.delete_tenant("").await.unwrap_err();
+    assert!(node.paths.lock().is_empty());
 }

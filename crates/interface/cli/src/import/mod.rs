@@ -42,6 +42,9 @@ pub struct Arguments {
     /// Print the bulk lines that would be sent, without contacting a cluster.
     #[arg(long)]
     dry_run: bool,
+    /// Accept ids and tenants that have the path segment . or .., as an export of an older collection may.
+    #[arg(long)]
+    allow_dot_segments: bool,
     /// The requests in progress at once.
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
@@ -78,9 +81,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.create_client(Duration::from_secs(arguments.retry_timeout.into()))?;
     let mut report = Report::open(arguments.report, &collection, &file, mapping.no_overwrite, progress_bar)?;
     let batches = batch::read_batches(source, mapping, report.get_row_count(), arguments.batch_size as usize);
-    let result =
-        upload::upload_batches(client.open_collection(&collection), batches, arguments.concurrency.into(), &mut report)
-            .await;
+    let collection = client.open_collection(&collection);
+    let collection = if arguments.allow_dot_segments { collection.allow_dot_segments() } else { collection };
+    let result = upload::upload_batches(collection, batches, arguments.concurrency.into(), &mut report).await;
     report.finish(result)
 }
 

@@ -1,0 +1,32 @@
+//! Keeps an id, a tenant or a name from turning a request into another route's.
+
+use percent_encoding::percent_decode_str;
+
+use crate::{ClientError, Result};
+
+/// Returns whether `value` stays one path segment behind a proxy that decodes a path, even twice, and then merges its
+/// slashes and removes its dot segments. Any other id or tenant is sent in a body.
+pub(crate) fn is_path_safe(value: &str) -> bool {
+    !value.is_empty() && !value.starts_with('.') && !value.contains(['/', '\\', '%'])
+}
+
+/// Fails unless every segment of the path of `target` is safe.
+pub(crate) fn check_target(target: &str) -> Result<()> {
+    let mut segments = split_path(target).map(|segment| percent_decode_str(segment).decode_utf8_lossy());
+    segments.find(|segment| !is_path_safe(segment)).map_or(Ok(()), |name| {
+        let message = format!("the name \"{name:.64}\" must not be empty, start with . or contain /, \\ or %");
+        Err(ClientError::InvalidArgument(message))
+    })
+}
+
+/// Returns the `Raftsearch-Resource` of a DELETE of `target`. A node refuses the request if its path names another kind.
+pub(crate) fn get_resource_kind(target: &str) -> &str {
+    match split_path(target).nth_back(1).unwrap_or_default() {
+        "aliases" => "alias",
+        plural => plural.trim_end_matches('s'),
+    }
+}
+
+fn split_path(target: &str) -> impl DoubleEndedIterator<Item = &str> {
+    target.split_once('?').map_or(target, |(path, _)| path)[1..].split('/')
+}
