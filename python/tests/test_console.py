@@ -1,13 +1,16 @@
 """The web console, in Chromium."""
 
+import os
+import re
 import shutil
+import signal
 from collections.abc import Iterator
 
 import pytest
 from conftest import LocalCluster
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 
-from raftsearch import Client
+from raftsearch import ApiError, BulkLine, Client
 
 MARKUP = "<img src=x onerror=alert(1)> refund"
 
@@ -77,3 +80,137 @@ def test_page_of_another_origin_cannot_write(page: Page, cluster: LocalCluster, 
     for url, id in [(cluster.urls[0], "same origin"), (cluster.urls[1], "other origin")]:
         page.evaluate(script, [f"{url}/v1/collections/{name}/bulk", id])
         assert (client.open_collection(name).get(id) is not None) == (id == "same origin")
+
+
+def open_console(page: Page, collection: str, url: str = "/console") -> None:
+    page.goto(url)
+    page.get_by_label("Collection").fill(collection)
+
+
+def submit_search(page: Page, **fields: str) -> None:
+    for field, value in fields.items():
+        page.locator(f"[name={field}]").fill(value)
+    page.get_by_role("button", name="Search").click()
+
+
+def expect_unknown_state(page: Page) -> None:
+    expect(page.locator("#health")).to_contain_text("Status unknown")
+    expect(page.locator(".green, #zones button, #shards button")).to_have_count(0)
+    expect(page.locator("#shard-details")).to_be_hidden()
+    expect(page.locator("#charts")).not_to_contain_text(re.compile(r": \d"))
+
+
+def test_state_is_unknown_while_the_node_is_paused_or_dead(page: Page, private_cluster: LocalCluster) -> None:
+    page.goto(f"{private_cluster.urls[0]}/console")
+    expect(page.locator("#health")).to_contain_text("Green")
+    expect(page.get_by_text("No collections yet")).to_be_visible()
+    Client(private_cluster.urls).create_collection("tickets", 2, shards=3)
+    expect(page.locator("#shards button.healthy")).to_have_count(3)
+    expect(page.get_by_text("No collections yet")).to_be_hidden()
+
+    os.kill(private_cluster.process_ids[0], signal.SIGSTOP)
+    try:
+        expect_unknown_state(page)
+    finally:
+        os.kill(private_cluster.process_ids[0], signal.SIGCONT)
+    expect(page.locator(".green, #zones .up, #shards .healthy")).to_have_count(7)
+
+    os.kill(private_cluster.process_ids[0], signal.SIGKILL)
+    expect_unknown_state(page)
+    expect(page.locator("#health")).to_contain_text("does not respond")
+
+
+def test_health_covers_all_collections_and_a_pinned_shard_stays_current(
+    page: Page, private_cluster: LocalCluster
+) -> None:
+    client = Client(private_cluster.urls)
+    client.create_collection("replicated", 2, shards=3)
+    client.create_collection("unreplicated", 2, shards=3, replicas=1)
+    open_console(page, "replicated", f"{private_cluster.urls[0]}/console")
+    page.get_by_label("Shard number").fill("3")
+    expect(page.locator("#shard-details")).to_have_text("There is no shard 3.")
+    page.locator("#shards button").nth(2).click()
+    page.locator("#shards button").nth(0).hover()
+    os.kill(private_cluster.process_ids[2], signal.SIGKILL)
+    expect(page.locator("#shard-details")).to_have_text(re.compile(r"Shard 2: .*node 3 \(down\)"))
+    expect(page.locator("#health.red")).to_contain_text("unreplicated")
+
+
+def test_failed_searches_and_a_dropped_collection_are_shown(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=2)
+    open_console(page, name)
+    expect(page.locator("#shards button.healthy")).to_have_count(2)
+    successes, failures = (page.locator("#charts h3").nth(index) for index in range(2))
+    expect(failures).to_have_text("Failed searches: 0/s peak 0/s")
+    for _ in range(6):
+        with pytest.raises(ApiError):
+            client.open_collection(name).search(vector=[1])
+    expect(failures).not_to_contain_text("peak 0/s")
+    expect(successes).to_have_text("Searches: 0/s peak 0/s")
+
+    client.drop_collection(name)
+    expect(page.locator("#shards-error")).to_contain_text(name)
+    expect(page.locator("#shards button")).to_have_count(0)
+    expect(page.locator("#zones button.up")).to_have_count(3)
+
+
+def test_hits_have_field_names_exact_integers_a_total_and_pages(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    client.open_collection(name).write_bulk(
+        BulkLine(id=f"{n:02}", text={"subject": "refund"}, metadata={"order": 2**63 + n}) for n in range(12)
+    )
+    open_console(page, name, "/console#search")
+    submit_search(page, text="refund")
+    expect(page.locator("#rankings h2")).to_contain_text("10 of 12")
+    expect(page.locator("#rankings li p").first).to_have_text("subject: refund")
+    page.get_by_role("button", name="Next").click()
+    expect(page.locator("#rankings strong")).to_have_text(["10", "11"])
+    expect(page.get_by_role("button", name="Next")).to_be_disabled()
+
+    submit_search(page, text="", filter=f'{{"order": {2**63 + 1}}}')
+    expect(page.locator("#rankings li")).to_contain_text([f'{{"order":{2**63 + 1}}}'])
+    submit_search(page, filter="status: open")
+    expect(page.locator("#search-error")).to_contain_text("Filter must be a JSON object")
+
+
+def test_slow_response_does_not_replace_a_later_one(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1, multi_tenant=True)
+    client.open_collection(name).write_bulk(BulkLine(id=id, tenant=id, text="refund") for id in ["slow", "fast"])
+    held_routes: list[Route] = []
+    page.route("**/search", lambda route: held_routes.append(route), times=1)
+    open_console(page, name, "/console#search")
+    with page.expect_request("**/search"):
+        submit_search(page, text="refund", tenant="slow")
+    submit_search(page, tenant="fast")
+    expect(page.locator("#rankings strong")).to_have_text(["fast"])
+    held_routes[0].fulfill(response=held_routes[0].fetch())
+    page.wait_for_timeout(500)
+    expect(page.locator("#rankings strong")).to_have_text(["fast"])
+    expect(page.locator("#search-scope")).to_contain_text("tenant fast")
+
+
+def test_key_is_sent_only_over_https(page: Page, cluster: LocalCluster) -> None:
+    sent_keys: set[tuple[str, str]] = set()
+
+    def require_key(route: Route) -> None:
+        scheme, _, target = route.request.url.partition(":")
+        if key := route.request.headers.get("authorization"):
+            sent_keys.add((scheme, key))
+        if key or "/console" in target:
+            route.fulfill(response=route.fetch(url=f"http:{target}"))
+        else:
+            route.fulfill(status=401, json={"error": {"code": "unauthenticated", "message": "scripted"}})
+
+    page.route("**/*", require_key)
+    page.goto("/console")
+    expect(page.locator("#https-notice")).to_be_visible()
+    expect(page.get_by_label("API key")).to_be_hidden()
+    # A password manager may fill a hidden field.
+    page.get_by_label("API key").evaluate("input => input.value = 'secret'")
+    with page.expect_response("**/v1/cluster/health"):
+        pass
+    page.locator("#https-link").click()
+    page.get_by_label("API key").fill("secret")
+    expect(page.locator("#zones button.up")).to_have_count(3)
+    page.unroute_all(behavior="ignoreErrors")
+    assert sent_keys == {("https", "Bearer secret")}

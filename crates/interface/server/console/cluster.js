@@ -1,24 +1,29 @@
 // The nodes by zone, and the map of one collection's shards.
 
-import { createElement, fetchJson, getCollectionPath, getElement } from "./common.js";
+import { createElement, fetchJson, formatCollectionPath, getCollectionName, getElement, setText } from "./common.js";
+import { Poller } from "./poller.js";
 
 /** A replica that is this many log entries behind the newest one counts as lagging. */
 const LAG_THRESHOLD = 100;
 const SHARD_STATES = ["healthy", "lagging", "moving", "degraded", "leaderless"];
 
-let snapshot = { nodes: [], shards: [] };
+const cluster = new Poller((signal) => fetchJson("/v1/cluster", { signal }), renderNodes);
+const collection = new Poller(fetchShards, renderMap);
 let selectedNode = null;
+/** The number of the shard that last had the pointer or the focus. */
+let hoveredShard = null;
 
-export async function refreshCluster() {
-  const [{ nodes }, { shards }] = await Promise.all([
-    fetchJson("/v1/cluster"),
-    getElement("collection").value ? fetchJson(`${getCollectionPath()}/shards`) : { shards: [] },
-  ]);
-  snapshot = { nodes, shards };
+async function fetchShards(signal) {
+  return getCollectionName() ? fetchJson(`${formatCollectionPath(getCollectionName())}/shards`, { signal }) : null;
+}
+
+function renderMap() {
   renderNodes();
   renderShards();
 }
 
+const listShards = () => collection.value?.shards ?? [];
+const getPinnedShard = () => (getElement("pinned-shard").value === "" ? null : getElement("pinned-shard").valueAsNumber);
 const hasReplica = (shard, node) => shard.replicas.some((replica) => replica.node === node);
 const computeLag = (shard, replica) =>
   Math.max(...shard.replicas.map((other) => other.applied_index)) - replica.applied_index;
@@ -49,39 +54,62 @@ function replaceButtons(id, children) {
 }
 
 function createNodeButton(node) {
-  const replicaCount = snapshot.shards.filter((shard) => hasReplica(shard, node.id)).length;
-  const leaderCount = snapshot.shards.filter((shard) => shard.leader === node.id).length;
+  const replicaCount = listShards().filter((shard) => hasReplica(shard, node.id)).length;
+  const leaderCount = listShards().filter((shard) => shard.leader === node.id).length;
   const onclick = () => {
     selectedNode = selectedNode === node.id ? null : node.id;
-    renderNodes();
-    renderShards();
+    renderMap();
   };
-  const title = `Node ${node.id} is ${node.state}, and leads ${leaderCount} of its ${replicaCount} replicas`;
-  const summary = node.state === "up" ? `${leaderCount}/${replicaCount}` : node.state;
+  const counts = collection.value ? `, and leads ${leaderCount} of its ${replicaCount} replicas` : "";
+  const title = `Node ${node.id} is ${node.state}${counts}`;
+  const summary = node.state === "up" && collection.value ? `${leaderCount}/${replicaCount}` : node.state;
   const properties = { className: node.state, title, onclick, ariaPressed: selectedNode === node.id };
   return createElement("button", properties, `${node.id} `, createElement("small", {}, summary));
 }
 
 function renderNodes() {
-  const zones = [...Map.groupBy(snapshot.nodes, (node) => (node.zone === null ? "No zone" : `Zone ${node.zone}`))];
+  const zones = [...Map.groupBy(cluster.value?.nodes ?? [], (node) => (node.zone === null ? "No zone" : `Zone ${node.zone}`))];
   const createZone = ([name, nodes]) => {
-    const heading = createElement("h3", {}, `${name} `, createElement("small", {}, "leaders/replicas"));
+    const heading = createElement("h3", {}, `${name} `, createElement("small", {}, collection.value ? "leaders/replicas" : ""));
     return createElement("div", {}, heading, ...nodes.map(createNodeButton));
   };
+  setText("nodes-error", cluster.error);
   replaceButtons("zones", zones.sort(([a], [b]) => a.localeCompare(b)).map(createZone));
 }
 
 function renderShards() {
-  const states = snapshot.shards.map(classifyShard);
+  const states = listShards().map(classifyShard);
   const createCell = (shard, index) => {
     const isDimmed = selectedNode !== null && !hasReplica(shard, selectedNode);
-    const showDetails = () => (getElement("shard-details").textContent = describeShard(shard));
+    const isPinned = shard.shard === getPinnedShard();
+    const showDetails = () => {
+      hoveredShard = shard.shard;
+      renderDetails();
+    };
+    const onclick = () => {
+      getElement("pinned-shard").value = isPinned ? "" : shard.shard;
+      renderShards();
+    };
     const properties = { className: `${states[index]} ${isDimmed ? "dimmed" : ""}`, ariaLabel: describeShard(shard) };
-    return createElement("button", { ...properties, onfocus: showDetails, onmouseenter: showDetails }, shard.leader ?? "–");
+    const handlers = { onclick, onfocus: showDetails, onmouseenter: showDetails };
+    return createElement("button", { ...properties, ...handlers, ariaPressed: isPinned }, shard.leader ?? "–");
   };
   const createLegendEntry = (state) =>
     createElement("span", { className: state }, `${states.filter((other) => other === state).length} ${state}`);
-  getElement("shard-summary").textContent = `${states.length} in all; each cell shows its leader`;
+  setText("shards-error", collection.error);
+  setText("shard-summary", collection.value ? `${states.length} in ${getCollectionName()}; each cell shows its leader` : "");
+  getElement("shard-map").hidden = !collection.value;
+  getElement("shard-panel").hidden = !getCollectionName();
   getElement("legend").replaceChildren(...SHARD_STATES.map(createLegendEntry));
-  replaceButtons("shards", snapshot.shards.map(createCell));
+  replaceButtons("shards", listShards().map(createCell));
+  renderDetails();
 }
+
+function renderDetails() {
+  const shard = listShards().find((shard) => shard.shard === (getPinnedShard() ?? hoveredShard));
+  const hint = getPinnedShard() === null ? "Select a cell to pin its shard." : `There is no shard ${getPinnedShard()}.`;
+  setText("shard-details", shard ? describeShard(shard) : hint);
+}
+
+getElement("collection").addEventListener("input", () => collection.restart());
+getElement("pinned-shard").addEventListener("input", renderShards);

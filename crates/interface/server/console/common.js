@@ -9,26 +9,41 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
-export const getCollectionPath = () => `/v1/collections/${encodeURIComponent(getElement("collection").value)}`;
+/** Sets the text of the element `id`. An equal text is left alone, so that it stays selected and is not announced again. */
+export function setText(id, text) {
+  if (getElement(id).textContent !== text) getElement(id).textContent = text;
+}
 
-/** Sends a GET, or a POST if there is a `body`. Throws the message of an error response. */
-export async function sendRequest(path, body) {
+export const getCollectionName = () => getElement("collection").value.trim();
+
+export function formatCollectionPath(name) {
+  if (name === "") throw new Error("Enter a collection at the top of the page.");
+  if (!/^\w[\w.-]*$/.test(name)) throw new Error(`"${name}" is not a valid collection name.`);
+  return `/v1/collections/${name}`;
+}
+
+/** Sends a GET, or a POST if there is a `body`, and returns the response's text. Throws an error response's message. */
+export async function fetchText(path, { body, signal }) {
+  const isEncrypted = location.protocol === "https:";
   const key = getElement("api-key").value.trim();
-  const headers = key ? { Authorization: `Bearer ${key}` } : {};
-  const response = await fetch(path, { method: body ? "POST" : "GET", body, headers });
-  if (response.status === 401) getElement("key-field").hidden = false;
-  if (!response.ok) throw new Error((await response.json()).error.message);
-  return response;
-}
-
-export const fetchJson = async (path, body) => (await sendRequest(path, body)).json();
-
-/** Runs `action`, and shows its error, or none, in the element `errorId`. */
-export async function reportErrors(errorId, action) {
+  const headers = new Headers(key && isEncrypted ? { Authorization: `Bearer ${key}` } : {});
+  let response, text;
   try {
-    await action();
-    getElement(errorId).textContent = "";
-  } catch (error) {
-    getElement(errorId).textContent = error.message;
+    response = await fetch(path, { method: body ? "POST" : "GET", body, headers, signal, cache: "no-store" });
+    text = await response.text();
+  } catch {
+    throw new Error(`The node at ${location.host} does not respond.`);
   }
+  if (response.status === 401) getElement(isEncrypted ? "key-field" : "https-notice").hidden = false;
+  if (response.ok) return text;
+  const isJson = response.headers.get("Content-Type") === "application/json";
+  throw new Error((isJson && JSON.parse(text).error?.message) || `${location.host} gave status ${response.status}.`);
 }
+
+/** Keeps the digits of an integer that a JavaScript number would round. `JSON.stringify` writes them unchanged. */
+function preserveInteger(key, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value) && /^-?\d+$/.test(context.source);
+  return isRounded ? JSON.rawJSON(context.source) : value;
+}
+
+export const fetchJson = async (path, options) => JSON.parse(await fetchText(path, options), preserveInteger);

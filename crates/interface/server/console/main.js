@@ -1,11 +1,39 @@
-// Switches between the pages, and refreshes the cluster page.
+// Switches between the pages, and shows the cluster's health and its collections.
 
-import { refreshCharts } from "./charts.js";
-import { refreshCluster } from "./cluster.js";
-import { createElement, fetchJson, getElement, reportErrors } from "./common.js";
-import { runSearch } from "./search.js";
+import "./charts.js";
+import "./cluster.js";
+import "./search.js";
+import { createElement, fetchJson, getElement, setText } from "./common.js";
+import { Poller } from "./poller.js";
 
-const REFRESH_INTERVAL_MS = 2000;
+const HEALTH_LABELS = {
+  green: "Green: all nodes and replicas are ready",
+  yellow: "Yellow: every shard serves, but the cluster needs attention",
+  red: "Red: part of the cluster is unavailable",
+  unknown: "Status unknown",
+};
+
+const health = new Poller((signal) => fetchJson("/v1/cluster/health", { signal }), renderHealth);
+const catalog = new Poller((signal) => fetchJson("/v1/collections", { signal }), renderCollections);
+
+function renderHealth() {
+  const status = health.value?.status ?? "unknown";
+  getElement("health").className = status;
+  setText("health-status", HEALTH_LABELS[status]);
+  setText("health-reasons", health.value?.reasons.map((reason) => reason.message).join("\n") ?? health.error);
+}
+
+function renderCollections() {
+  const [names, list] = [catalog.value?.collections, getElement("collections")];
+  getElement("first-steps").hidden = names?.length !== 0;
+  if (names && names.join() !== [...list.options].map((option) => option.value).join()) {
+    list.replaceChildren(...names.map((value) => createElement("option", { value })));
+    if (getElement("collection").value === "" && names.length > 0) {
+      getElement("collection").value = names[0];
+      getElement("collection").dispatchEvent(new Event("input"));
+    }
+  }
+}
 
 function showPage() {
   const page = location.hash === "#search" ? "search" : "cluster";
@@ -15,28 +43,7 @@ function showPage() {
   }
 }
 
-async function refreshCollections() {
-  const { collections } = await fetchJson("/v1/collections");
-  const [list, input] = [getElement("collections"), getElement("collection")];
-  if (collections.join() !== [...list.options].map((option) => option.value).join()) {
-    list.replaceChildren(...collections.map((value) => createElement("option", { value })));
-    input.value ||= collections[0] ?? "";
-  }
-}
-
-async function refreshPeriodically() {
-  if (!document.hidden) {
-    await reportErrors("cluster-error", () =>
-      Promise.all([refreshCharts(), refreshCollections().finally(refreshCluster)]),
-    );
-  }
-  setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
-}
-
 addEventListener("hashchange", showPage);
-getElement("search-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  reportErrors("search-error", () => runSearch(Object.fromEntries(new FormData(event.target))));
-});
 showPage();
-refreshPeriodically();
+getElement("https-link").href = `https://${location.host}${location.pathname}`;
+for (const element of document.querySelectorAll(".origin")) element.textContent = location.origin;

@@ -1,48 +1,111 @@
 // The search page: the keyword ranking, the vector ranking and their fusion, side by side.
 
-import { createElement, fetchJson, getCollectionPath, getElement } from "./common.js";
+import { createElement, fetchJson, formatCollectionPath, getCollectionName, getElement, setText } from "./common.js";
 
-export async function runSearch({ text, tenant, filter, vector }) {
+const PAGE_SIZE = 10;
+const REQUEST_TIMEOUT_MS = 10_000;
+
+/** Aborts the requests of the search that is shown. */
+let controller = new AbortController();
+
+function clearResults() {
+  controller.abort();
+  controller = new AbortController();
   getElement("rankings").replaceChildren();
-  const query = { text: text || null, vector: await resolveVector(vector.trim(), tenant) };
-  const searches = [
-    query.text && ["Keyword", { text: query.text }],
-    query.vector && ["Vector", { vector: query.vector }],
-    query.text && query.vector && ["Fused", query],
-  ].filter(Boolean);
-  if (searches.length === 0) throw new Error("Enter a text, a vector or both.");
-  if (filter.trim()) JSON.parse(filter);
-  const createRanking = async ([title, fields]) => {
-    // The filter is inserted as it was typed, because JavaScript would round its 64-bit integers.
-    const body = `{"filter":${filter.trim() || null},${JSON.stringify({ ...fields, tenant: tenant || null }).slice(1)}`;
-    const { hits, took_ms } = await fetchJson(`${getCollectionPath()}/search`, body);
-    const heading = createElement("h2", {}, `${title} `, createElement("small", {}, `${hits.length} hits in ${took_ms} ms`));
-    return createElement("section", {}, heading, createElement("ol", {}, ...hits.map(createHit)));
+  for (const id of ["search-error", "search-scope"]) setText(id, "");
+}
+
+async function runSearch(event) {
+  event.preventDefault();
+  clearResults();
+  const [{ signal }, collection] = [controller, getCollectionName()];
+  const { text, tenant, filter, vector } = Object.fromEntries(new FormData(event.target));
+  const sendRequest = (route, fields, typedFields = "") => {
+    const body = `{${typedFields}${JSON.stringify({ ...fields, tenant: tenant || null }).slice(1)}`;
+    const options = { body, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) };
+    return fetchJson(`${formatCollectionPath(collection)}/${route}`, options);
   };
-  getElement("rankings").replaceChildren(...(await Promise.all(searches.map(createRanking))));
+  try {
+    if (filter.trim()) parseField(filter, 'Filter must be a JSON object with double quotes, such as {"status": "open"}.');
+    // The filter is inserted as it was typed, because JavaScript would round its large integers.
+    const search = (fields) => sendRequest("search", fields, `"filter":${filter.trim() || null},`);
+    const query = { text: text || null, vector: await resolveVector(vector.trim(), sendRequest) };
+    const rankings = [
+      query.text && ["Keyword", { text: query.text, track_total_hits: true }],
+      query.vector && ["Vector", { vector: query.vector }],
+      query.text && query.vector && ["Fused", { ...query, track_total_hits: true }],
+      !query.text && !query.vector && ["By id", { sort: [], track_total_hits: true }],
+    ].filter(Boolean);
+    const sections = await Promise.all(rankings.map(([title, fields]) => createRanking(title, fields, 0, search)));
+    signal.throwIfAborted();
+    setText("search-scope", `Collection ${collection}${tenant && `, tenant ${tenant}`}, at ${new Date().toLocaleTimeString()}`);
+    getElement("rankings").replaceChildren(...sections);
+  } catch (error) {
+    if (!signal.aborted) setText("search-error", error.message);
+  }
+}
+
+function parseField(text, errorMessage) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw new Error(errorMessage);
+  }
 }
 
 /** Returns the JSON array in `input`, or else the vector of the document whose id is `input`. */
-async function resolveVector(input, tenant) {
+async function resolveVector(input, sendRequest) {
   if (input === "") return null;
-  if (input.startsWith("[")) return JSON.parse(input);
-  const parameters = new URLSearchParams(tenant ? { tenant } : {});
-  const { vector } = await fetchJson(`${getCollectionPath()}/documents/${encodeURIComponent(input)}?${parameters}`);
-  if (vector === null) throw new Error(`The document "${input}" has no vector.`);
-  return vector;
+  if (input.startsWith("[")) return parseField(input, "Vector must be a JSON array of numbers, such as [0.1, 0.2].");
+  const [source] = (await sendRequest("mget", { ids: [input] })).documents;
+  if (!source?.vector) throw new Error(`The document "${input}" ${source ? "has no vector" : "does not exist"}.`);
+  return source.vector;
+}
+
+/** Returns a section with the page at `offset` of one ranking. */
+async function createRanking(title, fields, offset, search) {
+  const { hits, total_hits, took_ms } = await search({ ...fields, offset, limit: PAGE_SIZE });
+  const end = offset + hits.length;
+  const total = total_hits ? ` of ${total_hits.toLocaleString("en")}` : "";
+  const summary = `${hits.length ? `hits ${offset + 1}–${end}${total}` : "no hits"} in ${took_ms} ms`;
+  const createPageButton = (label, step, disabled) => {
+    const onclick = async () => {
+      const [result] = await Promise.allSettled([createRanking(title, fields, offset + step, search)]);
+      if (!section.isConnected) return;
+      setText("search-error", result.reason?.message ?? "");
+      section.replaceWith(result.value ?? section);
+      result.value?.focus();
+    };
+    return createElement("button", { onclick, disabled }, label);
+  };
+  const section = createElement(
+    "section",
+    { tabIndex: -1 },
+    createElement("h2", {}, `${title} `, createElement("small", {}, summary)),
+    createElement("ol", { start: offset + 1 }, ...hits.map(createHit)),
+    createPageButton("Previous", -PAGE_SIZE, offset === 0),
+    createPageButton("Next", PAGE_SIZE, hits.length < PAGE_SIZE || end === total_hits),
+  );
+  return section;
 }
 
 function createHit(hit) {
   const scores = Object.entries({ score: hit.score, keyword: hit.keyword_score, vector: hit.vector_score })
     .filter(([, score]) => score !== null)
     .map(([name, score]) => `${name} ${score.toFixed(4)}`);
-  const text = typeof hit.text === "string" ? hit.text : Object.values(hit.text ?? {}).join(" | ");
+  const createField = ([name, text]) => createElement("p", {}, createElement("b", {}, `${name}: `), text);
+  const fields = typeof hit.text === "string" ? [createElement("p", {}, hit.text)] : Object.entries(hit.text ?? {}).map(createField);
   return createElement(
     "li",
     {},
     createElement("strong", {}, `${hit.id} `),
     createElement("small", {}, scores.join(" · ")),
-    createElement("p", {}, text),
-    createElement("small", {}, JSON.stringify(hit.metadata)),
+    ...fields,
+    createElement("small", {}, Object.keys(hit.metadata).length ? `metadata: ${JSON.stringify(hit.metadata)}` : ""),
   );
+}
+
+getElement("search-form").addEventListener("submit", runSearch);
+for (const input of [getElement("collection"), getElement("search-form").elements.tenant]) {
+  input.addEventListener("input", clearResults);
 }

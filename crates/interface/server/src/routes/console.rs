@@ -8,11 +8,12 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// The path, content type and content of each file.
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/console", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/common.js", SCRIPT, include_str!("../../console/common.js")),
+    ("/console/poller.js", SCRIPT, include_str!("../../console/poller.js")),
     ("/console/charts.js", SCRIPT, include_str!("../../console/charts.js")),
     ("/console/cluster.js", SCRIPT, include_str!("../../console/cluster.js")),
     ("/console/search.js", SCRIPT, include_str!("../../console/search.js")),
