@@ -2,18 +2,21 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// The bytes that one checksum covers. It equals the page size, so that verification reads no other page.
 pub const BLOCK_BYTES: usize = 4096;
 /// Every section starts at a multiple of this.
 pub const SECTION_ALIGNMENT: usize = 64;
 
+/// The size of a huge page, and the unit in which a cache preloads and evicts.
+pub(crate) const EXTENT_BYTES: usize = 2 << 20;
+
 pub(crate) const MAGIC: [u8; 4] = *b"RSBF";
 pub(crate) const FORMAT_VERSION: u32 = 1;
 
 /// The location of a section in its file.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SectionEntry {
     pub name: String,
     pub offset: u64,
@@ -21,7 +24,7 @@ pub(crate) struct SectionEntry {
 }
 
 /// The table of contents.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Directory {
     /// The bytes before the block checksums.
     pub data_length: u64,
@@ -37,6 +40,14 @@ pub(crate) struct Trailer {
     pub directory_checksum: u64,
     pub version: u32,
     pub magic: [u8; 4],
+}
+
+/// Returns the hash of a file with these block `checksums` and `sections`.
+pub(crate) fn compute_content_hash(checksums: &[u64], sections: &[SectionEntry]) -> u128 {
+    let mut hasher = Xxh3::new();
+    hasher.update(bytemuck::cast_slice(checksums));
+    hasher.update(&postcard::to_stdvec(sections).expect("section entries serialize"));
+    hasher.digest128()
 }
 
 /// Returns the checksum of `block`. It depends on `block_index`, so that a misplaced block is detected.

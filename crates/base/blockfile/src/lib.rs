@@ -1,29 +1,39 @@
-//! Immutable files of named sections with lazily verified block checksums.
+//! Immutable files of named sections, and a cache of their verified blocks.
 //!
 //! ```text
 //! sections, each aligned to 64 bytes | one checksum per 4 KiB block of them | zeros | directory | trailer
 //! ```
 //!
-//! Opening a file verifies only its trailer and directory, so it takes constant time. A block is verified when it is
-//! first read, and no read returns bytes of a block that failed verification. Damage after that first read is found
-//! only by [`BlockFile::verify_bytes`] and [`BlockFile::verify_all_blocks`]. Numbers are little-endian.
+//! A file is never mapped. Each block is copied into private memory and verified there, each time that it is read from
+//! the file. So no later change of the file or the page cache reaches a reader, and an unreadable block is an error
+//! instead of a signal. A [`BlockReader`] copies into the caller's memory, and a [`BlockFile`] into a [`BlockCache`].
+//! Numbers are little-endian.
 
+mod cache;
+mod file;
 mod format;
+mod pins;
 mod prefetch;
 mod reader;
+mod region;
+mod residency;
 mod section;
 mod writer;
 
+pub use cache::{BlockCache, CacheStatistics};
+pub use file::BlockFile;
 pub use format::{BLOCK_BYTES, SECTION_ALIGNMENT};
+pub use pins::ReadScope;
 pub use prefetch::{prefetch, prefetch_lines, prefetch_slice};
-pub use reader::BlockFile;
+pub use reader::BlockReader;
+pub use residency::Priority;
 pub use section::Section;
 pub use writer::BlockFileWriter;
 
 #[cfg(target_endian = "big")]
 compile_error!("typed reads require a little-endian target");
 
-/// Stored bytes are damaged, inconsistent or of an unknown format version.
+/// Stored bytes are damaged, unreadable, inconsistent or of an unknown format version.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("corrupt data: {0}")]
 pub struct Corruption(Box<str>);

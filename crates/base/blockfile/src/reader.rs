@@ -1,131 +1,163 @@
-//! Opening and verifying a file.
+//! Opening a file, and reads that verify a copy.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::fmt::Display;
 
-use bytes::Bytes;
+use raftsearch_runtime::File;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::{BLOCK_BYTES, Directory, FORMAT_VERSION, MAGIC, Trailer, compute_block_checksum};
-use crate::{Corruption, Section};
+use crate::Corruption;
+use crate::format::{
+    BLOCK_BYTES, Directory, FORMAT_VERSION, MAGIC, SectionEntry, Trailer, compute_block_checksum, compute_content_hash,
+};
 
-/// The checksummed bytes of a file.
-pub(crate) struct Blocks {
-    pub file_name: String,
-    pub data: Bytes,
-    /// The padding follows them.
-    checksums: Bytes,
+/// A damaged trailer must not cause a huge allocation.
+const MAX_DIRECTORY_BYTES: u64 = 1 << 20;
+/// The bytes that a verification of the whole file reads at once. They fit into the L2 cache.
+const SCAN_BYTES: usize = 512 << 10;
+
+/// An open file that is read without a cache.
+pub struct BlockReader {
+    pub(crate) file_name: String,
+    pub(crate) file: Box<dyn File>,
+    tail: Tail,
 }
 
-impl Blocks {
-    /// Compares the block at `block_index`, which exists, with its checksum.
-    pub fn verify_block(&self, block_index: usize) -> Result<(), Corruption> {
-        let start = block_index * BLOCK_BYTES;
-        let block = &self.data[start..self.data.len().min(start + BLOCK_BYTES)];
-        if compute_block_checksum(block_index, block).to_le_bytes() == self.checksums.as_chunks().0[block_index] {
-            return Ok(());
-        }
-        Err(Corruption::new(format!("{}: the checksum of the block at offset {start} differs", self.file_name)))
-    }
-}
-
-/// An open file.
-pub struct BlockFile {
-    blocks: Arc<Blocks>,
-    verified_blocks: Arc<[AtomicU64]>,
-    directory: Directory,
+/// What follows the sections.
+#[derive(PartialEq)]
+struct Tail {
+    /// That of the whole file.
     length: u64,
+    directory_offset: u64,
+    directory: Directory,
+    /// They match the directory's content hash.
+    checksums: Box<[u64]>,
 }
 
-impl BlockFile {
-    /// Opens the mapped `bytes` of a file. `file_name` appears in errors.
-    pub fn open(file_name: &str, bytes: Bytes) -> Result<Self, Corruption> {
-        let create_error = |defect: &str| Corruption::new(format!("{file_name}: {defect}"));
-        let (body, trailer) = bytes
-            .split_last_chunk::<{ size_of::<Trailer>() }>()
-            .ok_or_else(|| create_error("the file is shorter than its trailer"))?;
-        let trailer: Trailer = bytemuck::pod_read_unaligned(trailer);
-        if trailer.magic != MAGIC {
-            return Err(create_error("the file does not end with a block file's magic number"));
-        }
-        if trailer.version != FORMAT_VERSION {
-            return Err(create_error(&format!("format version {} is not {FORMAT_VERSION}", trailer.version)));
-        }
-        let directory_offset = (body.len().checked_sub(trailer.directory_length as usize))
-            .filter(|&offset| xxh3_64(&body[offset..]) == trailer.directory_checksum)
-            .ok_or_else(|| create_error("the checksum of the directory differs"))?;
-        let directory: Directory = postcard::from_bytes(&body[directory_offset..])
-            .map_err(|error| create_error(&format!("the directory is malformed: {error}")))?;
-
-        let data_length = directory.data_length as usize;
-        let block_count = data_length.div_ceil(BLOCK_BYTES);
-        if data_length.saturating_add(block_count * size_of::<u64>()) > directory_offset
-            || directory.sections.iter().any(|entry| entry.offset.saturating_add(entry.length) > directory.data_length)
-        {
-            return Err(create_error("the file's length does not match its directory"));
-        }
-        let blocks = Blocks {
-            file_name: file_name.to_owned(),
-            data: bytes.slice(..data_length),
-            checksums: bytes.slice(data_length..directory_offset),
-        };
-        Ok(Self {
-            blocks: Arc::new(blocks),
-            verified_blocks: (0..=block_count / 64).map(|_| AtomicU64::new(0)).collect(),
-            directory,
-            length: bytes.len() as u64,
-        })
-    }
-
-    /// Returns the section called `name`.
-    pub fn get_section(&self, name: &str) -> Result<Section, Corruption> {
-        let entry = (self.directory.sections.iter().find(|entry| entry.name == name))
-            .ok_or_else(|| Corruption::new(format!("{}: section `{name}` is missing", self.blocks.file_name)))?;
-        let range = entry.offset as usize..(entry.offset + entry.length) as usize;
-        Ok(Section::new(self.blocks.clone(), self.verified_blocks.clone(), range))
+impl BlockReader {
+    /// Reads and verifies the directory and the checksums of `file`. `file_name` appears in errors.
+    pub fn open(file_name: &str, file: Box<dyn File>) -> Result<Self, Corruption> {
+        let tail = read_tail(&*file).map_err(|defect| Corruption::new(format!("{file_name}: {defect}")))?;
+        Ok(Self { file_name: file_name.to_owned(), file, tail })
     }
 
     /// Returns the name and the length in bytes of each section.
     pub fn list_sections(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.directory.sections.iter().map(|entry| (entry.name.as_str(), entry.length))
+        self.tail.directory.sections.iter().map(|entry| (entry.name.as_str(), entry.length))
+    }
+
+    /// Returns the byte range in the file of the section called `name`.
+    pub fn find_section(&self, name: &str) -> Result<std::ops::Range<usize>, Corruption> {
+        let SectionEntry { offset, length, .. } =
+            (self.tail.directory.sections.iter().find(|entry| entry.name == name))
+                .ok_or_else(|| self.create_error(format_args!("section `{name}` is missing")))?;
+        Ok(*offset as usize..(offset + length) as usize)
+    }
+
+    /// Returns a copy of the section called `name`.
+    pub fn read_section(&self, name: &str) -> Result<Vec<u8>, Corruption> {
+        let range = self.find_section(name)?;
+        let start = range.start / BLOCK_BYTES * BLOCK_BYTES;
+        let mut bytes = vec![0; range.end.next_multiple_of(BLOCK_BYTES).min(self.get_data_length()) - start];
+        self.read_blocks(start / BLOCK_BYTES, &mut bytes)?;
+        bytes.truncate(range.end - start);
+        bytes.drain(..range.start - start);
+        Ok(bytes)
     }
 
     /// Returns the hash that [`crate::BlockFileWriter::finish`] returned.
     pub fn get_content_hash(&self) -> u128 {
-        self.directory.content_hash
+        self.tail.directory.content_hash
     }
 
     /// Returns the file's length in bytes.
     pub fn get_length(&self) -> u64 {
-        self.length
+        self.tail.length
     }
 
-    /// Verifies the blocks of `bytes`, which a read of this file returned, even if they were verified before.
-    pub fn verify_bytes(&self, bytes: &[u8]) -> Result<(), Corruption> {
-        let start = bytes.as_ptr().addr().wrapping_sub(self.blocks.data.as_ptr().addr());
-        assert!(start.saturating_add(bytes.len()) <= self.blocks.data.len(), "`bytes` is not part of the file");
-        (start / BLOCK_BYTES..(start + bytes.len()).div_ceil(BLOCK_BYTES))
-            .try_for_each(|index| self.blocks.verify_block(index))
-    }
-
-    /// Verifies every block, including those that were verified before. Reads of the first damaged block fail from
-    /// then on.
+    /// Reads every byte of the file again, and verifies it.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
-        let block_count = self.blocks.data.len().div_ceil(BLOCK_BYTES);
-        if self.blocks.checksums[block_count * size_of::<u64>()..].iter().fold(0, |bits, byte| bits | byte) != 0 {
-            return Err(Corruption::new(format!("{}: the padding is not zero", self.blocks.file_name)));
+        if read_tail(&*self.file).map_err(|defect| self.create_error(defect))? != self.tail {
+            return Err(self.create_error("the file was replaced after it was opened"));
         }
-        for index in 0..block_count {
-            let (word, bit) = (&self.verified_blocks[index / 64], 1 << (index % 64));
-            let result = self.blocks.verify_block(index);
-            if result.is_ok() != (word.load(Ordering::Relaxed) & bit != 0) {
-                match result {
-                    Ok(()) => word.fetch_or(bit, Ordering::Relaxed),
-                    Err(_) => word.fetch_and(!bit, Ordering::Relaxed),
-                };
+        let data_length = self.get_data_length();
+        let mut buffer = vec![0; SCAN_BYTES.min(self.tail.length as usize)];
+        for start in (0..data_length).step_by(SCAN_BYTES) {
+            self.read_blocks(start / BLOCK_BYTES, &mut buffer[..SCAN_BYTES.min(data_length - start)])?;
+        }
+        let padding = data_length + size_of_val(&*self.tail.checksums)..self.tail.directory_offset as usize;
+        for start in padding.clone().step_by(SCAN_BYTES) {
+            let bytes = &mut buffer[..SCAN_BYTES.min(padding.end - start)];
+            read_bytes(&*self.file, bytes, start as u64).map_err(|defect| self.create_error(defect))?;
+            if bytes.iter().fold(0, |bits, byte| bits | byte) != 0 {
+                return Err(self.create_error("the padding is not zero"));
             }
-            result?;
         }
         Ok(())
     }
+
+    /// Returns the number of bytes that the block checksums cover.
+    pub(crate) fn get_data_length(&self) -> usize {
+        self.tail.directory.data_length as usize
+    }
+
+    /// Fills `buffer` with the whole blocks from `first_block` on. After an error its content is arbitrary.
+    pub(crate) fn read_blocks(&self, first_block: usize, buffer: &mut [u8]) -> Result<(), Corruption> {
+        read_bytes(&*self.file, buffer, (first_block * BLOCK_BYTES) as u64)
+            .map_err(|defect| self.create_error(defect))?;
+        for (index, block) in (first_block..).zip(buffer.chunks(BLOCK_BYTES)) {
+            if compute_block_checksum(index, block) != self.tail.checksums[index] {
+                let offset = index * BLOCK_BYTES;
+                return Err(self.create_error(format_args!("the checksum of the block at offset {offset} differs")));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_error(&self, defect: impl Display) -> Corruption {
+        Corruption::new(format!("{}: {defect}", self.file_name))
+    }
+}
+
+fn read_bytes(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<(), String> {
+    let result = file.read_exact_at(buffer, offset);
+    result.map_err(|error| format!("cannot read {} bytes at offset {offset}: {error}", buffer.len()))
+}
+
+fn read_tail(file: &dyn File) -> Result<Tail, String> {
+    let length = file.get_length().map_err(|error| format!("cannot read the file's length: {error}"))?;
+    let trailer_offset =
+        length.checked_sub(size_of::<Trailer>() as u64).ok_or("the file is shorter than its trailer")?;
+    let mut trailer: Trailer = bytemuck::Zeroable::zeroed();
+    read_bytes(file, bytemuck::bytes_of_mut(&mut trailer), trailer_offset)?;
+    if trailer.magic != MAGIC {
+        return Err("the file does not end with a block file's magic number".into());
+    }
+    if trailer.version != FORMAT_VERSION {
+        return Err(format!("format version {} is not {FORMAT_VERSION}", trailer.version));
+    }
+    if trailer.directory_length > trailer_offset.min(MAX_DIRECTORY_BYTES) {
+        return Err(format!("the directory's length {} is too large", trailer.directory_length));
+    }
+    let directory_offset = trailer_offset - trailer.directory_length;
+    let mut bytes = vec![0; trailer.directory_length as usize];
+    read_bytes(file, &mut bytes, directory_offset)?;
+    if xxh3_64(&bytes) != trailer.directory_checksum {
+        return Err("the checksum of the directory differs".into());
+    }
+    let directory: Directory =
+        postcard::from_bytes(&bytes).map_err(|error| format!("the directory is malformed: {error}"))?;
+
+    let Directory { data_length, ref sections, content_hash } = directory;
+    let block_count = data_length.div_ceil(BLOCK_BYTES as u64);
+    if data_length.saturating_add(block_count * size_of::<u64>() as u64) > directory_offset
+        || sections.iter().any(|entry| entry.offset.saturating_add(entry.length) > data_length)
+    {
+        return Err("the file's length does not match its directory".into());
+    }
+    let mut checksums = vec![0u64; block_count as usize];
+    read_bytes(file, bytemuck::cast_slice_mut(&mut checksums), data_length)?;
+    if compute_content_hash(&checksums, sections) != content_hash {
+        return Err("the block checksums do not match the content hash".into());
+    }
+    Ok(Tail { length, directory_offset, directory, checksums: checksums.into() })
 }

@@ -1,4 +1,5 @@
 //! Verified reads.
+#![allow(unsafe_code)]
 
 use std::fmt;
 use std::ops::Range;
@@ -6,95 +7,115 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytemuck::{Pod, Zeroable};
-use bytes::Bytes;
 
 use crate::format::BLOCK_BYTES;
-use crate::reader::Blocks;
+use crate::pins::{Slot, is_pinned_by_this_thread};
+use crate::residency::{EXTENT_BLOCKS, Priority, Residency, iterate_masks};
 use crate::{Corruption, prefetch};
 
-/// A byte range of a [`crate::BlockFile`]. Cloning is cheap. Every read checks its bounds and its blocks' checksums,
-/// so offsets and lengths may come from untrusted bytes.
+/// A byte range of a [`crate::BlockFile`]. Cloning is cheap. Every read checks its bounds, so offsets and lengths may
+/// come from untrusted bytes. Reads belong in a [`crate::ReadScope`], and block while they load absent blocks.
 #[derive(Clone)]
 pub struct Section {
-    bytes: Bytes,
+    /// `storage` owns `length` bytes at this address.
+    start: *const u8,
+    length: usize,
     file_offset: usize,
-    /// One bit for each block of the file.
-    verified_blocks: Arc<[AtomicU64]>,
-    /// `None` if the section has no file. Every bit of `verified_blocks` is then set.
-    blocks: Option<Arc<Blocks>>,
+    /// Copies of two fields of the [`Residency`], which save a read one cache miss.
+    loaded_blocks: Arc<[AtomicU64]>,
+    first_slot: Slot,
+    storage: Storage,
+}
+
+// SAFETY: `start` points into `storage`, which is `Send` and `Sync`, and is only read.
+unsafe impl Send for Section {}
+// SAFETY: as above.
+unsafe impl Sync for Section {}
+
+#[derive(Clone)]
+enum Storage {
+    File(Arc<Residency>),
+    Memory { _lines: Arc<Vec<CacheLine>> },
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 struct CacheLine([u8; 64]);
 
-struct AlignedBuffer(Vec<CacheLine>);
-
-impl AsRef<[u8]> for AlignedBuffer {
-    fn as_ref(&self) -> &[u8] {
-        bytemuck::cast_slice(&self.0)
-    }
-}
-
 impl Section {
-    pub(crate) fn new(blocks: Arc<Blocks>, verified_blocks: Arc<[AtomicU64]>, range: Range<usize>) -> Self {
+    /// `range` lies within the checksummed bytes of `file`.
+    pub(crate) fn new(file: Arc<Residency>, range: Range<usize>) -> Self {
         Self {
-            bytes: blocks.data.slice(range.clone()),
+            start: file.region.get_address(range.start),
+            length: range.len(),
             file_offset: range.start,
-            verified_blocks,
-            blocks: Some(blocks),
+            loaded_blocks: file.loaded_blocks.clone(),
+            first_slot: file.first_extent as Slot,
+            storage: Storage::File(file),
         }
     }
 
-    /// Returns an aligned copy of `bytes` that has no checksums.
+    /// Returns an aligned copy of `bytes` that has no file.
     pub fn from_bytes(bytes: impl AsRef<[u8]>) -> Self {
         let bytes = bytes.as_ref();
         let mut lines = vec![CacheLine::zeroed(); bytes.len() / size_of::<CacheLine>() + 1];
         bytemuck::cast_slice_mut(&mut lines)[..bytes.len()].copy_from_slice(bytes);
         Self {
-            bytes: Bytes::from_owner(AlignedBuffer(lines)).slice(..bytes.len()),
+            start: lines.as_ptr().cast(),
+            length: bytes.len(),
             file_offset: 0,
-            verified_blocks: (0..=bytes.len() / BLOCK_BYTES / 64).map(|_| AtomicU64::new(u64::MAX)).collect(),
-            blocks: None,
+            loaded_blocks: Arc::default(),
+            first_slot: 0,
+            storage: Storage::Memory { _lines: Arc::new(lines) },
         }
     }
 
     /// Returns the length in bytes.
     #[inline]
     pub fn len(&self) -> usize {
-        self.bytes.len()
+        self.length
     }
 
     /// Returns whether the length is 0.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.length == 0
     }
 
-    /// Returns the `length` bytes at `offset` as a section, without verifying them.
+    /// Returns the `length` bytes at `offset` as a section, without loading them.
     pub fn slice(&self, offset: usize, length: usize) -> Result<Self, Corruption> {
-        self.get_unverified(offset, length)?;
+        self.check_range(offset, length)?;
         Ok(Self {
-            bytes: self.bytes.slice(offset..offset + length),
+            start: self.start.wrapping_add(offset),
+            length,
             file_offset: self.file_offset + offset,
-            verified_blocks: self.verified_blocks.clone(),
-            blocks: self.blocks.clone(),
+            ..self.clone()
         })
+    }
+
+    /// Tells the cache how much the section is worth keeping.
+    pub fn set_priority(&self, priority: Priority) {
+        if let Storage::File(file) = &self.storage {
+            file.set_priority(self.file_offset..self.file_offset + self.length, priority);
+        }
     }
 
     /// Returns the `length` bytes at `offset`.
     #[inline]
     pub fn read(&self, offset: usize, length: usize) -> Result<&[u8], Corruption> {
-        let bytes = self.get_unverified(offset, length)?;
-        if length > 0 {
+        self.check_range(offset, length)?;
+        if let (Storage::File(file), 1..) = (&self.storage, length) {
             let start = self.file_offset + offset;
             let (first_block, last_block) = (start / BLOCK_BYTES, (start + length - 1) / BLOCK_BYTES);
-            let is_verified = self.verified_blocks[first_block / 64].load(Ordering::Relaxed) >> (first_block % 64) & 1;
-            if is_verified == 0 || first_block != last_block {
-                self.verify_blocks(first_block, last_block)?;
+            let is_ready = first_block == last_block
+                && is_pinned_by_this_thread(self.first_slot.wrapping_add((first_block / EXTENT_BLOCKS) as Slot))
+                && self.loaded_blocks[first_block / 64].load(Ordering::SeqCst) >> (first_block % 64) & 1 != 0;
+            if !is_ready {
+                self.prepare_blocks(file, first_block..last_block + 1)?;
             }
         }
-        Ok(bytes)
+        // SAFETY: the range is in bounds. Its blocks are loaded and pinned, so nothing writes to them.
+        Ok(unsafe { std::slice::from_raw_parts(self.start.add(offset), length) })
     }
 
     /// Returns all bytes.
@@ -124,31 +145,32 @@ impl Section {
         self.read_value(index.saturating_mul(size_of::<T>()))
     }
 
-    /// Starts loading the cache line at `offset`, which may be out of bounds, and its block's verification bit.
+    /// Starts loading the cache line at `offset`, which may be out of bounds, and the bit that tells whether its block is
+    /// verified.
     #[inline]
     pub fn prefetch(&self, offset: usize) {
-        prefetch(self.bytes.as_ptr().wrapping_add(offset));
+        prefetch(self.start.wrapping_add(offset));
         self.prefetch_verification(offset);
     }
 
     /// Starts loading only the verification bit of the block at `offset`, which may be out of bounds.
     #[inline]
     pub fn prefetch_verification(&self, offset: usize) {
-        prefetch(self.verified_blocks.as_ptr().wrapping_add(self.file_offset.wrapping_add(offset) / BLOCK_BYTES / 64));
+        prefetch(self.loaded_blocks.as_ptr().wrapping_add(self.file_offset.wrapping_add(offset) / BLOCK_BYTES / 64));
     }
 
     /// Returns an error that names this section's file and offset, and `defect`.
     #[cold]
     pub fn create_error(&self, defect: impl fmt::Display) -> Corruption {
-        let file_name = self.blocks.as_ref().map_or("memory", |blocks| &blocks.file_name);
+        let file_name = if let Storage::File(file) = &self.storage { &file.reader.file_name } else { "memory" };
         Corruption::new(format!("{file_name}: section at offset {}: {defect}", self.file_offset))
     }
 
     #[inline]
-    fn get_unverified(&self, offset: usize, length: usize) -> Result<&[u8], Corruption> {
-        match self.bytes.get(offset..offset.wrapping_add(length)) {
-            Some(bytes) => Ok(bytes),
-            None => Err(self.create_range_error(offset, length)),
+    fn check_range(&self, offset: usize, length: usize) -> Result<(), Corruption> {
+        match offset.checked_add(length) {
+            Some(end) if end <= self.length => Ok(()),
+            _ => Err(self.create_range_error(offset, length)),
         }
     }
 
@@ -157,23 +179,16 @@ impl Section {
         self.create_error(format_args!("{length} bytes at offset {offset} exceed its length {}", self.len()))
     }
 
-    /// Relaxed ordering suffices, because the bits guard immutable bytes.
-    fn verify_blocks(&self, first_block: usize, last_block: usize) -> Result<(), Corruption> {
-        let Some(blocks) = &self.blocks else { return Ok(()) };
-        for word_index in first_block / 64..=last_block / 64 {
-            let word = &self.verified_blocks[word_index];
-            let base = word_index * 64;
-            let requested =
-                u64::MAX << first_block.saturating_sub(base) & u64::MAX >> (base + 63).saturating_sub(last_block);
-            let mut missing = requested & !word.load(Ordering::Relaxed);
-            while missing != 0 {
-                let bit = missing.trailing_zeros();
-                blocks.verify_block(base + bit as usize)?;
-                word.fetch_or(1 << bit, Ordering::Relaxed);
-                missing &= missing - 1;
-            }
+    /// Pins `blocks`, and then loads those that are absent.
+    #[inline(never)]
+    fn prepare_blocks(&self, file: &Residency, blocks: Range<usize>) -> Result<(), Corruption> {
+        file.pin_blocks(self.first_slot, &blocks);
+        let mut masks = iterate_masks(&self.loaded_blocks, blocks.clone());
+        if masks.all(|(word, mask)| word.load(Ordering::SeqCst) & mask == mask) {
+            Ok(())
+        } else {
+            file.load_blocks(blocks)
         }
-        Ok(())
     }
 }
 

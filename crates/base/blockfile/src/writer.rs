@@ -4,15 +4,15 @@ use std::io::{self, Write};
 
 use bytemuck::Pod;
 use raftsearch_runtime::File;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{
-    BLOCK_BYTES, Directory, FORMAT_VERSION, MAGIC, SECTION_ALIGNMENT, SectionEntry, Trailer, compute_block_checksum,
+    BLOCK_BYTES, Directory, EXTENT_BYTES, FORMAT_VERSION, MAGIC, SECTION_ALIGNMENT, SectionEntry, Trailer,
+    compute_block_checksum, compute_content_hash,
 };
 
-/// The size of a huge page. Linux maps a file with huge pages where it was written in aligned pieces of this size, which
-/// makes random reads up to three times faster. A file of at least half this size is therefore padded to a multiple.
-const BUFFER_BYTES: usize = 2 << 20;
+/// The size of one write. The format pads a file of at least half this size to a multiple of it.
+const BUFFER_BYTES: usize = EXTENT_BYTES;
 
 /// Writes the sections of a file, one after another. [`Write`] appends to the section that was begun last.
 ///
@@ -72,10 +72,7 @@ impl BlockFileWriter {
         self.end_section();
         let data_length = self.get_length();
         self.append_checksums(self.buffer.len());
-        let mut hasher = Xxh3::new();
-        hasher.update(bytemuck::cast_slice(&self.checksums));
-        hasher.update(&postcard::to_stdvec(&self.sections).map_err(io::Error::other)?);
-        let content_hash = hasher.digest128();
+        let content_hash = compute_content_hash(&self.checksums, &self.sections);
 
         let directory = Directory { data_length, content_hash, sections: std::mem::take(&mut self.sections) };
         let directory = postcard::to_stdvec(&directory).map_err(io::Error::other)?;

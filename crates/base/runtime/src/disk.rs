@@ -6,9 +6,8 @@
 
 use std::any::Any;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
-
-use bytes::Bytes;
 
 /// The size of a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +27,16 @@ pub struct FileIdentity {
     pub birth_time_ns: u64,
 }
 
-/// An open file. Dropping it closes it.
+/// How the kernel should cache a part of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CacheAdvice {
+    /// Read only what is requested.
+    NoReadAhead,
+    /// Drop the cached pages that are clean, and start writing the others.
+    Release,
+}
+
+/// An open file, which stays readable after its removal. Dropping it closes it.
 pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
@@ -44,6 +52,9 @@ pub trait File: Send + Sync {
 
     /// Makes the content and the length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
+
+    /// Gives `advice` on the bytes in `range`. It changes no content, and may be ignored.
+    fn advise_cache(&self, _advice: CacheAdvice, _range: Range<u64>) {}
 }
 
 /// A file system.
@@ -53,9 +64,6 @@ pub trait Disk: Send + Sync {
 
     /// Opens an existing file for reading and writing.
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
-
-    /// Maps a file that is never written again. The mapping is page-aligned and outlives the file's removal.
-    fn map_file(&self, path: &Path) -> io::Result<Bytes>;
 
     /// Removes a file.
     fn remove_file(&self, path: &Path) -> io::Result<()>;

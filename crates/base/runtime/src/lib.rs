@@ -1,4 +1,4 @@
-//! Interfaces for disk, memory mapping, network, clock, randomness and tasks.
+//! Interfaces for disk, network, clock, randomness and tasks.
 //!
 //! Everything outside the process enters through a [`Runtime`], so that the simulator runs the production code. Code
 //! that a node runs stays deterministic by following these rules:
@@ -18,7 +18,7 @@ mod tasks;
 use std::sync::Arc;
 
 pub use clock::{Clock, Instant, TimeoutError};
-pub use disk::{Disk, DiskSpace, File, FileIdentity};
+pub use disk::{CacheAdvice, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
 pub use interruption::{CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, should_stop};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};

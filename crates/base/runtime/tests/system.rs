@@ -68,13 +68,13 @@ async fn mapping_outlives_its_file_and_a_lock_is_exclusive() {
     drop(lock);
     disk.lock_file(&directory.join("lock")).unwrap();
     assert_eq!(disk.list_directory(&directory).unwrap(), ["final", "lock"]);
-    assert!(disk.map_file(&directory.join("lock")).unwrap().is_empty());
     assert!(disk.get_space(&directory).unwrap().total_bytes > 0);
 
-    let mapping = disk.map_file(&directory.join("final")).unwrap();
     disk.remove_directory(&directory).unwrap();
-    assert_eq!(mapping, "\0\0data");
-    assert_eq!(disk.map_file(&directory.join("final")).unwrap_err().kind(), ErrorKind::NotFound);
+    let mut content = [0; 6];
+    file.read_exact_at(&mut content, 0).unwrap();
+    assert_eq!(&content, b"\0\0data");
+    assert_eq!(disk.open_file(&directory.join("final")).err().unwrap().kind(), ErrorKind::NotFound);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -33,6 +33,7 @@ use tokio::sync::{Notify, SetOnce};
 pub use crate::config::{NodeConfig, Tuning};
 use crate::factory::Factory;
 use crate::member::Member;
+pub use raftsearch_index::BlockCache;
 
 /// Why a node cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -134,7 +135,7 @@ impl Lifecycle {
     }
 
     async fn serve(&self, startup: Startup, config: NodeConfig) -> StopReason {
-        let factory = Factory { runtime: self.runtime.clone(), index_options: config.tuning.index.clone() };
+        let factory = Factory::new(self.runtime.clone(), config.tuning.index.clone());
         let multiraft = match startup.finish(Arc::new(factory)).await {
             Ok(multiraft) => multiraft,
             Err(error) => return StopReason::Failed(format!("{error:#}")),

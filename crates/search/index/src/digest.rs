@@ -1,6 +1,6 @@
 //! A hash over a view's documents and indexes.
 
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, ReadScope};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::hashing::HashedTenant;
@@ -20,6 +20,7 @@ impl View {
         for snapshot in &self.snapshots {
             let posting_hashes = hash_postings(snapshot)?;
             for (row, _) in (0..).zip(snapshot.list_live_flags()).filter(|&(_, is_live)| is_live) {
+                let _scope = ReadScope::enter();
                 let document = snapshot.read_document(row, true)?;
                 let length = snapshot.read_id_and_length(row)?.1;
                 buffer.clear();
@@ -51,8 +52,9 @@ fn hash_postings(snapshot: &Snapshot) -> Result<Vec<u64>, Corruption> {
         }
         Source::Segment(segment) => {
             let segment = &segment.rows;
-            for partition in segment.iterate_tenants() {
-                let partition = partition?;
+            for index in 0..segment.get_partition_count() {
+                let _scope = ReadScope::enter();
+                let partition = segment.read_partition(index)?;
                 for entry in segment.get_dictionary(partition).iterate_entries()? {
                     let term_hash = segment.vocabulary.read_hash(entry.ordinal)?;
                     segment.read_list(partition, entry)?.visit_positions(|row, frequency, _| {

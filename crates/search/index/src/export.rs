@@ -1,5 +1,6 @@
 //! Reads all live documents of a view, in pages.
 
+use raftsearch_blockfile::ReadScope;
 use raftsearch_model::{ExportedDocuments, LogIndex, compute_fingerprint};
 
 use crate::{Result, RowAddress, View};
@@ -33,6 +34,7 @@ impl View {
                 if !is_live[(row - first_row) as usize] {
                     continue;
                 }
+                let _scope = ReadScope::enter();
                 let version = snapshot.read_version(row)?;
                 if version <= since {
                     let (id, _) = snapshot.read_id_and_length(row)?;

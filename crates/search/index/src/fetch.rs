@@ -1,6 +1,6 @@
 //! Reads the documents of a search's hits.
 
-use raftsearch_blockfile::prefetch_lines;
+use raftsearch_blockfile::{ReadScope, prefetch_lines};
 use raftsearch_model::Document;
 use smallvec::SmallVec;
 
@@ -25,6 +25,7 @@ pub struct HitLocation<'a> {
 impl HitLocation<'_> {
     /// Returns the document, or `None` if its row is unknown and `tenant` has no document with its id.
     pub fn fetch_document(&self, tenant: &str, include_vector: bool) -> Result<Option<Document>> {
+        let _scope = ReadScope::enter();
         if self.row != RowAddress::UNKNOWN {
             return self.view.fetch_document(self.row, include_vector).map(Some);
         }
@@ -49,6 +50,7 @@ impl View {
 /// Starts loading what [`HitLocation::fetch_document`] reads for `hits`, which belong to `tenant`. Each read depends on
 /// the previous one, so each step runs over all hits.
 pub fn prefetch_hits<'a>(tenant: &str, hits: impl Iterator<Item = HitLocation<'a>>) {
+    let _scope = ReadScope::enter();
     let tenant = HashedTenant::new(tenant);
     let mut rows = SmallVec::<[(&Snapshot, u32); 16]>::new();
     let mut keys = SmallVec::<[(&View, HashedKey<'_>); 16]>::new();

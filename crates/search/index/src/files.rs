@@ -9,9 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use raftsearch_blockfile::{BlockFile, BlockFileWriter};
+use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption};
 use raftsearch_runtime::{DiskSpace, HashSet, Pool, Runtime};
 
 use crate::Result;
@@ -20,14 +19,32 @@ const TEMPORARY_SUFFIX: &str = ".building";
 const SEGMENT_SUFFIX: &str = ".segment";
 const STATE_SUFFIX: &str = ".state";
 
-/// Verifies every checksum of one of a checkpoint's files.
+/// Verifies every byte of one of a checkpoint's files.
 pub fn verify_file(runtime: &Runtime, path: &Path) -> Result<()> {
-    Ok(BlockFile::open(&path.to_string_lossy(), runtime.disk.map_file(path)?)?.verify_all_blocks()?)
+    Ok(open_named_file(runtime, path)?.verify_all_blocks()?)
+}
+
+fn open_named_file(runtime: &Runtime, path: &Path) -> Result<BlockReader> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    check_content_hash(&name, BlockReader::open(&name, runtime.disk.open_file(path)?)?)
+}
+
+/// Returns `reader`, unless `name` starts with the content hash of another file.
+fn check_content_hash(name: &str, reader: BlockReader) -> Result<BlockReader> {
+    let content_hash = reader.get_content_hash();
+    if name
+        .split_once('.')
+        .is_some_and(|(stem, _)| u128::from_str_radix(stem, 16).is_ok_and(|hash| hash != content_hash))
+    {
+        return Err(Corruption::new(format!("{name}: the content hash is {content_hash:032x}")).into());
+    }
+    Ok(reader)
 }
 
 /// An index's directory. It may contain files of others.
 pub(crate) struct Directory {
     pub runtime: Runtime,
+    cache: BlockCache,
     path: PathBuf,
     /// The [`TemporaryFile`]s that are neither renamed nor removed yet.
     temporary_file_count: AtomicUsize,
@@ -35,9 +52,9 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// Opens the directory at `path`, and removes the temporary files of its earlier users.
-    pub fn open(runtime: Runtime, path: &Path) -> io::Result<Arc<Self>> {
+    pub fn open(runtime: Runtime, cache: BlockCache, path: &Path) -> io::Result<Arc<Self>> {
         runtime.disk.create_directory(path)?;
-        let directory = Self { runtime, path: path.to_owned(), temporary_file_count: AtomicUsize::new(0) };
+        let directory = Self { runtime, cache, path: path.to_owned(), temporary_file_count: AtomicUsize::new(0) };
         directory.remove_files(|name| name.ends_with(TEMPORARY_SUFFIX))?;
         Ok(Arc::new(directory))
     }
@@ -46,6 +63,7 @@ impl Directory {
     pub fn share_path(&self) -> Arc<Self> {
         Arc::new(Self {
             runtime: self.runtime.clone(),
+            cache: self.cache.clone(),
             path: self.path.clone(),
             temporary_file_count: AtomicUsize::new(0),
         })
@@ -58,12 +76,12 @@ impl Directory {
         })
     }
 
-    /// Maps the file called `name`.
-    pub fn map_file(&self, name: &str) -> io::Result<Bytes> {
+    /// Opens the checkpoint file called `name`.
+    pub fn open_file(&self, name: &str) -> Result<BlockReader> {
         if name.contains(['/', '\\']) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("file name \"{name}\" is a path")));
+            return Err(Corruption::new(format!("file name \"{name}\" is a path")).into());
         }
-        self.runtime.disk.map_file(&self.path.join(name))
+        open_named_file(&self.runtime, &self.path.join(name))
     }
 
     /// Writes and syncs a file of one section. Returns its name, which is durable after [`Directory::sync`].
@@ -143,26 +161,29 @@ impl Drop for TemporaryFile {
     }
 }
 
-/// A mapped segment file.
+/// An open segment file.
 pub(crate) struct SegmentFile {
     directory: Arc<Directory>,
     name: String,
-    bytes: Bytes,
+    /// It is `None` only during the drop.
+    blocks: Option<BlockFile>,
     temporary: Option<TemporaryFile>,
 }
 
 impl SegmentFile {
-    /// Maps a checkpoint's file.
-    pub fn open(directory: &Arc<Directory>, name: String) -> io::Result<Self> {
-        Ok(Self { directory: directory.clone(), bytes: directory.map_file(&name)?, name, temporary: None })
+    /// Opens a checkpoint's file.
+    pub fn open(directory: &Arc<Directory>, name: String) -> Result<Self> {
+        let blocks = Some(BlockFile::new(directory.open_file(&name)?, &directory.cache));
+        Ok(Self { directory: directory.clone(), name, blocks, temporary: None })
     }
 
-    /// Completes and maps a new file.
-    pub fn finish(temporary: TemporaryFile, writer: BlockFileWriter) -> io::Result<Self> {
-        let (_, content_hash) = writer.finish()?;
-        let directory = temporary.directory.clone();
-        let bytes = directory.runtime.disk.map_file(&temporary.get_path().expect("the file is not renamed yet"))?;
-        Ok(Self { directory, name: format!("{content_hash:032x}{SEGMENT_SUFFIX}"), bytes, temporary: Some(temporary) })
+    /// Completes and opens a new file.
+    pub fn finish(temporary: TemporaryFile, writer: BlockFileWriter) -> Result<Self> {
+        let (file, content_hash) = writer.finish()?;
+        let (directory, name) = (temporary.directory.clone(), format!("{content_hash:032x}{SEGMENT_SUFFIX}"));
+        let blocks =
+            Some(BlockFile::new(check_content_hash(&name, BlockReader::open(&name, file)?)?, &directory.cache));
+        Ok(Self { directory, name, blocks, temporary: Some(temporary) })
     }
 
     /// Returns the name that the file has in checkpoints.
@@ -175,8 +196,8 @@ impl SegmentFile {
         self.temporary.as_ref().is_some_and(|file| file.get_path().is_some())
     }
 
-    pub fn get_bytes(&self) -> Bytes {
-        self.bytes.clone()
+    pub fn get_blocks(&self) -> BlockFile {
+        self.blocks.clone().expect("the file is not being dropped")
     }
 
     /// Syncs the file and gives it its name, which is durable after [`Directory::sync`].
@@ -194,9 +215,9 @@ impl SegmentFile {
 }
 
 impl Drop for SegmentFile {
-    /// Unmapping a large file takes milliseconds, and the last holder of a segment may be a search.
+    /// Freeing the blocks of a large file takes milliseconds, and the last holder of a segment may be a search.
     fn drop(&mut self) {
-        let bytes = std::mem::take(&mut self.bytes);
-        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(bytes)));
+        let blocks = self.blocks.take();
+        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(blocks)));
     }
 }

@@ -1,6 +1,6 @@
 //! One replica's documents and its keyword, vector and metadata indexes.
 //!
-//! An [`Index`] is a memtable and a few immutable, memory-mapped segments. One row holds a document's text, metadata and
+//! An [`Index`] is a memtable and a few immutable segments. One row holds a document's text, metadata and
 //! vector. Deletions and metadata patches are logs beside the rows. The single writer publishes immutable [`View`]s,
 //! and a [`SearchPlan`] searches any number of views under one threshold. A [`CombinedIndex`] makes that faster for many
 //! small shards.
@@ -12,8 +12,8 @@
 //! - A view never changes, and neither readers nor the writer wait for each other.
 //! - BM25 statistics count exactly the tenant's live documents, and the keyword ranking is exact. A term is identified
 //!   by a 64-bit hash; tenants and ids are compared in full.
-//! - Every read of a document verifies it, and so does every build of its inputs. The blocks of the indexes are verified
-//!   at their first read and by [`View::scrub`]. No stored bytes cause a panic.
+//! - Segments are read through a [`BlockCache`], which verifies each block whenever it loads it. Every read is inside a
+//!   `ReadScope`, and no public function returns a borrow of a segment. No stored bytes cause a panic.
 //!
 //! The crate knows nothing of Raft or the network.
 
@@ -42,6 +42,7 @@ pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
 pub use fetch::{HitLocation, prefetch_hits};
 pub use files::verify_file;
+pub use raftsearch_blockfile::BlockCache;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, SearchPlan, SortQuery,
     Statistics, Summary, TenantQuery, VectorQuery,

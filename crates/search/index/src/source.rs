@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_blockfile::{Corruption, prefetch, prefetch_lines};
+use raftsearch_blockfile::{Corruption, ReadScope, prefetch, prefetch_lines};
 use raftsearch_columns::ParsedRow;
 use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata};
 use serde::{Deserialize, Serialize};
@@ -125,11 +125,6 @@ impl Snapshot {
         }
     }
 
-    /// Verifies every block of a segment again.
-    pub fn verify_blocks(&self) -> Result<(), Corruption> {
-        self.as_segment().map_or(Ok(()), |segment| segment.blocks.verify_all_blocks())
-    }
-
     pub fn count_live_rows(&self) -> u64 {
         (self.counts.rows - self.counts.deletions).into()
     }
@@ -214,16 +209,16 @@ impl Snapshot {
     }
 
     pub fn read_version(&self, row: u32) -> Result<LogIndex, Corruption> {
+        let _scope = ReadScope::enter();
         Ok(match (self.get_patch(row), &self.source) {
             (Some(patch), _) => patch.version,
             (None, Source::Memtable(memtable)) => memtable.rows.get_row(row).version,
-            (None, Source::Segment(segment)) => {
-                segment.rows.read_record(row).and(segment.rows.read_row_header(row))?.version
-            }
+            (None, Source::Segment(segment)) => segment.rows.read_row_header(row)?.version,
         })
     }
 
     pub fn read_metadata(&self, row: u32) -> Result<Cow<'_, Metadata>, Corruption> {
+        let _scope = ReadScope::enter();
         Ok(match (self.get_patch(row), &self.source) {
             (Some(patch), _) => Cow::Borrowed(&patch.metadata),
             (None, Source::Memtable(memtable)) => Cow::Borrowed(&memtable.rows.get_row(row).metadata),
@@ -320,13 +315,11 @@ impl Snapshot {
     }
 
     pub fn read_document(&self, row: u32, include_vector: bool) -> Result<Document, Corruption> {
+        let _scope = ReadScope::enter();
         self.prefetch_content(row);
         let tenant = self.read_tenant(row)?;
         let stored = self.read_row(row)?;
         let vector = if include_vector { self.read_vector(row)? } else { None };
-        if let (true, Some(segment)) = (include_vector, self.as_segment()) {
-            segment.blocks.verify_bytes(bytemuck::cast_slice(segment.vectors.get_stored_vector(row)?))?;
-        }
         let content = Content {
             text: stored.layout.join_text(stored.text.into_owned()),
             vector: vector.map(<[f32]>::to_vec),
@@ -350,6 +343,7 @@ impl Snapshot {
 
     /// Deletes the live `row` through the writer's snapshot. Returns its length in tokens.
     pub fn delete_row(&mut self, row: u32) -> Result<u32, Corruption> {
+        let _scope = ReadScope::enter();
         let (partition, length) = match &self.source {
             Source::Memtable(memtable) => (0, memtable.rows.get_length(row)),
             Source::Segment(segment) => {
@@ -376,6 +370,7 @@ impl Snapshot {
 /// Returns the index among `snapshots`, which are ordered by age, and the row of the live document with `key`.
 #[inline]
 pub(crate) fn find_live_row(snapshots: &[Snapshot], key: HashedKey<'_>) -> Result<Option<(usize, u32)>, Corruption> {
+    let _scope = ReadScope::enter();
     snapshots.iter().for_each(|snapshot| snapshot.prefetch_key(key));
     for (index, snapshot) in snapshots.iter().enumerate().rev() {
         match snapshot.find_key(key)? {
@@ -387,12 +382,14 @@ pub(crate) fn find_live_row(snapshots: &[Snapshot], key: HashedKey<'_>) -> Resul
     Ok(None)
 }
 
-/// Applies `read` to the live row of `key` among `snapshots`, which are ordered by age.
+/// Applies `read` to the live row of `key` among `snapshots`, which are ordered by age. Its result must not borrow from a
+/// segment.
 #[inline]
 pub(crate) fn read_live_row<'a, T>(
     snapshots: &'a [Snapshot],
     key: &DocumentKey,
     read: impl FnOnce(&'a Snapshot, u32) -> Result<T, Corruption>,
 ) -> crate::Result<Option<T>> {
+    let _scope = ReadScope::enter();
     Ok(find_live_row(snapshots, key.into())?.map(|(index, row)| read(&snapshots[index], row)).transpose()?)
 }

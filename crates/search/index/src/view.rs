@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use raftsearch_analyzer::Analyzer;
+use raftsearch_blockfile::BlockFile;
 use raftsearch_model::{Document, DocumentKey, FormatVersion, LogIndex};
 use raftsearch_vector::VectorSpace;
 use serde::{Deserialize, Serialize};
@@ -103,9 +104,24 @@ impl View {
         read_live_row(&self.snapshots, key, |snapshot, row| snapshot.read_document(row, true))
     }
 
-    /// Verifies every checksum of the view's segments, including those that earlier reads verified.
+    /// Verifies every byte of the view's segment files, whatever the cache holds of them. It blocks.
     pub fn scrub(&self) -> Result<()> {
-        Ok(self.snapshots.iter().try_for_each(Snapshot::verify_blocks)?)
+        Ok(self.iterate_files().try_for_each(BlockFile::verify_all_blocks)?)
+    }
+
+    /// Loads the view's segments into the cache, while it has spare capacity and `should_continue` returns true. It
+    /// blocks.
+    pub fn preload_segments(&self, mut should_continue: impl FnMut() -> bool) -> Result<()> {
+        Ok(self.iterate_files().try_for_each(|file| file.preload_blocks(&mut should_continue))?)
+    }
+
+    /// Fails if any reader has found damage in one of the view's segments.
+    pub fn check_reads(&self) -> Result<()> {
+        Ok(self.iterate_files().try_for_each(BlockFile::check_reads)?)
+    }
+
+    fn iterate_files(&self) -> impl Iterator<Item = &BlockFile> {
+        self.snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| &segment.blocks)
     }
 
     /// Returns where the view's documents are stored. It depends on which background builds have finished.

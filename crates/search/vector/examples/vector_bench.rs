@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use raftsearch_blockfile::{BlockFile, BlockFileWriter};
+use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader};
 use raftsearch_model::Metric;
 use raftsearch_runtime::Disk;
 use raftsearch_runtime::system::create_runtime;
@@ -151,8 +151,8 @@ impl Node {
         writer.finish(&mut file)?;
         let elapsed = start_time.elapsed();
         file.finish()?;
-        let file = BlockFile::open("segment", disk.map_file(path)?)?;
-        file.verify_all_blocks()?;
+        let file = BlockFile::new(BlockReader::open("segment", disk.open_file(path)?)?, &BlockCache::default());
+        file.preload_blocks(|| true)?;
         self.segments.push(SegmentVectors::open(self.space, file.get_section("vectors")?)?);
         Ok(elapsed)
     }

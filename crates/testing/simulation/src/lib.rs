@@ -18,7 +18,7 @@
 //!     runtime.disk.sync_directory(Path::new("/")).unwrap();
 //!     runtime.sleep(std::time::Duration::from_secs(60)).await;
 //!     host.cut_power();
-//!     assert_eq!(host.start().disk.map_file(Path::new("/log")).unwrap(), "entry");
+//!     assert_eq!(host.get_disk().read_file(Path::new("/log")).unwrap(), b"entry");
 //! });
 //! ```
 //!

@@ -125,12 +125,14 @@ fn lock_ends_with_its_process() {
 }
 
 #[test]
-#[should_panic(expected = "written while it is mapped")]
-fn truncating_a_mapped_file_panics() {
-    let simulation = Simulation::new(1);
-    let disk = simulation.add_host("host").start().disk;
+fn unreadable_byte_fails_only_its_reads_until_it_is_overwritten() {
+    let host = Simulation::new(1).add_host("host");
+    let disk = host.start().disk;
     write_durably(&*disk, "/segment", b"data").unwrap();
-    let mapping = disk.map_file(Path::new("/segment")).unwrap();
-    assert_eq!(mapping.as_ptr().align_offset(4096), 0);
-    drop(disk.create_file(Path::new("/segment")));
+    let file = disk.open_file(Path::new("/segment")).unwrap();
+    host.get_disk().set_unreadable_offset(Path::new("/segment"), 2).unwrap();
+    assert!(file.read_exact_at(&mut [0; 2], 0).is_ok());
+    assert!(file.read_exact_at(&mut [0; 2], 1).is_err());
+    file.write_all_at(b"data", 0).unwrap();
+    assert!(file.read_exact_at(&mut [0; 4], 0).is_ok());
 }

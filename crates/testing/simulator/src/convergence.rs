@@ -34,6 +34,9 @@ impl Client<'_> {
         if member.is_leaving.get() {
             return Err(format!("the drained node {} has not exited", member.id));
         }
+        if member.count_pinned_files() > 0 {
+            return Err(format!("node {} has read a segment outside of a `ReadScope`", member.id));
+        }
         let request = |node: Node| async move { node.get_nodes().await };
         let nodes = require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)?;
         let up_nodes = nodes.iter().filter(|node| node.state == NodeState::Up).map(|node| node.id);

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
-use raftsearch_node::{Node, NodeConfig, StopReason};
+use raftsearch_node::{BlockCache, Node, NodeConfig, StopReason};
 use raftsearch_runtime::Runtime;
 use raftsearch_simulation::{Exit, Host};
 
@@ -51,6 +51,7 @@ impl FaultCounter {
 struct Process {
     runtime: Runtime,
     node: Arc<OnceLock<Node>>,
+    block_cache: BlockCache,
     ended_disk_faults: u32,
     ended_full_disks: u32,
 }
@@ -107,15 +108,24 @@ impl Member {
     pub fn start(&self) {
         tracing::info!(node = self.id, "starting a process");
         let (runtime, node) = (self.host.start(), Arc::<OnceLock<Node>>::default());
-        runtime.spawn(run_process(runtime.clone(), self.config.clone(), node.clone()));
+        let mut config = self.config.clone();
+        let block_cache =
+            BlockCache::create_for_simulation(config.tuning.index.block_cache.get_statistics().capacity_bytes);
+        config.tuning.index.block_cache = block_cache.clone();
+        runtime.spawn(run_process(runtime.clone(), config, node.clone()));
         let (ended_disk_faults, ended_full_disks) =
             (self.disk_faults.get_ended_count(), self.full_disks.get_ended_count());
-        self.process.replace(Some(Process { runtime, node, ended_disk_faults, ended_full_disks }));
+        self.process.replace(Some(Process { runtime, node, block_cache, ended_disk_faults, ended_full_disks }));
     }
 
     /// Returns the node of the running process, once it has opened its directory.
     pub fn get_node(&self) -> Option<Node> {
         self.process.borrow().as_ref().filter(|_| self.host.is_running())?.node.get().cloned()
+    }
+
+    /// Returns the number of segments that the process can never evict.
+    pub(crate) fn count_pinned_files(&self) -> usize {
+        self.process.borrow().as_ref().map_or(0, |process| process.block_cache.count_pinned_files())
     }
 
     /// Returns whether the node can coordinate requests.

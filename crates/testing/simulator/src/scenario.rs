@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use raftsearch_model::{CollectionRequest, Metric};
-use raftsearch_node::Tuning;
+use raftsearch_node::{BlockCache, Tuning};
 use raftsearch_simulation::{Generator, LinkConditions};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -111,5 +111,7 @@ fn sample_tuning(generator: &mut Generator) -> Tuning {
     raft.max_append_bytes = choose(generator, &[1, 2 << 10]);
     raft.max_group_unapplied_bytes = choose(generator, &[2 << 10, 1 << 20, 1 << 20]);
     raft.slow_disk_penalty = Duration::from_secs(2);
+    // No block, a few blocks or all of them stay in memory.
+    tuning.index.block_cache = BlockCache::new(16 * raft.entry_cache_bytes);
     tuning
 }

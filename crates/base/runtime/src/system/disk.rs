@@ -6,8 +6,6 @@ use std::path::Path;
 use std::time::SystemTime;
 use std::{fs, io};
 
-use bytes::Bytes;
-
 use crate::{Disk, DiskSpace, File, FileIdentity};
 
 pub(super) struct SystemDisk;
@@ -54,6 +52,15 @@ impl File for SystemFile {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data().map_err(convert_quota_error)
     }
+
+    #[cfg(target_os = "linux")]
+    fn advise_cache(&self, advice: crate::CacheAdvice, range: std::ops::Range<u64>) {
+        let advice = match advice {
+            crate::CacheAdvice::NoReadAhead => rustix::fs::Advice::Random,
+            crate::CacheAdvice::Release => rustix::fs::Advice::DontNeed,
+        };
+        rustix::fs::fadvise(&self.0, range.start, std::num::NonZero::new(range.end - range.start), advice).ok();
+    }
 }
 
 impl Disk for SystemDisk {
@@ -63,15 +70,6 @@ impl Disk for SystemDisk {
 
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
         Ok(Box::new(SystemFile(open_for_update(path, &mut fs::File::options())?)))
-    }
-
-    #[allow(unsafe_code)]
-    fn map_file(&self, path: &Path) -> io::Result<Bytes> {
-        let file = fs::File::open(path).map_err(add_path(path))?;
-        // SAFETY: the contract of `map_file` is that the file is never written again, and the lock on the data
-        // directory keeps other nodes away from it.
-        let mapping = unsafe { memmap2::Mmap::map(&file) }.map_err(add_path(path))?;
-        Ok(Bytes::from_owner(mapping))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {

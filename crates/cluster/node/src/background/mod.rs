@@ -1,6 +1,7 @@
 //! The tasks that run as long as the node is a member. Each compares two states and acts on the difference, so none
 //! keeps anything that a crash could lose.
 
+mod cache;
 mod controller;
 mod formats;
 mod maintenance;
@@ -29,6 +30,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
             scrub::scrub_replicas(member),
+            cache::maintain_block_cache(member),
             crate::revocation::keep_key_lease(member),
             async {
                 readiness::wait_until_rejoined(member).await;

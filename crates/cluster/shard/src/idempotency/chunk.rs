@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
-use raftsearch_blockfile::{BlockFile, BlockFileWriter};
+use raftsearch_blockfile::{BlockFileWriter, BlockReader};
 use raftsearch_runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -28,9 +28,10 @@ impl Chunk {
 
     pub(crate) fn load(runtime: &Runtime, directory: &Path, file_name: String) -> anyhow::Result<Self> {
         let path = directory.join(&file_name);
-        let bytes = runtime.disk.map_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let records = BlockFile::open(&file_name, bytes)?.get_section(SECTION_NAME)?.read_all()?.into();
-        Ok(Self { records, file_name, is_durable: AtomicBool::new(true) })
+        let file = runtime.disk.open_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let chunk = Self::new(BlockReader::open(&file_name, file)?.read_section(SECTION_NAME)?);
+        anyhow::ensure!(chunk.file_name == file_name, "{file_name} has the content of {}", chunk.file_name);
+        Ok(Self { is_durable: AtomicBool::new(true), ..chunk })
     }
 
     pub(crate) fn get_records(&self) -> &[u8] {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use raftsearch_blockfile::BlockFile;
+use raftsearch_blockfile::BlockReader;
 use raftsearch_index::{
     Backlog, CombinedIndex, HitLocation, Index, IndexOptions, IndexReader, Query, View, prefetch_hits,
 };
@@ -191,7 +191,7 @@ impl Benchmark {
             std::fs::write(self.get_manifest_path(shard), checkpoint.manifest)?;
             for name in checkpoint.files {
                 let path = self.arguments.directory.join(shard.to_string()).join(&name);
-                for (section, length) in BlockFile::open(&name, runtime.disk.map_file(&path)?)?.list_sections() {
+                for (section, length) in BlockReader::open(&name, runtime.disk.open_file(&path)?)?.list_sections() {
                     *section_bytes.entry(section.to_owned()).or_default() += length;
                 }
             }
@@ -352,8 +352,8 @@ fn main() -> anyhow::Result<()> {
         benchmark.load_documents(&runtime)?;
     }
     benchmark.print_storage();
-    // It maps and verifies every block, as a node that has served for a while has done.
-    benchmark.shards.iter().try_for_each(|shard| shard.index.get_reader().get_view().scrub())?;
+    // It loads every block, as a node that has served for a while has done.
+    benchmark.shards.iter().try_for_each(|shard| shard.index.get_reader().get_view().preload_segments(|| true))?;
     if benchmark.arguments.writes > 0 {
         benchmark.measure_writes()?;
     }

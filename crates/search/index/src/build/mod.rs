@@ -15,23 +15,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_blockfile::ReadScope;
 use raftsearch_model::FormatVersion;
 use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
 
 pub(crate) use order::NO_ROW;
 
-use crate::Result;
 use crate::files::{Directory, SegmentFile, TemporaryFile};
-use crate::posting::CHUNK_ROWS;
 use crate::segment::Segment;
 use crate::segment::format::{Header, section};
 use crate::segment::vocabulary::write_vocabulary;
 use crate::source::Snapshot;
+use crate::{IndexError, Result};
 use inversion::Inversion;
 use order::RowOrder;
 use postings::PostingsWriter;
 use rows::{RowsWriter, write_partitions};
 use terms::MergedTerms;
+
+/// The input records that a build pins at once.
+const STEP_ROWS: u32 = 32;
 
 /// What all builds of an index share.
 #[derive(Clone)]
@@ -61,6 +64,7 @@ impl Builder {
         compresses_text: bool,
         is_cancelled: &AtomicBool,
     ) -> Result<Option<BuiltSegment>> {
+        let _scope = ReadScope::enter();
         let is_cancelled = || is_cancelled.load(Ordering::Relaxed);
         let order = RowOrder::new(inputs)?;
         let mut partitions = order.list_partitions();
@@ -73,11 +77,13 @@ impl Builder {
         let mut rows = RowsWriter::new(&order, self.combined_shard_count.is_none(), compresses_text, &mut writer)?;
         for (tenant, partition) in &mut partitions {
             let Range { start, end } = partition.get_tenant_rows();
-            for start in (start..end).step_by(CHUNK_ROWS as usize) {
+            for start in (start..end).step_by(STEP_ROWS as usize) {
                 if is_cancelled() {
                     return Ok(None);
                 }
-                rows.write_rows(*tenant, partition, start..end.min(start + CHUNK_ROWS), &mut writer)?;
+                ReadScope::run_step(|| {
+                    rows.write_rows(*tenant, partition, start..end.min(start + STEP_ROWS), &mut writer)
+                })?;
             }
         }
         rows.finish(&mut writer)?;
@@ -85,9 +91,11 @@ impl Builder {
         writer.begin_section(section::VECTORS)?;
         let mut vectors = SegmentVectorsWriter::new(self.space);
         for tenant in &order.tenants {
-            let origins = tenant.rows.clone().map(|row| order.get_origin(row));
-            let rows: Vec<_> = origins.map(|(snapshot, row)| snapshot.read_vector(row)).collect::<Result<_, _>>()?;
-            vectors.push_tenant(&rows, &mut writer)?;
+            let read_vector = |index: usize| {
+                let (snapshot, row) = order.get_origin(tenant.rows.start + index as u32);
+                Ok::<_, IndexError>(snapshot.read_vector(row)?)
+            };
+            vectors.push_tenant_with(tenant.rows.len(), read_vector, &mut writer)?;
         }
         vectors.finish(&mut writer)?;
 
@@ -97,18 +105,18 @@ impl Builder {
         writer.begin_section(section::POSTINGS)?;
         let mut postings = PostingsWriter::new(&order, &inversion, &terms);
         for (_, partition) in &mut partitions {
-            if is_cancelled() || postings.write_partition(partition, &is_cancelled, &mut writer)?.is_break() {
+            if is_cancelled()
+                || ReadScope::run_step(|| postings.write_partition(partition, &is_cancelled, &mut writer))?.is_break()
+            {
                 return Ok(None);
             }
         }
         write_partitions(partitions, &mut writer)?;
 
-        // The output has new checksums, so damage of an input since its blocks were first read must not reach it.
-        inputs.iter().try_for_each(Snapshot::verify_blocks)?;
         let segment = Segment::open(SegmentFile::finish(temporary, writer)?, self.space)?;
-        // Every search of the node turns to such a segment at once, and all would wait for this work.
+        // Every search of the index turns to the segment at once, and all would wait for this work.
+        segment.blocks.preload_blocks(|| !is_cancelled())?;
         if let Some(shard_count) = self.combined_shard_count {
-            segment.blocks.verify_all_blocks()?;
             segment.load_row_shards(shard_count)?;
         }
         Ok(Some(BuiltSegment { segment, row_maps: order.row_maps }))

@@ -15,6 +15,7 @@ mod scope;
 
 use std::sync::LazyLock;
 
+use raftsearch_blockfile::ReadScope;
 use raftsearch_columns::CompiledFilter;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
@@ -42,11 +43,14 @@ pub struct SearchPlan<'a> {
     scopes: Scopes<'a>,
     /// See [`SearchPlan::restrict_first_view`].
     first_view_shards: Option<&'a [bool]>,
+    /// Pins what `scopes` has borrowed.
+    read_scope: ReadScope,
 }
 
 impl<'a> SearchPlan<'a> {
     /// Plans `query` over `views`, which are views of distinct shards of one collection.
     pub fn new(views: &[&'a View], query: &'a Query) -> Result<Self> {
+        let read_scope = ReadScope::enter();
         let scopes = Scopes::locate(views, &query.tenant)?;
         let space = views.first().map(|view| view.space);
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
@@ -61,7 +65,7 @@ impl<'a> SearchPlan<'a> {
         }
         query.extension.as_ref().map_or(Ok(()), |extension| extended::check_text(query, extension))?;
         let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
-        Ok(Self { query, space, extended_views, scopes, first_view_shards: None })
+        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, read_scope })
     }
 
     /// Leaves out the documents of the first view whose shards are false in `shards`, which has every shard.
@@ -86,7 +90,7 @@ impl<'a> SearchPlan<'a> {
     /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
     #[inline(always)]
     fn compute_candidates(self) -> Result<Candidates> {
-        let Self { query, space, extended_views, mut scopes, first_view_shards } = self;
+        let Self { query, space, extended_views, mut scopes, first_view_shards, read_scope: _read_scope } = self;
         let extension = query.extension.as_deref();
         if let Some(tenant_query) = extension.and_then(|extension| extension.tenants.as_ref()) {
             let summary =

@@ -1,4 +1,4 @@
-//! An immutable, memory-mapped file of rows, sorted by tenant and then by age.
+//! An immutable file of rows, sorted by tenant and then by age.
 //!
 //! The bytes of a segment depend only on its documents and their order. Opening one reads only headers. No content,
 //! even with valid checksums, causes a panic.
@@ -16,7 +16,7 @@ pub(crate) mod vocabulary;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use raftsearch_blockfile::{BlockFile, Corruption, Section, prefetch_lines};
+use raftsearch_blockfile::{BlockFile, Corruption, Priority, ReadScope, Section, prefetch_lines};
 use raftsearch_columns::ColumnsReader;
 use raftsearch_model::{FormatVersion, ShardId};
 use raftsearch_vector::{SegmentVectors, VectorSpace};
@@ -45,19 +45,19 @@ pub(crate) struct Segment {
     partitions: Section,
     tenant_names: Section,
     records: Section,
-    /// A copy, so that later damage of the file cannot change what records decode to.
     symbols: Option<Box<[SymbolTable; 2]>>,
     keys: Section,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
     pub blocks: BlockFile,
-    /// It is dropped last, and then holds the only reference to the mapping.
+    /// It is dropped last, and then holds the only reference to the blocks.
     pub file: SegmentFile,
 }
 
 impl Segment {
     pub fn open(file: SegmentFile, space: VectorSpace) -> Result<Self, Corruption> {
-        let blocks = BlockFile::open(file.get_name(), file.get_bytes())?;
+        let _scope = ReadScope::enter();
+        let blocks = file.get_blocks();
         let header = blocks.get_section(section::HEADER)?;
         let Header { version, row_count } = header.read_value(0)?;
         if !(1..=FormatVersion::LATEST as u32).contains(&version) {
@@ -68,6 +68,8 @@ impl Segment {
             return Err(header.create_error(format_args!("row count {row_count} does not match the row headers")));
         }
         let (vocabulary, symbols) = (Vocabulary::open(&blocks)?, blocks.get_section(section::SYMBOLS)?);
+        let records = blocks.get_section(section::RECORDS)?;
+        records.set_priority(Priority::Low);
         Ok(Self {
             tenants: blocks.get_section(section::TENANTS)?,
             postings: blocks.get_section(section::POSTINGS)?,
@@ -80,7 +82,7 @@ impl Segment {
             columns: ColumnsReader::open(blocks.get_section(section::COLUMNS)?)?,
             partitions,
             tenant_names: blocks.get_section(section::TENANT_NAMES)?,
-            records: blocks.get_section(section::RECORDS)?,
+            records,
             symbols: (!symbols.is_empty()).then(|| symbols.read_value(0).map(Box::new)).transpose()?,
             keys: blocks.get_section(section::KEYS)?,
             row_shards: OnceLock::new(),
@@ -195,6 +197,7 @@ impl Segment {
 
     /// Returns the shard of each row. They are computed at the first call, so `shard_count` must not change.
     pub fn load_row_shards(&self, shard_count: u32) -> Result<&[ShardId], Corruption> {
+        let _scope = ReadScope::enter();
         let compute_shards = || {
             let mut shards = vec![0; self.row_count as usize];
             for partition in self.iterate_tenants() {

@@ -4,8 +4,7 @@
 //! u32 checksum | RecordHeader | metadata | text
 //! ```
 //!
-//! A block is verified only at its first read, but a file can be damaged at any time. The checksum therefore covers the
-//! tenant, the row's header and the record, and is verified at every read.
+//! The checksum covers the tenant, the row's header and the record, and is verified at every read.
 
 use std::borrow::Cow;
 

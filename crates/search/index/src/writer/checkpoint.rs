@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use raftsearch_blockfile::{BlockFile, Corruption};
+use raftsearch_blockfile::Corruption;
 use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
 use serde::{Deserialize, Serialize};
 
@@ -160,8 +160,7 @@ impl State {
         let state: SavedState<'_> = match manifest {
             Manifest::Inline(state) => postcard::from_bytes(&state),
             Manifest::File(name) => {
-                let file = BlockFile::open(&name, self.builder.directory.map_file(&name)?)?;
-                postcard::from_bytes(file.get_section(STATE_SECTION)?.read_all()?)
+                postcard::from_bytes(&self.builder.directory.open_file(&name)?.read_section(STATE_SECTION)?)
             }
         }
         .map_err(create_error)?;

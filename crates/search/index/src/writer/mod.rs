@@ -75,7 +75,7 @@ impl Index {
             analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric),
-            directory: Directory::open(runtime, directory)?,
+            directory: Directory::open(runtime, options.block_cache.clone(), directory)?,
             combined_shard_count: None,
         };
         let index = Self::create_empty(builder, settings, options);

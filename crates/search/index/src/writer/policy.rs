@@ -6,6 +6,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use raftsearch_blockfile::BlockCache;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{CollectionSettings, FormatVersion};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct IndexOptions {
     pub min_combined_shards: u32,
     /// Admits large builds.
     pub build_limiter: BuildLimiter,
+    /// Holds the blocks of segments.
+    pub block_cache: BlockCache,
 }
 
 impl Default for IndexOptions {
@@ -69,6 +72,7 @@ impl Default for IndexOptions {
             large_build_bytes: 64 << 20,
             min_combined_shards: 48,
             build_limiter: BuildLimiter::default(),
+            block_cache: BlockCache::default(),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata};
 use serde::{Deserialize, Serialize};
 
@@ -136,6 +136,7 @@ impl State {
 
     /// Adds `segment` as the newest, because a small one before larger ones would cause a merge of them all.
     pub fn add_segment(&mut self, segment: Segment) -> Result<(), Corruption> {
+        let _scope = ReadScope::enter();
         let lengths = segment.iterate_tenants().map(|partition| Ok(partition?.total_length));
         let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
         let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;

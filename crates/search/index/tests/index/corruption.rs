@@ -1,19 +1,18 @@
 //! Damaged files. Set `FUZZ_CASES` to run more mutations.
 
+use std::fmt::Debug;
 use std::path::Path;
 use std::time::Duration;
 
-use raftsearch_blockfile::{BlockFile, BlockFileWriter};
-use raftsearch_index::{
-    Candidates, Checkpoint, Index, IndexError, IndexOptions, Query, Result, RowAddress, SearchPlan, verify_file,
-};
-use raftsearch_model::{Content, Document, DocumentKey, Metadata, Text};
+use raftsearch_blockfile::{BlockFileWriter, BlockReader};
+use raftsearch_index::{Candidates, Checkpoint, IndexError, Query, Result, RowAddress, SearchPlan, verify_file};
+use raftsearch_model::{Document, Metadata};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 
 use crate::model::Entry;
-use crate::replica::{DIRECTORY, Subject, create_settings};
+use crate::replica::{DIRECTORY, Subject};
 
 fn get_case_count(default: usize) -> usize {
     std::env::var("FUZZ_CASES").map_or(default, |count| count.parse().expect("FUZZ_CASES is a number"))
@@ -127,8 +126,8 @@ fn malformed_section_with_valid_checksums_causes_no_panic() {
         let (mut subject, checkpoint) = create_subject(3, write_count);
         let name = checkpoint.files.iter().find(|name| name.ends_with(".segment")).unwrap();
         let path = Path::new(DIRECTORY).join(name);
-        let file = BlockFile::open(name, subject.replica.read_file(name).into()).unwrap();
-        let read_section = |(name, _)| (name, file.get_section(name).unwrap().read_all().unwrap().to_vec());
+        let file = BlockReader::open(name, subject.replica.runtime.disk.open_file(&path).unwrap()).unwrap();
+        let read_section = |(name, _)| (name, file.read_section(name).unwrap());
         let original_sections: Vec<_> = file.list_sections().map(read_section).collect();
         for _ in 0..get_case_count(600) {
             let mut sections = original_sections.clone();
@@ -137,13 +136,16 @@ fn malformed_section_with_valid_checksums_causes_no_panic() {
                 &mut subject.generator.random,
             );
             let disk = &subject.replica.runtime.disk;
-            disk.remove_file(&path).unwrap();
             let mut writer = BlockFileWriter::new(disk.create_file(&path).unwrap());
             sections.iter().for_each(|(name, bytes)| writer.write_section(name, bytes).unwrap());
-            writer.finish().unwrap().0.sync().unwrap();
+            let (file, content_hash) = writer.finish().unwrap();
+            file.sync().unwrap();
+            let (mut manifest, new_name) = (checkpoint.manifest.clone(), format!("{content_hash:032x}.segment"));
+            let name_offset = manifest.windows(name.len()).position(|bytes| bytes == name.as_bytes()).unwrap();
+            manifest[name_offset..][..name.len()].copy_from_slice(new_name.as_bytes());
+            disk.rename(&path, &path.with_file_name(new_name)).unwrap();
             disk.sync_directory(Path::new(DIRECTORY)).unwrap();
-            failure_count +=
-                subject.replica.restart(&checkpoint.manifest).map_or(0, |()| count_failed_reads(&mut subject));
+            failure_count += subject.replica.restart(&manifest).map_or(0, |()| count_failed_reads(&mut subject));
         }
     }
     assert!(failure_count > 0, "no mutation reached a reader");
@@ -171,39 +173,80 @@ fn malformed_manifest_causes_no_panic() {
 }
 
 #[test]
+fn file_with_the_content_of_another_is_refused() {
+    let (mut subject, checkpoint) = create_subject(5, 100);
+    let (other, other_checkpoint) = create_subject(6, 100);
+    let (path, content) =
+        (Path::new(DIRECTORY).join(&checkpoint.files[0]), other.replica.read_file(&other_checkpoint.files[0]));
+    subject.replica.host.get_disk().modify_file(&path, |bytes| *bytes = content).unwrap();
+    assert!(verify_file(&subject.replica.runtime, &path).is_err() && subject.replica.get_view().scrub().is_err());
+    let error = subject.replica.restart(&checkpoint.manifest).unwrap_err().to_string();
+    assert!(error.contains("the content hash is"), "{error}");
+}
+
+/// Counts `result` in `counts`, as right or as failed. Any other result is a wrong answer.
+fn count_result<T: Debug + PartialEq>(counts: &mut [usize; 2], result: Result<T>, expected: &T) {
+    counts[usize::from(result.is_err())] += 1;
+    match result {
+        Ok(actual) => assert_eq!(&actual, expected),
+        Err(error) => assert!(matches!(error, IndexError::Corruption(_)), "{error}"),
+    }
+}
+
+#[test]
 fn damage_after_the_first_read_is_neither_served_nor_copied() {
-    let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let runtime = executor.block_on(async { raftsearch_runtime::system::create_runtime() });
-    let (key, vector) = (DocumentKey::new("tenant-name", "row-id"), vec![1.5f32, 2.5, 3.5, 4.5]);
-    let metadata = Metadata::from_stored_json(r#"{"note":"NOTE"}"#.into());
-    let content = Content { text: Some(Text::Plain("TEXT".into())), vector: Some(vector.clone()), metadata };
-    let version = 0x1122_3344u64;
-    let patterns: [&[u8]; 6] =
-        [b"TEXT", br#"note":"NOTE"#, b"row-id", b"tenant-name", &version.to_le_bytes(), bytemuck::cast_slice(&vector)];
-    for pattern in patterns {
-        let directory = tempfile::tempdir().unwrap();
-        let mut index =
-            Index::open(runtime.clone(), directory.path(), &create_settings(), IndexOptions::default(), None).unwrap();
-        index.put(&key, content.clone(), version).unwrap();
-        index.compact();
-        while index.has_pending_builds() {
-            std::thread::yield_now();
-        }
-        index.publish(version);
-        let (view, address) = (index.get_reader().get_view(), RowAddress { source: 0, row: 0 });
-        assert_eq!(view.fetch_document(address, true).unwrap().content, content);
-        view.scrub().unwrap();
+    for is_evicted in [false, true] {
+        let mut counts = [0, 0];
+        for section_index in 0.. {
+            let (mut subject, checkpoint) = create_subject(7, 400);
+            let (view, keys) = (subject.replica.get_view(), subject.generator.list_keys());
+            let queries: Vec<_> = (0..10).map(|_| subject.generator.draw_query()).collect();
+            let answers: Vec<_> = queries.iter().map(|query| search(&subject, query).unwrap()).collect();
+            let documents: Vec<_> = keys.iter().map(|key| view.get_document(key).unwrap()).collect();
+            let export_documents = || view.export_page(RowAddress::default(), 0).map(|(page, _)| page.changed);
+            let (digest, exported) = (view.compute_digest().unwrap(), export_documents().unwrap());
 
-        let path = directory.path().join(&index.begin_checkpoint().run().unwrap().files[0]);
-        let offset = std::fs::read(&path).unwrap().windows(pattern.len()).position(|bytes| bytes == pattern).unwrap();
-        runtime.disk.open_file(&path).unwrap().write_all_at(&[pattern[0] ^ 1], offset as u64).unwrap();
-        assert!(matches!(view.fetch_document(address, true), Err(IndexError::Corruption(_))), "{pattern:?}");
+            let name = checkpoint.files.iter().find(|name| name.ends_with(".segment")).unwrap();
+            let path = Path::new(DIRECTORY).join(name);
+            let file = BlockReader::open(name, subject.replica.runtime.disk.open_file(&path).unwrap()).unwrap();
+            let Some((section, _)) = file.list_sections().filter(|&(_, length)| length > 0).nth(section_index) else {
+                break;
+            };
+            let range = file.find_section(section).unwrap();
+            let flip_bits = |bytes: &mut Vec<u8>| bytes[range].iter_mut().for_each(|byte| *byte ^= 1);
+            subject.replica.host.get_disk().modify_file(&path, flip_bits).unwrap();
+            let cache = subject.replica.options.block_cache.clone();
+            cache.set_capacity(if is_evicted { 0 } else { u64::MAX });
 
-        index.put(&DocumentKey::new("other", "other"), content.clone(), version + 1).unwrap();
-        index.compact();
-        while index.begin_checkpoint().run().is_ok() {
-            assert!(index.has_pending_builds(), "{pattern:?} was copied");
+            for (query, expected) in queries.iter().zip(&answers) {
+                count_result(&mut counts, search(&subject, query), expected);
+            }
+            for (key, expected) in keys.iter().zip(&documents) {
+                count_result(&mut counts, view.get_document(key), expected);
+                let version = expected.as_ref().map(|document| document.version);
+                count_result(&mut counts, subject.replica.index.get_version(key), &version);
+            }
+            count_result(&mut counts, export_documents(), &exported);
+            subject.apply_entry(&Entry::Purge);
+            subject.replica.advance_time(Duration::from_secs(5));
+            count_result(&mut counts, subject.replica.get_view().compute_digest(), &digest);
+            assert!(view.scrub().is_err() && view.check_reads().is_err(), "section {section}");
+            assert_eq!(cache.count_pinned_files(), 0);
         }
-        assert!(matches!(view.compute_digest(), Err(IndexError::Corruption(_))), "{pattern:?}");
+        assert!(counts[0] > 0 && (counts[1] > 0) == is_evicted, "{counts:?} right and failed reads");
+    }
+}
+
+#[test]
+fn index_works_without_any_cache_capacity() {
+    let mut subject = Subject::new(8, 64);
+    let cache = subject.replica.options.block_cache.clone();
+    cache.set_capacity(0);
+    for _ in 0..10 {
+        subject.apply_random_writes(200);
+        subject.replica.finish_builds();
+        subject.check_view();
+        cache.set_capacity(0);
+        assert_eq!(cache.get_statistics().used_bytes, 0);
     }
 }

@@ -1,9 +1,10 @@
 //! Random histories on replicas whose builds, publications and restarts are timed differently.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use raftsearch_index::IndexOptions;
+use raftsearch_index::{IndexOptions, View};
 use raftsearch_model::Change;
 use rand::Rng;
 
@@ -17,7 +18,16 @@ fn check_history(seed: u64, options: &IndexOptions, id_count: u32, entry_count: 
     let keys = generator.list_keys();
     let mut model = Model::default();
     let mut replicas = [0, 1, 2].map(|number| Replica::new(seed ^ number, options));
-    let mut pinned_views = Vec::new();
+    // Each replica's views, with the model and the first replica's view. They are checked only when their process ends,
+    // so that later writes would show if they leaked into them.
+    let mut pinned_views = [Vec::new(), Vec::new(), Vec::new()];
+    let check_views = |views: &mut Vec<(Arc<View>, Model, Arc<View>)>, generator: &mut Generator| {
+        for (view, model, first_view) in views.drain(..) {
+            model.check_documents(&view, &keys);
+            (0..4).for_each(|_| model.check_search(&[&view], &generator.draw_query()));
+            assert_eq!(view.compute_digest().unwrap(), first_view.compute_digest().unwrap());
+        }
+    };
     for log_index in 1..=entry_count {
         let entry = generator.draw_entry();
         let existed = model.apply_entry(log_index, &entry);
@@ -32,23 +42,19 @@ fn check_history(seed: u64, options: &IndexOptions, id_count: u32, entry_count: 
         }
         if generator.random.random_bool(0.05) {
             let checkpoint = replicas[2].write_checkpoint();
+            check_views(&mut pinned_views[2], &mut generator);
             replicas[2].restart(&checkpoint.manifest).unwrap();
             assert_eq!(replicas[2].get_view().get_log_index(), log_index);
         }
         if generator.random.random_bool(0.05) || log_index == entry_count {
             replicas.iter_mut().for_each(|replica| replica.index.publish(log_index));
-            pinned_views.push((model.clone(), replicas.each_ref().map(Replica::get_view)));
+            for (views, replica) in pinned_views.iter_mut().zip(&replicas) {
+                views.push((replica.get_view(), model.clone(), replicas[0].get_view()));
+            }
         }
     }
 
-    // The views are checked last, so that later writes would show if they leaked into them.
-    for (model, views) in &pinned_views {
-        for view in views {
-            model.check_documents(view, &keys);
-            (0..4).for_each(|_| model.check_search(&[view], &generator.draw_query()));
-            assert_eq!(view.compute_digest().unwrap(), views[0].compute_digest().unwrap());
-        }
-    }
+    pinned_views.iter_mut().for_each(|views| check_views(views, &mut generator));
     let segment_files = replicas.each_mut().map(|replica| {
         replica.finish_builds();
         let names = replica.write_checkpoint().files.into_iter().filter(|name| name.ends_with(".segment"));

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_index::{Checkpoint, Index, IndexOptions, Result, View};
+use raftsearch_index::{BlockCache, Checkpoint, Index, IndexOptions, Result, View};
 use raftsearch_model::{Change, CollectionSettings, Content, DocumentKey, LogIndex, Metric, Text};
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_simulation::{Host, Simulation};
@@ -126,7 +126,12 @@ impl Subject {
     pub fn new(seed: u64, max_memtable_rows: u32) -> Self {
         Self::with_options(
             seed,
-            &IndexOptions { max_memtable_rows, min_compressed_tokens: 2000, ..IndexOptions::default() },
+            &IndexOptions {
+                max_memtable_rows,
+                min_compressed_tokens: 2000,
+                block_cache: BlockCache::create_for_simulation(u64::MAX),
+                ..IndexOptions::default()
+            },
         )
     }
 

@@ -1,8 +1,12 @@
 //! The last stage: exact scores of vectors.
 
+use raftsearch_blockfile::ReadScope;
+
 use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, RowFilter, VectorHit, prefetch_slice};
 use crate::space::{VectorSpace, compute_score, compute_squared_norm, filter_present};
+
+const MAX_BATCH_LENGTH: usize = 64;
 
 /// Scores vectors in prefetched batches and keeps the best.
 pub(super) struct ExactStage<'a> {
@@ -11,8 +15,8 @@ pub(super) struct ExactStage<'a> {
     query_squared_norm: f64,
     limit: usize,
     batch_length: usize,
-    /// The source tag, row and stored vector of each row that awaits its score.
-    batch: Vec<(u32, u32, &'a [f32])>,
+    /// The rows that await their score.
+    batch: Vec<(Source<'a>, u32)>,
     hits: Vec<VectorHit>,
     /// At least `limit` hits reach this score, unless it is negative infinity.
     threshold: f64,
@@ -26,7 +30,7 @@ impl<'a> ExactStage<'a> {
     /// `limit` is positive.
     #[inline(always)]
     pub fn new(space: VectorSpace, query: &'a [f32], limit: usize) -> Self {
-        let batch_length = (BATCH_BYTES / size_of_val(query)).clamp(1, 64);
+        let batch_length = (BATCH_BYTES / size_of_val(query)).clamp(1, MAX_BATCH_LENGTH);
         Self {
             space,
             query,
@@ -44,33 +48,41 @@ impl<'a> ExactStage<'a> {
 
     #[inline(always)]
     pub fn push_row(&mut self, source: &Source<'a>, row: u32) -> Result<(), SourceCorruption> {
-        let stored_vector = source.read_stored_vector(row)?;
-        prefetch_slice(stored_vector);
-        self.batch.push((source.tag, row, stored_vector));
+        self.batch.push((*source, row));
         if self.batch.len() == self.batch_length {
-            self.score_batch();
+            self.score_batch()?;
         }
         Ok(())
     }
 
     /// Returns the best `limit` hits and all that tie with the last of them.
-    pub fn take_hits(&mut self) -> Vec<VectorHit> {
-        self.score_batch();
+    pub fn take_hits(&mut self) -> Result<Vec<VectorHit>, SourceCorruption> {
+        self.score_batch()?;
         let mut hits = std::mem::take(&mut self.hits);
         hits.sort_unstable_by_key(get_rank_key);
         if let Some(last) = hits.get(self.limit - 1).copied() {
             hits.truncate(hits.partition_point(|hit| hit.score >= last.score));
         }
-        hits
+        Ok(hits)
     }
 
-    fn score_batch(&mut self) {
+    /// An exact search may read more vectors than fit into memory, so only one batch of them is pinned.
+    fn score_batch(&mut self) -> Result<(), SourceCorruption> {
+        ReadScope::run_step(|| self.read_and_score_batch())
+    }
+
+    fn read_and_score_batch(&mut self) -> Result<(), SourceCorruption> {
+        let mut stored_vectors: [&[f32]; MAX_BATCH_LENGTH] = [&[]; _];
+        for ((source, row), stored_vector) in self.batch.iter().zip(&mut stored_vectors) {
+            *stored_vector = source.read_stored_vector(*row)?;
+            prefetch_slice(stored_vector);
+        }
         self.row_count += self.batch.len();
         self.hits.reserve(self.batch.len());
         self.space.instruction_set.vectorize(
             #[inline(always)]
             || {
-                for &(source, row, stored_vector) in &self.batch {
+                for (&(Source { tag: source, .. }, row), stored_vector) in self.batch.iter().zip(stored_vectors) {
                     let Some(vector) = filter_present(stored_vector) else { continue };
                     let score = compute_score(self.space.metric, self.query, self.query_squared_norm, vector);
                     if score >= self.threshold && self.row_filter.is_none_or(|filter| filter(source, row)) {
@@ -85,6 +97,7 @@ impl<'a> ExactStage<'a> {
             self.hits.retain(|hit| hit.score >= self.threshold);
             self.prune_length = 2 * self.hits.len() + 64;
         }
+        Ok(())
     }
 }
 

@@ -229,7 +229,7 @@ impl<'a> VectorSearch<'a> {
                 self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
             }
         }
-        let hits = self.exact_stage.take_hits();
+        let hits = self.exact_stage.take_hits()?;
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,

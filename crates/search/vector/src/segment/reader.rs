@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::{Corruption, Section, prefetch, prefetch_lines};
+use raftsearch_blockfile::{Corruption, Priority, Section, prefetch, prefetch_lines};
 
 use super::format::{
     FORMAT_VERSION, Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes,
@@ -70,6 +70,7 @@ impl SegmentVectors {
         check_field("partition row count", start_row as usize, footer.row_count as usize)?;
         let layout = Layout::new(&space, &footer, &partitions, records);
         check_field("footer offset", footer_offset, layout.footer)?;
+        section.slice(0, footer.row_count as usize * get_row_bytes(&space))?.set_priority(Priority::Medium);
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
         Ok(Self { section, space, layout, row_count: footer.row_count, only_kind, partitions })
     }
@@ -98,13 +99,8 @@ impl SegmentVectors {
 
     /// Returns the vector of `row` as it was written, or `None` if the row has none.
     pub fn get_vector(&self, row: u32) -> Result<Option<&[f32]>, Corruption> {
-        self.get_stored_vector(row).map(filter_present)
-    }
-
-    /// Returns the part of the section that holds the vector of `row` or marks its absence.
-    pub fn get_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
         self.check_rows(&(row..row.saturating_add(1)))?;
-        self.read_stored_vector(row)
+        self.read_stored_vector(row).map(filter_present)
     }
 
     #[inline(always)]

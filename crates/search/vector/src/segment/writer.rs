@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use bytemuck::{bytes_of, cast_slice};
+use raftsearch_blockfile::ReadScope;
 use raftsearch_model::Metric;
 
 use super::format::{
@@ -21,6 +22,35 @@ const MIN_CENTER_SHARE: f64 = 0.15;
 
 /// The fewest vectors that get a center, which limits its cost to an eighth of their byte rows.
 const MIN_CENTERED_VECTORS: usize = 32;
+
+/// What decides the kind of some rows, besides their sum.
+struct Moments {
+    row_count: usize,
+    vector_count: usize,
+    squared_norm_sum: f64,
+    is_bounded: bool,
+}
+
+/// Calls `visit` with each group's share of the `row_count` rows that start at `first_row` of the section.
+fn visit_groups<'a, E: From<io::Error> + 'static>(
+    space: VectorSpace,
+    first_row: usize,
+    row_count: usize,
+    read_vector: &impl Fn(usize) -> Result<Option<&'a [f32]>, E>,
+    mut visit: impl FnMut(&[Option<&[f32]>]) -> io::Result<()>,
+) -> Result<(), E> {
+    let mut start = 0;
+    while start < row_count {
+        let end = row_count.min(start + GROUP_ROWS - (first_row + start) % GROUP_ROWS);
+        ReadScope::run_step(|| {
+            let vectors = (start..end).map(read_vector).collect::<Result<Vec<_>, E>>()?;
+            vectors.iter().flatten().for_each(|vector| space.check_length(vector));
+            Ok::<_, E>(visit(&vectors)?)
+        })?;
+        start = end;
+    }
+    Ok(())
+}
 
 /// Streams the vector section of a segment. It keeps in memory one group of rows, the byte rows of one tenant, and the
 /// codes, lists and norms of all rows.
@@ -74,31 +104,46 @@ impl SegmentVectorsWriter {
     /// # Panics
     /// If the length of a vector differs from the space's dimensions.
     pub fn push_tenant(&mut self, vectors: &[Option<&[f32]>], output: &mut impl Write) -> io::Result<()> {
-        vectors.iter().flatten().for_each(|vector| self.space.check_length(vector));
-        let (first_row, vector_count) = (self.row_count, vectors.iter().flatten().count());
-        let tenant_kind = (vector_count >= MIN_LISTED_VECTORS).then(|| self.choose_kind(vectors));
-        let mut listed = tenant_kind
-            .filter(|&kind| kind != PartitionKind::Exact)
-            .map(|kind| (kind, ByteRows::new(self.space.padded_dimensions, vector_count)));
-        let mut remaining = vectors;
-        while !remaining.is_empty() {
-            let group_vectors;
-            (group_vectors, remaining) =
-                remaining.split_at(remaining.len().min(GROUP_ROWS - self.row_count % GROUP_ROWS));
+        self.push_tenant_with(vectors.len(), |index| Ok(vectors[index]), output)
+    }
+
+    /// Like [`Self::push_tenant`], for the `row_count` rows that `read_vector` returns by index. It pins the vectors of
+    /// only one group at a time, so the tenant may be larger than the memory.
+    pub fn push_tenant_with<'a, E: From<io::Error> + 'static>(
+        &mut self,
+        row_count: usize,
+        read_vector: impl Fn(usize) -> Result<Option<&'a [f32]>, E>,
+        output: &mut impl Write,
+    ) -> Result<(), E> {
+        let (space, first_row) = (self.space, self.row_count);
+        let mut listed = None;
+        if row_count >= MIN_LISTED_VECTORS {
+            let mut moments = self.begin_moments();
+            visit_groups(space, first_row, row_count, &read_vector, |vectors| {
+                self.add_moments(&mut moments, vectors);
+                Ok(())
+            })?;
+            listed = Some(self.choose_kind(&moments))
+                .filter(|&kind| moments.vector_count >= MIN_LISTED_VECTORS && kind != PartitionKind::Exact)
+                .map(|kind| (kind, ByteRows::new(space.padded_dimensions, moments.vector_count)));
+        }
+        visit_groups(space, first_row, row_count, &read_vector, |vectors| {
             let (kind, listed_rows) = match &mut listed {
                 Some((kind, rows)) => (*kind, Some((rows, first_row))),
-                None => (self.choose_kind(group_vectors), None),
+                None => {
+                    let mut moments = self.begin_moments();
+                    self.add_moments(&mut moments, vectors);
+                    (self.choose_kind(&moments), None)
+                }
             };
             let partition_kind = if listed_rows.is_some() { None } else { Some(kind) };
-            self.space.instruction_set.vectorize(
+            space.instruction_set.vectorize(
                 #[inline(always)]
-                || self.encode_rows(group_vectors, kind, listed_rows),
+                || self.encode_rows(vectors, kind, listed_rows),
             );
             partition_kind.inspect(|&kind| self.end_partition(kind, kind));
-            if self.row_count.is_multiple_of(GROUP_ROWS) {
-                self.write_group(output)?;
-            }
-        }
+            if self.row_count.is_multiple_of(GROUP_ROWS) { self.write_group(output) } else { Ok(()) }
+        })?;
         if let Some((kind, rows)) = listed {
             let has_biases = kind.has_biases(self.space.metric);
             let counts = build_lists(self.space.instruction_set, &rows, has_biases, &mut self.lists);
@@ -213,39 +258,53 @@ impl SegmentVectorsWriter {
         }
     }
 
-    /// Sets `center` to the mean of `vectors`, and chooses their kind.
-    fn choose_kind(&mut self, vectors: &[Option<&[f32]>]) -> PartitionKind {
+    /// Returns the moments of no rows. `center` holds their sum.
+    fn begin_moments(&mut self) -> Moments {
+        self.center.fill(0.0);
+        Moments { row_count: 0, vector_count: 0, squared_norm_sum: 0.0, is_bounded: self.space.is_quantized() }
+    }
+
+    fn add_moments(&mut self, moments: &mut Moments, vectors: &[Option<&[f32]>]) {
         let VectorSpace { dimensions, metric, instruction_set, .. } = self.space;
-        if !self.space.is_quantized() {
-            return PartitionKind::Exact;
+        if !moments.is_bounded {
+            return;
         }
-        let (mut vector_count, mut squared_norm_sum, mut is_bounded) = (0, 0.0, true);
+        moments.row_count += vectors.len();
         let prepared = &mut self.residual[..dimensions];
         instruction_set.vectorize(
             #[inline(always)]
             || {
-                self.center.fill(0.0);
                 for vector in vectors.iter().flatten() {
-                    is_bounded &= prepare_vector(metric, vector, prepared);
-                    vector_count += 1;
-                    squared_norm_sum += if metric == Metric::Cosine { 1.0 } else { compute_squared_norm(prepared) };
+                    moments.is_bounded &= prepare_vector(metric, vector, prepared);
+                    moments.vector_count += 1;
+                    moments.squared_norm_sum +=
+                        if metric == Metric::Cosine { 1.0 } else { compute_squared_norm(prepared) };
                     self.center.iter_mut().zip(&*prepared).for_each(|(sum, &component)| *sum += f64::from(component));
-                }
-                for (sum, mean) in self.center.iter_mut().zip(&mut *prepared) {
-                    *sum /= vector_count.max(1) as f64;
-                    *mean = *sum as f32;
                 }
             },
         );
+    }
+
+    /// Sets `center` to the mean of the rows of `moments`, and chooses their kind.
+    fn choose_kind(&mut self, moments: &Moments) -> PartitionKind {
+        let VectorSpace { dimensions, metric, .. } = self.space;
+        let Moments { row_count, vector_count, squared_norm_sum, is_bounded } = *moments;
+        if !is_bounded {
+            return PartitionKind::Exact;
+        }
+        let prepared = &mut self.residual[..dimensions];
+        for (sum, mean) in self.center.iter_mut().zip(&mut *prepared) {
+            *sum /= vector_count.max(1) as f64;
+            *mean = *sum as f32;
+        }
         // The mean of n unrelated vectors holds 1/n of their squared norm.
         let min_share = MIN_CENTER_SHARE + 2.0 / vector_count.max(1) as f64;
         let has_common_mean = compute_squared_norm(prepared) * vector_count as f64 > min_share * squared_norm_sum;
-        match (is_bounded, has_common_mean) {
-            (false, _) => PartitionKind::Exact,
-            (true, true) if vector_count >= MIN_CENTERED_VECTORS => PartitionKind::Centered(self.center_count),
-            (true, true) => PartitionKind::BytesOnly,
-            (true, false) if metric == Metric::Cosine && vector_count == vectors.len() => PartitionKind::Unit,
-            (true, false) => PartitionKind::Uncentered,
+        match has_common_mean {
+            true if vector_count >= MIN_CENTERED_VECTORS => PartitionKind::Centered(self.center_count),
+            true => PartitionKind::BytesOnly,
+            false if metric == Metric::Cosine && vector_count == row_count => PartitionKind::Unit,
+            false => PartitionKind::Uncentered,
         }
     }
 }

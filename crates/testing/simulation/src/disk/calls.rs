@@ -5,16 +5,15 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use raftsearch_runtime::{Disk, DiskSpace, File, FileIdentity};
 
 use super::DiskOperation::{self, Read, Sync, Write};
 use super::content::Content;
-use super::tree::{Claim, FileState, Inode, SharedFile};
+use super::tree::{Claim, Inode, SharedFile};
 use super::{CAPACITY_BYTES, State};
 use crate::process::Process;
 
-const PAGE_BYTES: usize = 4096;
+const EIO: i32 = 5;
 
 impl State {
     /// Accounts for a file whose length changes.
@@ -107,23 +106,17 @@ struct OpenFile {
 
 impl OpenFile {
     fn modify(&self, modify: impl FnOnce(&mut State, &mut Content) -> io::Result<()>) -> io::Result<()> {
-        self.process.call_disk(Write, &self.path, |state| {
-            let file = &mut *self.file.lock();
-            check_unmapped(file, &self.path);
-            modify(state, &mut file.content)
-        })
+        self.process.call_disk(Write, &self.path, |state| modify(state, &mut self.file.lock().content))
     }
-}
-
-/// On a real system, changing a mapped file changes borrowed memory or raises `SIGBUS`.
-fn check_unmapped(file: &FileState, path: &Path) {
-    assert!(!Claim::is_held(&file.mapping), "file {} is written while it is mapped", path.display());
 }
 
 impl File for OpenFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.process.call_disk(Read, &self.path, |_| {
             let file = self.file.lock();
+            if file.unreadable_offset.is_some_and(|bad| (offset..offset + buffer.len() as u64).contains(&bad)) {
+                return Err(io::Error::from_raw_os_error(EIO));
+            }
             let rest = file.content.bytes.get(offset as usize..).unwrap_or_default();
             buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
             Ok(())
@@ -131,6 +124,8 @@ impl File for OpenFile {
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        // A disk replaces a bad sector when it is written.
+        self.file.lock().unreadable_offset.take_if(|bad| (offset..offset + data.len() as u64).contains(bad));
         self.modify(|state, content| {
             self.process.scheduler.trace(data);
             let (length, offset) = (content.bytes.len(), offset as usize);
@@ -168,27 +163,14 @@ impl File for OpenFile {
     }
 }
 
-/// A page-aligned copy of a file.
-struct Mapping {
-    buffer: Vec<u8>,
-    start: usize,
-    _claim: Arc<Claim>,
-}
-
-impl AsRef<[u8]> for Mapping {
-    fn as_ref(&self) -> &[u8] {
-        &self.buffer[self.start..]
-    }
-}
-
 impl Disk for Process {
     fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
         let file = self.call_disk(Write, path, |state| {
             let shared = self.open_or_create(state, path)?;
             let mut file = shared.lock();
-            check_unmapped(&file, path);
             state.reallocate(file.content.bytes.len(), 0)?;
             file.content.set_length(0);
+            file.unreadable_offset = None;
             Ok(shared.clone())
         })?;
         Ok(Box::new(OpenFile { process: self.get_shared(), path: path.to_owned(), file }))
@@ -196,19 +178,6 @@ impl Disk for Process {
 
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
         Ok(Box::new(OpenFile { process: self.get_shared(), path: path.to_owned(), file: self.find_file(path)? }))
-    }
-
-    fn map_file(&self, path: &Path) -> io::Result<Bytes> {
-        let file = self.find_file(path)?;
-        let mut file = file.lock();
-        let claim = file.mapping.upgrade().filter(|claim| claim.0.is_running());
-        let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.get_shared())));
-        file.mapping = Arc::downgrade(&claim);
-        let mut buffer = Vec::<u8>::with_capacity(file.content.bytes.len() + PAGE_BYTES);
-        let start = buffer.as_ptr().align_offset(PAGE_BYTES);
-        buffer.resize(start, 0);
-        buffer.extend_from_slice(&file.content.bytes);
-        Ok(Bytes::from_owner(Mapping { buffer, start, _claim: claim }))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {

@@ -21,7 +21,7 @@ const CAPACITY_BYTES: u64 = 64 << 30;
 /// A class of file system calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskOperation {
-    /// Opening, listing, mapping or reading.
+    /// Opening, listing or reading.
     Read,
     /// Writing, resizing, creating, renaming or removing.
     Write,
@@ -148,12 +148,18 @@ impl SimulatedDisk {
         Ok(self.state.lock().tree.find_inode(path)?.into_file()?.lock().content.bytes.clone())
     }
 
-    /// Damages a file durably by calling `modify` on its content. Existing mappings keep the old content.
+    /// Damages a file durably by calling `modify` on its content. Open files see the change.
     pub fn modify_file(&self, path: &Path, modify: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let file = self.state.lock().tree.find_inode(path)?.into_file()?;
         let content = &mut file.lock().content;
         modify(&mut content.bytes);
         content.sync();
+        Ok(())
+    }
+
+    /// Makes every read of the byte at `offset` of a file fail, as that of a bad sector does, until it is overwritten.
+    pub fn set_unreadable_offset(&self, path: &Path, offset: u64) -> io::Result<()> {
+        self.state.lock().tree.find_inode(path)?.into_file()?.lock().unreadable_offset = Some(offset);
         Ok(())
     }
 

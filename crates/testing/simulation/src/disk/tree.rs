@@ -13,7 +13,7 @@ use super::content::Content;
 use crate::Generator;
 use crate::process::Process;
 
-/// A mapping or a lock. It ends when it is dropped or its process stops.
+/// A lock. It ends when it is dropped or its process stops.
 pub(super) struct Claim(pub(super) Arc<Process>);
 
 impl Claim {
@@ -25,7 +25,8 @@ impl Claim {
 pub(super) struct FileState {
     pub(super) identity: FileIdentity,
     pub(super) content: Content,
-    pub(super) mapping: Weak<Claim>,
+    /// Reads of the byte at this offset fail.
+    pub(super) unreadable_offset: Option<u64>,
     pub(super) lock: Weak<Claim>,
 }
 
@@ -46,7 +47,7 @@ pub(super) enum Inode {
 
 impl Inode {
     pub(super) fn create_file(identity: FileIdentity, content: Content) -> Self {
-        Self::File(Arc::new(Mutex::new(FileState { identity, content, mapping: Weak::new(), lock: Weak::new() })))
+        Self::File(Arc::new(Mutex::new(FileState { identity, content, unreadable_offset: None, lock: Weak::new() })))
     }
 
     pub(super) fn into_file(self) -> io::Result<SharedFile> {

@@ -1,17 +1,20 @@
 //! Round trips and damage.
 
+mod cache;
+
 use std::io::Write;
 use std::path::Path;
 
-use bytes::Bytes;
 use proptest::prelude::*;
-use raftsearch_blockfile::{BLOCK_BYTES, BlockFile, BlockFileWriter, SECTION_ALIGNMENT, Section};
+use raftsearch_blockfile::{
+    BLOCK_BYTES, BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption, SECTION_ALIGNMENT, Section,
+};
 use raftsearch_simulation::Simulation;
 
-/// Returns the mapped file whose section `i` is called `i` and is written in pieces of `piece_length` bytes.
-fn write_file(sections: &[Vec<u8>], piece_length: usize) -> Bytes {
-    let simulation = Simulation::new(0);
-    let (disk, path) = (simulation.add_host("host").start().disk, Path::new("/file"));
+/// Returns the file whose section `i` is called `i` and is written in pieces of `piece_length` bytes.
+fn write_file(sections: &[Vec<u8>], piece_length: usize) -> Vec<u8> {
+    let host = Simulation::new(0).add_host("host");
+    let (disk, path) = (host.start().disk, Path::new("/file"));
     let mut writer = BlockFileWriter::new(disk.create_file(path).unwrap());
     for (index, bytes) in sections.iter().enumerate() {
         writer.begin_section(&index.to_string()).unwrap();
@@ -19,7 +22,14 @@ fn write_file(sections: &[Vec<u8>], piece_length: usize) -> Bytes {
         assert_eq!(writer.get_section_length(), bytes.len() as u64);
     }
     writer.finish().unwrap();
-    disk.map_file(path).unwrap()
+    host.get_disk().read_file(path).unwrap()
+}
+
+fn open_file(bytes: &[u8]) -> Result<BlockFile, Corruption> {
+    let host = Simulation::new(0).add_host("host");
+    let file = host.start().disk.create_file(Path::new("/file")).unwrap();
+    file.write_all_at(bytes, 0).unwrap();
+    Ok(BlockFile::new(BlockReader::open("file", file)?, &BlockCache::default()))
 }
 
 fn create_bytes(length: usize) -> Vec<u8> {
@@ -37,7 +47,7 @@ proptest! {
         let sections: Vec<_> = lengths.into_iter().map(create_bytes).collect();
         let bytes = write_file(&sections, piece_length);
         prop_assert!(bytes == write_file(&sections, usize::MAX));
-        let file = BlockFile::open("file", bytes).unwrap();
+        let file = open_file(&bytes).unwrap();
         for (index, expected) in sections.iter().enumerate() {
             let section = file.get_section(&index.to_string()).unwrap();
             prop_assert!(section.read_all().unwrap() == expected);
@@ -50,21 +60,21 @@ proptest! {
 #[test]
 fn every_flipped_byte_and_every_truncation_is_detected() {
     let bytes = write_file(&[create_bytes(5000), create_bytes(100)], usize::MAX);
-    let verify = |bytes: Bytes| BlockFile::open("file", bytes)?.verify_all_blocks();
+    let verify = |bytes: &[u8]| open_file(bytes)?.verify_all_blocks();
     for offset in 0..bytes.len() {
         let mut damaged = bytes.to_vec();
         damaged[offset] ^= 1 << (offset % 8);
-        assert!(verify(damaged.into()).is_err(), "a flip at offset {offset} went unnoticed");
-        assert!(verify(bytes.slice(..offset)).is_err(), "a truncation to {offset} bytes went unnoticed");
+        assert!(verify(&damaged).is_err(), "a flip at offset {offset} went unnoticed");
+        assert!(verify(&bytes[..offset]).is_err(), "a truncation to {offset} bytes went unnoticed");
     }
 }
 
 #[test]
 fn only_reads_of_the_damaged_block_fail() {
     const DAMAGED_BLOCK: usize = 64;
-    let mut bytes = write_file(&[create_bytes(130 * BLOCK_BYTES)], usize::MAX).to_vec();
+    let mut bytes = write_file(&[create_bytes(130 * BLOCK_BYTES)], usize::MAX);
     bytes[DAMAGED_BLOCK * BLOCK_BYTES + 5] ^= 1;
-    let section = BlockFile::open("file", bytes.into()).unwrap().get_section("0").unwrap();
+    let section = open_file(&bytes).unwrap().get_section("0").unwrap();
     for first_block in 0..130 {
         for last_block in first_block..130 {
             let (start, end) = ((first_block + 1) * BLOCK_BYTES - 1, last_block * BLOCK_BYTES + 1);
@@ -76,21 +86,21 @@ fn only_reads_of_the_damaged_block_fail() {
 
 #[test]
 fn large_file_is_padded_with_verified_zeros() {
-    let mut bytes = write_file(&[create_bytes(1 << 20)], usize::MAX).to_vec();
+    let mut bytes = write_file(&[create_bytes(1 << 20)], usize::MAX);
     assert_eq!(bytes.len(), 2 << 20);
     bytes[3 << 19] = 1;
-    assert!(BlockFile::open("file", bytes.into()).unwrap().verify_all_blocks().is_err());
+    assert!(open_file(&bytes).unwrap().verify_all_blocks().is_err());
 }
 
 #[test]
 fn unknown_version_and_missing_section_are_named() {
     let bytes = write_file(&[], 1);
-    let error = BlockFile::open("file", bytes.clone()).unwrap().get_section("rows").unwrap_err();
+    let error = open_file(&bytes).unwrap().get_section("rows").unwrap_err();
     assert_eq!(error.to_string(), "corrupt data: file: section `rows` is missing");
     let mut bytes = bytes.to_vec();
     let version_offset = bytes.len() - 8;
     bytes[version_offset] = 2;
-    let error = BlockFile::open("file", bytes.into()).err().unwrap();
+    let error = open_file(&bytes).err().unwrap();
     assert_eq!(error.to_string(), "corrupt data: file: format version 2 is not 1");
 }
 

@@ -1,0 +1,247 @@
+//! Bounds the memory of all open files together.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::format::EXTENT_BYTES;
+use crate::pins::{Slot, is_pinned_by_any_thread, is_pinned_by_this_thread};
+use crate::residency::{Eviction, Priority, Residency};
+
+/// Preloading leaves the capacity divided by this to misses, so that it causes no evictions.
+const MISS_RESERVE_DIVISOR: u64 = 8;
+/// An eviction gives up after meeting this many extents that are in use, and leaves the excess to the next.
+const MAX_PINNED_VISITS: usize = 256;
+const MAX_SCANNED_EXTENTS: usize = 128;
+/// The maintenance intervals after a bulk read at which a file leaves the page cache. By the first, most short-lived
+/// files are gone without having been written to the disk. It starts that write, and the second finds the pages clean.
+const PAGE_CACHE_RELEASE_INTERVALS: [u32; 2] = [30, 40];
+
+/// Private memory that holds the verified blocks of any number of [`crate::BlockFile`]s. Cloning is cheap.
+///
+/// Only the extents that threads have pinned can keep it above its capacity.
+#[derive(Clone)]
+pub struct BlockCache(pub(crate) Arc<CacheState>);
+
+/// The counters of a [`BlockCache`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CacheStatistics {
+    /// The memory that the cache may use.
+    pub capacity_bytes: u64,
+    /// The memory that it uses.
+    pub used_bytes: u64,
+    /// The bytes that it has loaded so far.
+    pub loaded_bytes: u64,
+    /// The reads that had to wait for a file.
+    pub miss_count: u64,
+    /// The reads that found a damaged or unreadable block.
+    pub failed_read_count: u64,
+}
+
+pub(crate) struct CacheState {
+    max_capacity_bytes: u64,
+    capacity_bytes: AtomicU64,
+    pub used_bytes: AtomicU64,
+    pub loaded_bytes: AtomicU64,
+    pub miss_count: AtomicU64,
+    pub failed_read_count: AtomicU64,
+    is_single_threaded: bool,
+    /// The last reference to a file must not be dropped under this lock.
+    files: Mutex<Files>,
+}
+
+/// The extents of all files are numbered consecutively.
+#[derive(Default)]
+struct Files {
+    /// By the number of the first extent, with the extent count.
+    by_extent: BTreeMap<u64, (u64, Weak<Residency>)>,
+    next_extent: u64,
+    /// The extent that the eviction visits next. It goes round all files.
+    clock_hand: u64,
+    lap_count: u64,
+    /// The extents that were last read sequentially. They are evicted first, so a merge does not flush the cache.
+    scanned_extents: VecDeque<u64>,
+}
+
+impl Files {
+    /// Returns the file that has `extent`, and the index of the extent in it.
+    fn find_extent(&self, extent: u64) -> Option<(Weak<Residency>, usize)> {
+        let (first_extent, (extent_count, file)) = self.by_extent.range(..=extent).next_back()?;
+        (extent - first_extent < *extent_count).then(|| (file.clone(), (extent - first_extent) as usize))
+    }
+
+    fn advance_clock_hand(&mut self) -> Option<(Weak<Residency>, usize)> {
+        let found = self.find_extent(self.clock_hand);
+        self.clock_hand += 1;
+        if found.is_none() {
+            let next_file = self.by_extent.range(self.clock_hand..).next();
+            self.lap_count += u64::from(next_file.is_none());
+            self.clock_hand = next_file.map_or(0, |(&first_extent, _)| first_extent);
+        }
+        found
+    }
+}
+
+impl BlockCache {
+    /// Creates a cache whose capacity is at most `max_capacity_bytes`.
+    pub fn new(max_capacity_bytes: u64) -> Self {
+        Self::create(max_capacity_bytes, false)
+    }
+
+    /// Creates a cache whose files only one thread may read. Its evictions are deterministic, because they ignore the
+    /// pins of other threads.
+    pub fn create_for_simulation(max_capacity_bytes: u64) -> Self {
+        Self::create(max_capacity_bytes, true)
+    }
+
+    fn create(max_capacity_bytes: u64, is_single_threaded: bool) -> Self {
+        Self(Arc::new(CacheState {
+            max_capacity_bytes,
+            capacity_bytes: max_capacity_bytes.into(),
+            used_bytes: 0.into(),
+            loaded_bytes: 0.into(),
+            miss_count: 0.into(),
+            failed_read_count: 0.into(),
+            is_single_threaded,
+            files: Mutex::default(),
+        }))
+    }
+
+    /// Changes the capacity, up to its maximum, and evicts what exceeds it.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.capacity_bytes.store(capacity_bytes.min(self.0.max_capacity_bytes), Relaxed);
+        self.0.evict_excess();
+    }
+
+    /// Returns the current counters.
+    pub fn get_statistics(&self) -> CacheStatistics {
+        CacheStatistics {
+            capacity_bytes: self.0.capacity_bytes.load(Relaxed),
+            used_bytes: self.0.used_bytes.load(Relaxed),
+            loaded_bytes: self.0.loaded_bytes.load(Relaxed),
+            miss_count: self.0.miss_count.load(Relaxed),
+            failed_read_count: self.0.failed_read_count.load(SeqCst),
+        }
+    }
+
+    /// Returns the number of open files that cannot be evicted, because they were read outside of a
+    /// [`crate::ReadScope`].
+    pub fn count_pinned_files(&self) -> usize {
+        self.0.iterate_files().filter(|file| file.is_pinned.load(Relaxed)).count()
+    }
+
+    /// Loads up to `max_bytes` of absent blocks into the spare capacity, by descending [`Priority`]. Returns whether
+    /// `max_bytes` has ended it. It blocks.
+    pub fn preload_files(&self, max_bytes: usize) -> bool {
+        let mut remaining_extents = 0..max_bytes.div_ceil(EXTENT_BYTES);
+        let mut should_continue = || remaining_extents.next().is_some();
+        for priority in [Priority::High, Priority::Medium, Priority::Low] {
+            let mut files = self.0.iterate_files().filter(|file| file.damage.get().is_none());
+            if files.any(|file| file.preload_extents(priority, &mut should_continue) == Ok(false)) {
+                return remaining_extents.is_empty();
+            }
+        }
+        false
+    }
+
+    /// Removes from the kernel's page cache what this cache has held for a while. Call it about once a second. It
+    /// blocks.
+    pub fn release_page_cache(&self) {
+        for file in self.0.iterate_files() {
+            if PAGE_CACHE_RELEASE_INTERVALS.contains(&file.idle_interval_count.fetch_add(1, Relaxed)) {
+                file.release_page_cache();
+            }
+        }
+    }
+}
+
+impl Default for BlockCache {
+    /// Returns a cache of unlimited capacity.
+    fn default() -> Self {
+        Self::new(u64::MAX)
+    }
+}
+
+impl fmt::Debug for BlockCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_statistics().fmt(formatter)
+    }
+}
+
+impl CacheState {
+    /// Adds the file that `create_file` returns for the number of its first extent.
+    pub fn add_file(&self, extent_count: usize, create_file: impl FnOnce(u64) -> Residency) -> Arc<Residency> {
+        let mut files = self.files.lock();
+        let file = Arc::new(create_file(files.next_extent));
+        files.by_extent.insert(file.first_extent, (extent_count as u64, Arc::downgrade(&file)));
+        files.next_extent += extent_count.max(1) as u64;
+        file
+    }
+
+    pub fn remove_file(&self, first_extent: u64) {
+        self.files.lock().by_extent.remove(&first_extent);
+    }
+
+    pub fn has_spare_capacity(&self) -> bool {
+        let capacity_bytes = self.capacity_bytes.load(Relaxed);
+        self.used_bytes.load(Relaxed) < capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
+    }
+
+    pub fn is_slot_pinned(&self, slot: Slot) -> bool {
+        if self.is_single_threaded { is_pinned_by_this_thread(slot) } else { is_pinned_by_any_thread(slot) }
+    }
+
+    pub fn record_scan(&self, extent: u64) {
+        let scanned_extents = &mut self.files.lock().scanned_extents;
+        if scanned_extents.len() == MAX_SCANNED_EXTENTS {
+            scanned_extents.pop_front();
+        }
+        scanned_extents.push_back(extent);
+    }
+
+    /// Evicts extents until the used memory is within the capacity, or the rest is in use.
+    pub fn evict_excess(&self) {
+        let has_excess = || self.used_bytes.load(Relaxed) > self.capacity_bytes.load(Relaxed);
+        if !has_excess() {
+            return;
+        }
+        let try_evict = |found: Option<(Weak<Residency>, usize)>, counts_pass| {
+            found.and_then(|(file, index)| Some(file.upgrade()?.try_evict_extent(index, counts_pass)))
+        };
+        let (scanned_count, last_lap) = {
+            let files = self.files.lock();
+            (files.scanned_extents.len(), files.lap_count + Priority::High as u64 + 1)
+        };
+        for _ in (0..scanned_count).take_while(|_| has_excess()) {
+            let Some(extent) = self.files.lock().scanned_extents.pop_front() else { break };
+            let found = self.files.lock().find_extent(extent);
+            if try_evict(found, false) == Some(Eviction::InUse) {
+                self.record_scan(extent);
+            }
+        }
+        let mut pinned_count = 0;
+        while has_excess() && pinned_count < MAX_PINNED_VISITS {
+            let mut files = self.files.lock();
+            if files.lap_count > last_lap {
+                return;
+            }
+            let found = files.advance_clock_hand();
+            drop(files);
+            match try_evict(found, true) {
+                Some(Eviction::InUse) => pinned_count += 1,
+                Some(Eviction::Done) => pinned_count = 0,
+                _ => {}
+            }
+        }
+    }
+
+    /// Keeps only one file open at a time, so that it does not delay the removal of others.
+    fn iterate_files(&self) -> impl Iterator<Item = Arc<Residency>> {
+        let files: Vec<_> = self.files.lock().by_extent.values().map(|(_, file)| file.clone()).collect();
+        files.into_iter().filter_map(|file| file.upgrade())
+    }
+}

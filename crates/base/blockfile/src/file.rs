@@ -1,0 +1,52 @@
+//! A file that is read through a cache.
+
+use std::sync::Arc;
+
+use crate::residency::{Priority, Residency};
+use crate::{BlockCache, BlockReader, Corruption, Section};
+
+/// An open file whose blocks are loaded into a [`BlockCache`] on demand. Cloning is cheap. The file is closed and its
+/// memory freed with the last clone and the last [`Section`].
+#[derive(Clone)]
+pub struct BlockFile(Arc<Residency>);
+
+impl BlockFile {
+    /// Adds the file of `reader` to `cache`, without loading any block.
+    pub fn new(reader: BlockReader, cache: &BlockCache) -> Self {
+        Self(Residency::create(reader, &cache.0))
+    }
+
+    /// Returns the section called `name`.
+    pub fn get_section(&self, name: &str) -> Result<Section, Corruption> {
+        Ok(Section::new(self.0.clone(), self.0.reader.find_section(name)?))
+    }
+
+    /// Returns the hash that [`crate::BlockFileWriter::finish`] returned.
+    pub fn get_content_hash(&self) -> u128 {
+        self.0.reader.get_content_hash()
+    }
+
+    /// Returns the file's length in bytes.
+    pub fn get_length(&self) -> u64 {
+        self.0.reader.get_length()
+    }
+
+    /// Loads the file onto huge pages by descending [`Priority`], as long as the cache has spare capacity and
+    /// `should_continue` returns true. It blocks.
+    pub fn preload_blocks(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
+        [Priority::High, Priority::Medium, Priority::Low]
+            .into_iter()
+            .try_for_each(|priority| self.0.preload_extents(priority, &mut should_continue).map(drop))
+    }
+
+    /// Verifies every byte of the file itself, whatever the cache holds. It blocks.
+    pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
+        self.0.idle_interval_count.store(0, std::sync::atomic::Ordering::Relaxed);
+        self.0.record_result(self.0.reader.verify_all_blocks())
+    }
+
+    /// Fails if any read of the file has ever failed.
+    pub fn check_reads(&self) -> Result<(), Corruption> {
+        self.0.damage.get().cloned().map_or(Ok(()), Err)
+    }
+}

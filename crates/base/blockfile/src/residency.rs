@@ -1,0 +1,289 @@
+//! Loads and evicts the blocks of one file.
+//!
+//! A read loads single blocks. A preload and an eviction act on an extent, which is the size of a huge page.
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use raftsearch_runtime::CacheAdvice;
+
+use crate::cache::CacheState;
+use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
+use crate::pins::{Slot, try_pin_slot};
+use crate::region::{PAGE_BYTES, Region};
+use crate::{BlockReader, Corruption};
+
+pub(crate) const EXTENT_BLOCKS: usize = EXTENT_BYTES / BLOCK_BYTES;
+const EXTENT_WORDS: usize = EXTENT_BLOCKS / 64;
+/// An extent with fewer blocks stays on small pages, because a huge one would be mostly empty.
+const MIN_HUGE_PAGE_BLOCKS: usize = EXTENT_BLOCKS / 4;
+/// Each miss that continues the previous one doubles the blocks that are read ahead, up to this number.
+const MAX_READ_AHEAD_BLOCKS: usize = 128;
+
+/// How much a block is worth keeping in memory. Blocks are preloaded in descending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Only the few hits of a search are read.
+    Low = 0,
+    /// The candidates of a search are read.
+    Medium = 1,
+    /// The default.
+    High = 3,
+}
+
+#[derive(Default)]
+struct ExtentState {
+    resident_bytes: usize,
+    is_complete: bool,
+    /// How many more times the eviction passes the extent by.
+    remaining_passes: u8,
+    /// The end of the last miss and its read-ahead, and the length of that read-ahead.
+    next_block: usize,
+    read_ahead_blocks: usize,
+}
+
+struct Extent {
+    /// Its holder alone changes the extent's bits in `loaded_blocks`, and the memory of its absent blocks.
+    state: Mutex<ExtentState>,
+    priority: AtomicU8,
+}
+
+/// The state of one file in a cache.
+pub(crate) struct Residency {
+    pub reader: BlockReader,
+    pub region: Region,
+    /// One bit for each block. A set bit means that the region holds the verified block.
+    pub loaded_blocks: Arc<[AtomicU64]>,
+    /// The cache's number for the first extent. The others follow.
+    pub first_extent: u64,
+    extents: Box<[Extent]>,
+    complete_extent_count: AtomicUsize,
+    /// Whether the file was read outside of a scope, so that it is unknown when that borrow ends.
+    pub is_pinned: AtomicBool,
+    /// The maintenance intervals since the file was last read in bulk.
+    pub idle_interval_count: AtomicU32,
+    /// The first failed read.
+    pub damage: OnceLock<Corruption>,
+    cache: Arc<CacheState>,
+}
+
+impl Residency {
+    pub fn create(reader: BlockReader, cache: &Arc<CacheState>) -> Arc<Self> {
+        let extent_count = reader.get_data_length().div_ceil(EXTENT_BYTES);
+        reader.file.advise_cache(CacheAdvice::NoReadAhead, 0..reader.get_length());
+        let create_extent = |_| Extent { state: Mutex::default(), priority: AtomicU8::new(Priority::High as u8) };
+        let region = Region::new(extent_count);
+        cache.add_file(extent_count, |first_extent| Self {
+            reader,
+            region,
+            loaded_blocks: (0..extent_count * EXTENT_WORDS).map(|_| AtomicU64::new(0)).collect(),
+            first_extent,
+            extents: (0..extent_count).map(create_extent).collect(),
+            complete_extent_count: AtomicUsize::new(0),
+            is_pinned: AtomicBool::new(false),
+            idle_interval_count: AtomicU32::new(0),
+            damage: OnceLock::new(),
+            cache: cache.clone(),
+        })
+    }
+
+    /// Applies `priority` to the extents that lie completely in the byte `range`.
+    pub fn set_priority(&self, range: Range<usize>, priority: Priority) {
+        let extents = self.extents.get(range.start.div_ceil(EXTENT_BYTES)..range.end / EXTENT_BYTES);
+        extents.into_iter().flatten().for_each(|extent| extent.priority.store(priority as u8, Relaxed));
+    }
+
+    /// Pins the extents of `blocks`. `first_slot` is that of the file's first extent.
+    #[inline]
+    pub fn pin_blocks(&self, first_slot: Slot, blocks: &Range<usize>) {
+        let mut extents = blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS);
+        if !extents.all(|extent| try_pin_slot(first_slot.wrapping_add(extent as Slot))) && !self.is_pinned.load(SeqCst)
+        {
+            self.is_pinned.store(true, SeqCst);
+        }
+    }
+
+    /// Loads those of the pinned `blocks` that are absent.
+    #[cold]
+    pub fn load_blocks(&self, blocks: Range<usize>) -> Result<(), Corruption> {
+        let page_blocks = PAGE_BYTES.div_ceil(BLOCK_BYTES);
+        for extent in blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS) {
+            self.cache.evict_excess();
+            let (bounds, state) = (self.get_blocks(extent), &mut *self.extents[extent].state.lock());
+            let round_end = |end: usize| end.next_multiple_of(page_blocks).min(bounds.end);
+            let requested = blocks.start.max(bounds.start) / page_blocks * page_blocks..round_end(blocks.end);
+            let Some(first_absent) = requested.clone().find(|&block| !self.is_loaded(block)) else { continue };
+            self.cache.miss_count.fetch_add(1, Relaxed);
+            self.fill_absent_blocks(extent, state, first_absent..requested.end)?;
+
+            let was_scanning = state.read_ahead_blocks == MAX_READ_AHEAD_BLOCKS;
+            state.read_ahead_blocks = match first_absent == state.next_block && first_absent > 0 {
+                true => (2 * state.read_ahead_blocks).clamp(4, MAX_READ_AHEAD_BLOCKS),
+                false => 0,
+            };
+            state.next_block = round_end(requested.end + state.read_ahead_blocks);
+            // Damage in blocks that nobody has asked for is only recorded.
+            self.fill_absent_blocks(extent, state, requested.end..state.next_block).ok();
+            if state.read_ahead_blocks == MAX_READ_AHEAD_BLOCKS && !was_scanning {
+                self.cache.record_scan(self.first_extent + extent as u64);
+            }
+        }
+        Ok(())
+    }
+
+    /// Loads the incomplete extents of `priority` while the cache has spare capacity and `should_continue` returns true.
+    /// Returns whether it has loaded them all.
+    pub fn preload_extents(
+        &self,
+        priority: Priority,
+        should_continue: &mut impl FnMut() -> bool,
+    ) -> Result<bool, Corruption> {
+        if self.complete_extent_count.load(Relaxed) == self.extents.len() {
+            return Ok(true);
+        }
+        for (index, extent) in self.extents.iter().enumerate() {
+            if extent.priority.load(Relaxed) != priority as u8 || extent.state.lock().is_complete {
+                continue;
+            }
+            if !self.cache.has_spare_capacity() || !should_continue() {
+                return Ok(false);
+            }
+            self.idle_interval_count.store(0, Relaxed);
+            self.complete_extent(index, &mut extent.state.lock())?;
+        }
+        Ok(true)
+    }
+
+    fn complete_extent(&self, extent: usize, state: &mut ExtentState) -> Result<(), Corruption> {
+        let blocks = self.get_blocks(extent);
+        if state.is_complete {
+            return Ok(());
+        } else if blocks.len() < MIN_HUGE_PAGE_BLOCKS {
+            self.fill_absent_blocks(extent, state, blocks)?;
+        } else {
+            self.region.fill_huge_page(extent, || self.fill_absent_blocks(extent, state, blocks))?;
+            self.set_resident_bytes(state, EXTENT_BYTES);
+        }
+        state.is_complete = true;
+        self.complete_extent_count.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    fn fill_absent_blocks(
+        &self,
+        extent: usize,
+        state: &mut ExtentState,
+        mut blocks: Range<usize>,
+    ) -> Result<(), Corruption> {
+        if state.resident_bytes == 0 {
+            state.remaining_passes = self.extents[extent].priority.load(Relaxed);
+        }
+        let data_length = self.reader.get_data_length();
+        while let Some(start) = blocks.find(|&block| !self.is_loaded(block)) {
+            let end = blocks.find(|&block| self.is_loaded(block)).unwrap_or(blocks.end);
+            let range = start * BLOCK_BYTES..data_length.min(end * BLOCK_BYTES);
+            // A page fault allocates a huge page only if all of it is writable.
+            let writable_end = if range.end == data_length { (extent + 1) * EXTENT_BYTES } else { range.end };
+            let read = |bytes: &mut [u8]| self.reader.read_blocks(start, &mut bytes[..range.len()]);
+            // SAFETY: no reader has a reference to an absent block, and `state` excludes other fills.
+            let result = unsafe { self.region.fill_range(range.start..writable_end, read) };
+            self.record_result(result)?;
+            self.cache.loaded_bytes.fetch_add(range.len() as u64, Relaxed);
+            self.set_resident_bytes(state, state.resident_bytes + range.len().next_multiple_of(*PAGE_BYTES));
+            for (word, mask) in iterate_masks(&self.loaded_blocks, start..end) {
+                word.fetch_or(mask, SeqCst);
+            }
+        }
+        Ok(())
+    }
+
+    /// Evicts `extent` unless it is in use. If `counts_pass` is set, its priority protects it for some calls.
+    pub fn try_evict_extent(&self, extent: usize, counts_pass: bool) -> Eviction {
+        let Some(mut state) = self.extents[extent].state.try_lock() else { return Eviction::InUse };
+        if state.resident_bytes == 0 {
+            return Eviction::Skipped;
+        }
+        if counts_pass && state.remaining_passes > 0 {
+            state.remaining_passes -= 1;
+            return Eviction::Skipped;
+        }
+        let slot = (self.first_extent + extent as u64) as Slot;
+        let words = &self.loaded_blocks[extent * EXTENT_WORDS..][..EXTENT_WORDS];
+        let loaded: [u64; EXTENT_WORDS] = std::array::from_fn(|index| words[index].swap(0, SeqCst));
+        if self.is_pinned.load(SeqCst) || self.cache.is_slot_pinned(slot) {
+            words.iter().zip(loaded).for_each(|(word, bits)| word.store(bits, SeqCst));
+            return Eviction::InUse;
+        }
+        // SAFETY: no thread has pinned the extent, and one that does so from now on waits for `state`.
+        unsafe { self.region.clear_extent(extent) };
+        self.set_resident_bytes(&mut state, 0);
+        self.complete_extent_count.fetch_sub(state.is_complete.into(), Relaxed);
+        *state = ExtentState::default();
+        Eviction::Done
+    }
+
+    /// Removes the second copy of the complete extents from the kernel's page cache.
+    pub fn release_page_cache(&self) {
+        let flags: Vec<bool> = self.extents.iter().map(|extent| extent.state.lock().is_complete).collect();
+        let mut start = 0;
+        for run in flags.chunk_by(PartialEq::eq) {
+            let end = start + (run.len() * EXTENT_BYTES) as u64;
+            if run[0] {
+                let is_last = end >= self.reader.get_data_length() as u64;
+                let range = start..if is_last { self.reader.get_length() } else { end };
+                self.reader.file.advise_cache(CacheAdvice::Release, range);
+            }
+            start = end;
+        }
+    }
+
+    /// Records a failed read, so that the file's owner finds out whoever has read it.
+    pub fn record_result(&self, result: Result<(), Corruption>) -> Result<(), Corruption> {
+        result.inspect_err(|corruption| {
+            self.damage.get_or_init(|| corruption.clone());
+            self.cache.failed_read_count.fetch_add(1, SeqCst);
+        })
+    }
+
+    fn set_resident_bytes(&self, state: &mut ExtentState, byte_count: usize) {
+        let previous = std::mem::replace(&mut state.resident_bytes, byte_count);
+        self.cache.used_bytes.fetch_add((byte_count as u64).wrapping_sub(previous as u64), Relaxed);
+    }
+
+    fn get_blocks(&self, extent: usize) -> Range<usize> {
+        let block_count = self.reader.get_data_length().div_ceil(BLOCK_BYTES);
+        extent * EXTENT_BLOCKS..block_count.min((extent + 1) * EXTENT_BLOCKS)
+    }
+
+    fn is_loaded(&self, block: usize) -> bool {
+        self.loaded_blocks[block / 64].load(Relaxed) >> (block % 64) & 1 != 0
+    }
+}
+
+impl Drop for Residency {
+    fn drop(&mut self) {
+        self.extents.iter().for_each(|extent| self.set_resident_bytes(&mut extent.state.lock(), 0));
+        self.cache.remove_file(self.first_extent);
+    }
+}
+
+/// The result of an attempt to evict an extent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Eviction {
+    Done,
+    Skipped,
+    InUse,
+}
+
+/// Returns each word of `bitmap` that has a bit of the non-empty range `bits`, with the mask of those bits.
+#[inline]
+pub(crate) fn iterate_masks(bitmap: &[AtomicU64], bits: Range<usize>) -> impl Iterator<Item = (&AtomicU64, u64)> {
+    (bits.start / 64..bits.end.div_ceil(64)).map(move |index| {
+        let base = index * 64;
+        (&bitmap[index], u64::MAX << bits.start.saturating_sub(base) & u64::MAX >> (base + 64).saturating_sub(bits.end))
+    })
+}

@@ -1,0 +1,50 @@
+//! Sizes and fills the block cache, and reports the damage that its reads have found.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use metrics::{counter, gauge};
+use raftsearch_runtime::Pool;
+
+use crate::member::Member;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// One job preloads at most this much, so that builds get their turn.
+const PRELOAD_JOB_BYTES: usize = 128 << 20;
+
+pub(super) async fn maintain_block_cache(member: &Member) -> Infallible {
+    let (runtime, cache) = (&member.runtime, &member.config.tuning.index.block_cache);
+    let preload = async {
+        loop {
+            runtime.sleep(MAINTENANCE_INTERVAL).await;
+            let released = cache.clone();
+            runtime.run_blocking(Pool::Background, move || released.release_page_cache()).await;
+            let mut has_more = true;
+            while has_more {
+                let cache = cache.clone();
+                has_more = runtime.run_blocking(Pool::Background, move || cache.preload_files(PRELOAD_JOB_BYTES)).await;
+            }
+        }
+    };
+    futures::join!(monitor_block_cache(member), preload).0
+}
+
+/// It is separate from the preloading, whose jobs wait behind merges.
+async fn monitor_block_cache(member: &Member) -> Infallible {
+    let (runtime, cache) = (&member.runtime, &member.config.tuning.index.block_cache);
+    loop {
+        let statistics = cache.get_statistics();
+        gauge!("raftsearch_block_cache_capacity_bytes").set(statistics.capacity_bytes as f64);
+        gauge!("raftsearch_block_cache_used_bytes").set(statistics.used_bytes as f64);
+        counter!("raftsearch_block_cache_loaded_bytes_total").absolute(statistics.loaded_bytes);
+        counter!("raftsearch_block_cache_misses_total").absolute(statistics.miss_count);
+        counter!("raftsearch_block_cache_failed_reads_total").absolute(statistics.failed_read_count);
+        // A preload, a merge or a combined index has no way to tell the replica whose segment it has read.
+        if statistics.failed_read_count > 0 {
+            for replica in member.catalog.list_local_replicas().iter().filter(|replica| !replica.handle.is_damaged()) {
+                replica.reader.get_view().check_reads().unwrap_or_else(|error| replica.report_error(&error));
+            }
+        }
+        runtime.sleep(MAINTENANCE_INTERVAL).await;
+    }
+}
