@@ -11,6 +11,7 @@
 mod clock;
 mod disk;
 mod interruption;
+mod memory;
 mod network;
 pub mod system;
 mod tasks;
@@ -21,6 +22,7 @@ pub use clock::{Clock, Instant, TimeoutError};
 pub use disk::{CacheAdvice, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
 pub use interruption::{CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, should_stop};
+pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
 pub use tasks::{Pool, Tasks};
 
@@ -42,6 +44,8 @@ pub struct Runtime {
     pub clock: Arc<dyn Clock>,
     /// The file system.
     pub disk: Arc<dyn Disk>,
+    /// The memory that the process may use.
+    pub memory: MemoryBudget,
     /// Framed connections.
     pub network: Arc<dyn Network>,
     /// Random numbers.

@@ -4,11 +4,12 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use axum::http::{Method, StatusCode};
-use metrics::{Counter, Histogram, counter, histogram};
+use metrics::{Counter, Histogram, counter, gauge, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use nix::unistd::{SysconfVar, sysconf};
+use raftsearch_runtime::{MemoryBudget, MemoryUse};
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +41,8 @@ impl MetricsRecorder {
     }
 
     /// Returns all metrics in the Prometheus text format.
-    pub(crate) fn render(&self) -> String {
+    pub(crate) fn render(&self, memory: &MemoryBudget) -> String {
+        record_memory(memory);
         let mut text = self.0.render();
         let process_metrics = [
             ("process_cpu_seconds_total", "counter", read_cpu_seconds()),
@@ -52,6 +54,16 @@ impl MetricsRecorder {
             }
         }
         text
+    }
+}
+
+fn record_memory(memory: &MemoryBudget) {
+    gauge!("raftsearch_memory_limit_bytes").set(memory.get_limit_bytes() as f64);
+    for memory_use in MemoryUse::ALL {
+        let labels = [("use", memory_use.get_name())];
+        gauge!("raftsearch_memory_share_bytes", &labels).set(memory.get_share_bytes(memory_use) as f64);
+        gauge!("raftsearch_memory_reserved_bytes", &labels).set(memory.get_used_bytes(memory_use) as f64);
+        counter!("raftsearch_memory_refusals_total", &labels).absolute(memory.get_refusal_count(memory_use));
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_runtime::{BoxFuture, Clock, Instant, Pool, Random, Runtime, Tasks};
+use raftsearch_runtime::{BoxFuture, Clock, Instant, MemoryBudget, Pool, Random, Runtime, Tasks};
 use rand::Rng;
 
 use crate::Host;
@@ -19,6 +19,7 @@ const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 /// Each monotonic clock begins at a random time below this, so that instants of two processes do not compare.
 const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
 const PARALLELISM: usize = 2;
+const MEMORY_LIMIT_BYTES: u64 = 4 << 30;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -51,6 +52,7 @@ pub(crate) struct Process {
     pub(crate) host: Host,
     pub(crate) scheduler: Arc<Scheduler>,
     clock_offset_ns: AtomicU64,
+    memory: MemoryBudget,
     exit: OnceLock<Exit>,
     state: Mutex<State>,
 }
@@ -59,7 +61,8 @@ impl Process {
     pub(crate) fn new(host: Host, scheduler: Arc<Scheduler>) -> Arc<Self> {
         let clock_offset_ns = convert_to_nanos(scheduler.sample_duration(&(Duration::ZERO..=MAX_CLOCK_ORIGIN))).into();
         let (exit, state) = Default::default();
-        Arc::new_cyclic(|this| Self { this: this.clone(), host, scheduler, clock_offset_ns, exit, state })
+        let memory = MemoryBudget::new(MEMORY_LIMIT_BYTES);
+        Arc::new_cyclic(|this| Self { this: this.clone(), host, scheduler, clock_offset_ns, memory, exit, state })
     }
 
     pub(crate) fn get_shared(&self) -> Arc<Self> {
@@ -68,7 +71,14 @@ impl Process {
 
     pub(crate) fn get_runtime(&self) -> Runtime {
         let this = self.get_shared();
-        Runtime { clock: this.clone(), disk: this.clone(), network: this.clone(), random: this.clone(), tasks: this }
+        Runtime {
+            clock: this.clone(),
+            disk: this.clone(),
+            memory: self.memory.clone(),
+            network: this.clone(),
+            random: this.clone(),
+            tasks: this,
+        }
     }
 
     pub(crate) fn get_host_index(&self) -> usize {

@@ -7,6 +7,7 @@ mod executor;
 #[cfg(target_os = "linux")]
 mod exit;
 mod framing;
+mod memory;
 mod network;
 mod tasks;
 mod tls;
@@ -19,7 +20,7 @@ pub use exit::start_memory_holder;
 pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 
-use crate::{Random, Runtime};
+use crate::{MemoryBudget, Random, Runtime};
 
 /// Creates the runtime of this process.
 ///
@@ -30,6 +31,7 @@ pub fn create_runtime() -> Runtime {
     Runtime {
         clock: Arc::new(clock::SystemClock::new()),
         disk: Arc::new(disk::SystemDisk),
+        memory: MemoryBudget::new(memory::read_memory_limit()),
         network: Arc::new(network::TcpNetwork),
         random: Arc::new(SystemRandom),
         tasks: Arc::new(tasks::SystemTasks::new()),

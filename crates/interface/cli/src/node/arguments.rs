@@ -7,10 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use raftsearch_credentials::Credentials;
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_node::{NodeConfig, Tuning};
 use raftsearch_server::{Security, ServerConfig};
+
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -65,6 +68,10 @@ pub struct Arguments {
     /// same cores [default: all that it may run on].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub cores: Option<u16>,
+    /// The memory that the node may use, such as 8GiB. Set it to the node's share where several nodes run on one machine
+    /// [default: the least of the machine's memory, the cgroup's limit and the resource limits].
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
+    pub memory_limit: Option<u64>,
     /// The client connections that are served at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     max_connections: u32,
@@ -166,6 +173,12 @@ fn parse_dial_address(text: &str) -> Result<String> {
 
 fn parse_version(text: &str) -> Result<FormatVersion> {
     Ok(text.parse::<u8>()?.try_into()?)
+}
+
+fn parse_memory_limit(text: &str) -> Result<u64> {
+    let limit: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(limit >= MIN_MEMORY_LIMIT, "the limit is {limit}, but a node needs at least {MIN_MEMORY_LIMIT}");
+    Ok(limit.as_u64())
 }
 
 fn parse_member(text: &str) -> Result<(NodeId, String)> {

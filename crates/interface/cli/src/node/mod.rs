@@ -33,6 +33,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         set_core_count(core_count);
     }
     let mut runtime = create_runtime();
+    if let Some(limit_bytes) = arguments.memory_limit {
+        runtime.memory = raftsearch_runtime::MemoryBudget::new(limit_bytes);
+    }
     if let Some(credentials) = &credentials {
         runtime.network = Arc::new(credentials.load_peer_network()?);
     }

@@ -33,7 +33,9 @@ pub(super) async fn get_readiness(State(state): SharedState) -> ApiResult {
 #[utoipa::path(get, path = "/metrics", tag = "system",
     responses((status = 200, description = "The metrics.", body = String, content_type = "text/plain")))]
 pub(super) async fn get_metrics(ClusterMonitor(state): ClusterMonitor) -> Result<impl IntoResponse, ApiError> {
-    let text = tokio::task::spawn_blocking(move || state.recorder.render()).await.unwrap_or_default();
+    let text = tokio::task::spawn_blocking(move || state.recorder.render(&state.node.get_runtime().memory))
+        .await
+        .unwrap_or_default();
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 

@@ -1,0 +1,186 @@
+//! A node's memory budget.
+//!
+//! The budget counts what its users declare, not what the allocator holds, so it is deterministic in the simulator.
+//! Each use has a fixed share of the limit, so none can starve another, and work that frees memory can always start.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// What memory is reserved for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryUse {
+    /// Request bodies and what is parsed from them.
+    Requests,
+    /// The working memory and the unsent responses of searches and reads.
+    Searches,
+    /// Views that searches and exports pin.
+    Views,
+    /// Rows and patches that no segment holds yet.
+    Memtables,
+    /// Seals, merges and checkpoints.
+    Builds,
+    /// What each replica needs even when it is nearly empty.
+    Replicas,
+}
+
+impl MemoryUse {
+    /// Every use.
+    pub const ALL: [Self; 6] =
+        [Self::Requests, Self::Searches, Self::Views, Self::Memtables, Self::Builds, Self::Replicas];
+
+    /// Returns the name in metrics and error messages.
+    pub fn get_name(self) -> &'static str {
+        ["requests", "searches", "views", "memtables", "builds", "replicas"][self as usize]
+    }
+
+    /// The shares leave a quarter of the limit to log entries, thread stacks and the allocator's free blocks.
+    fn get_sixteenths(self) -> u64 {
+        match self {
+            Self::Views => 1,
+            Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 2,
+            Self::Builds => 3,
+        }
+    }
+}
+
+/// A refused reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node's memory for {} is exhausted: its share of `--memory-limit` is {share_bytes} bytes", memory_use.get_name())]
+pub struct MemoryError {
+    memory_use: MemoryUse,
+    share_bytes: u64,
+}
+
+/// The alignment keeps writes and searches out of each other's cache lines.
+#[derive(Debug, Default)]
+#[repr(align(64))]
+struct Account {
+    used_bytes: AtomicU64,
+    refusal_count: AtomicU64,
+}
+
+/// The memory of one process. Clones share it.
+#[derive(Clone, Debug)]
+pub struct MemoryBudget {
+    limit_bytes: u64,
+    accounts: Arc<[Account; MemoryUse::ALL.len()]>,
+}
+
+impl MemoryBudget {
+    /// Creates the budget of a process that may use `limit_bytes`.
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, accounts: Arc::default() }
+    }
+
+    /// Returns the memory that the process may use.
+    pub fn get_limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// Returns the part of the limit that belongs to `memory_use`.
+    pub fn get_share_bytes(&self, memory_use: MemoryUse) -> u64 {
+        self.limit_bytes / 16 * memory_use.get_sixteenths()
+    }
+
+    /// Returns the sum of the reservations of `memory_use`.
+    pub fn get_used_bytes(&self, memory_use: MemoryUse) -> u64 {
+        self.get_account(memory_use).used_bytes.load(Relaxed)
+    }
+
+    /// Returns how often work of `memory_use` was refused or had to wait.
+    pub fn get_refusal_count(&self, memory_use: MemoryUse) -> u64 {
+        self.get_account(memory_use).refusal_count.load(Relaxed)
+    }
+
+    /// Returns what an evictable cache may hold now: five eighths of the limit, less all reservations.
+    pub fn get_cache_bytes(&self) -> u64 {
+        let used_bytes = MemoryUse::ALL.into_iter().map(|memory_use| self.get_used_bytes(memory_use)).sum();
+        (self.limit_bytes / 8 * 5).saturating_sub(used_bytes)
+    }
+
+    /// Reserves `byte_count` bytes as [`Reservation::try_resize`] does.
+    pub fn try_reserve(&self, memory_use: MemoryUse, byte_count: u64) -> Result<Reservation, MemoryError> {
+        let mut reservation = Reservation { budget: self.clone(), memory_use, byte_count: 0 };
+        reservation.try_resize(byte_count).map(|()| reservation)
+    }
+
+    /// Reserves `byte_count` bytes that cannot be refused, such as those of a committed entry.
+    pub fn charge(&self, memory_use: MemoryUse, byte_count: u64) -> Reservation {
+        let mut reservation = Reservation { budget: self.clone(), memory_use, byte_count: 0 };
+        reservation.resize(byte_count);
+        reservation
+    }
+
+    fn get_account(&self, memory_use: MemoryUse) -> &Account {
+        &self.accounts[memory_use as usize]
+    }
+}
+
+/// Bytes of a [`MemoryBudget`]. Dropping it frees them.
+#[derive(Debug)]
+pub struct Reservation {
+    budget: MemoryBudget,
+    memory_use: MemoryUse,
+    byte_count: u64,
+}
+
+impl Reservation {
+    /// Returns the reserved bytes.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Sets the size to `byte_count`, even beyond the share.
+    pub fn resize(&mut self, byte_count: u64) {
+        let difference = byte_count.wrapping_sub(std::mem::replace(&mut self.byte_count, byte_count));
+        if difference != 0 {
+            self.budget.get_account(self.memory_use).used_bytes.fetch_add(difference, Relaxed);
+        }
+    }
+
+    /// Sets the size to `byte_count`, unless that grows the use beyond its share. The only reservation of a use may have
+    /// any size, so work within the documented limits never fails on an idle node.
+    pub fn try_resize(&mut self, byte_count: u64) -> Result<(), MemoryError> {
+        let (memory_use, account) = (self.memory_use, self.budget.get_account(self.memory_use));
+        let share_bytes = self.budget.get_share_bytes(memory_use);
+        let update = |used_bytes: u64| {
+            let other_bytes = used_bytes - self.byte_count;
+            let total_bytes = other_bytes.checked_add(byte_count)?;
+            (other_bytes == 0 || total_bytes <= share_bytes.max(used_bytes)).then_some(total_bytes)
+        };
+        if account.used_bytes.try_update(Relaxed, Relaxed, update).is_err() {
+            account.refusal_count.fetch_add(1, Relaxed);
+            return Err(MemoryError { memory_use, share_bytes });
+        }
+        self.byte_count = byte_count;
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::MemoryUse::{Builds, Requests};
+    use super::*;
+
+    #[test]
+    fn a_use_is_refused_beyond_its_share_unless_it_is_idle() {
+        let budget = MemoryBudget::new(1600);
+        let mut first = budget.try_reserve(Requests, 500).unwrap();
+        assert!(budget.try_reserve(Requests, 1).is_err() && budget.try_reserve(Builds, 1).is_ok());
+        first.try_resize(150).unwrap();
+        let mut second = budget.try_reserve(Requests, 50).unwrap();
+        assert!(second.try_resize(51).is_err());
+        let third = budget.charge(Requests, 100);
+        second.try_resize(40).unwrap();
+        assert_eq!((budget.get_used_bytes(Requests), budget.get_refusal_count(Requests)), (290, 2));
+        drop((first, second, third));
+        assert_eq!((budget.get_used_bytes(Requests), budget.get_cache_bytes()), (0, 1000));
+    }
+}

@@ -1,0 +1,21 @@
+//! The memory that the operating system grants this process.
+
+use rustix::process::{Resource, getrlimit};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// Returns the least of the machine's memory, the limits of the process's cgroups, and its resource limits.
+pub(super) fn read_memory_limit() -> u64 {
+    // The address space also holds the program and ranges that allocators have only reserved.
+    let address_limit = getrlimit(Resource::As).current.map(|byte_count| byte_count / 2);
+    let limits = [read_physical_limit(), getrlimit(Resource::Data).current, address_limit];
+    limits.into_iter().flatten().filter(|&byte_count| byte_count > 0).min().unwrap_or(u64::MAX)
+}
+
+fn read_physical_limit() -> Option<u64> {
+    let (mut system, process_id) = (System::new().ok()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    let processes = ProcessesToUpdate::Some(&[process_id]);
+    let _ = system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
+    let cgroup_limits = system.process(process_id).and_then(|process| process.cgroup_limits());
+    Some(cgroup_limits.map_or(system.total_memory(), |limits| limits.total_memory))
+}
