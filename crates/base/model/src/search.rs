@@ -128,6 +128,11 @@ impl SearchRequest {
         self.text.is_some() && self.has_vector_ranking()
     }
 
+    /// Returns the window that a hybrid search fuses next when its page ends past the documents of `window`.
+    pub fn widen_window(window: usize) -> usize {
+        (4 * window).min(crate::limits::MAX_RESULT_WINDOW)
+    }
+
     /// Returns whether the search has `vector` or `similar_to`.
     pub fn has_vector_ranking(&self) -> bool {
         self.vector.is_some() || self.similar_to.is_some()

@@ -155,12 +155,5 @@ fn check_page(request: &SearchRequest) -> Result<()> {
     if rank_window == 0 {
         return Err(Error::invalid_request("`rank_window` is 0, but it must be at least 1"));
     }
-    let page_end = offset.saturating_add(limit);
-    if request.is_hybrid() && !request.is_sorted() && page_end > rank_window {
-        return Err(Error::invalid_request(format!(
-            "`offset` {offset} and `limit` {limit} end past `rank_window` {rank_window}; use one larger `rank_window` \
-             for all pages of a hybrid search"
-        )));
-    }
-    check_limit("`offset` + `limit`", page_end, MAX_RESULT_WINDOW)
+    check_limit("`offset` + `limit`", offset.saturating_add(limit), MAX_RESULT_WINDOW)
 }

@@ -105,7 +105,7 @@ fn searches_round_trip() {
 #[test]
 fn search_defaults_follow_the_limit() {
     assert_eq!(decode_search_request(br#"{"limit": null, "tokens": null}"#).unwrap(), SearchRequest::default());
-    assert_eq!(decode_search_request(br#"{"limit": 80, "offset": 80}"#).unwrap().rank_window, 80);
+    assert_eq!(decode_search_request(br#"{"limit": 80, "offset": 80}"#).unwrap().rank_window, 50);
 }
 
 #[test]

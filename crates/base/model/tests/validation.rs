@@ -58,8 +58,8 @@ fn searches_must_fit_their_windows() {
     let settings = create_settings(Metric::Cosine, false);
     let cases = [
         (json!({"text": "", "vector": [1, 0], "limit": 1000}), None),
-        (json!({"text": "a", "vector": [1, 0], "offset": 40}), None),
-        (json!({"text": "a", "vector": [1, 0], "offset": 41}), Some(InvalidRequest)),
+        (json!({"text": "a", "vector": [1, 0], "rank_window": 0}), Some(InvalidRequest)),
+        (json!({"text": "a", "vector": [1, 0], "offset": 41}), None),
         (json!({"text": "a", "offset": 41}), None),
         (json!({"text": "a", "offset": u64::MAX}), Some(TooLarge)),
         (json!({"text": "a", "limit": limits::MAX_RESULT_WINDOW + 1}), Some(TooLarge)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use raftsearch_model::{Document, Fusion, Hit};
+use raftsearch_model::{Document, Fusion, Hit, SearchRequest};
 
 use crate::Case;
 use crate::ranking::{Ranking, compare_ranked};
@@ -52,10 +52,17 @@ pub struct Evaluation<'a> {
     pub(crate) hit_documents: Vec<ScoredDocument>,
 }
 
+/// Returns the windows that a search fuses, up to the first one that holds its page.
+fn iterate_windows(request: &SearchRequest) -> impl Iterator<Item = usize> {
+    let page_end = request.offset + request.limit;
+    let first = if request.is_hybrid() { request.rank_window } else { page_end };
+    std::iter::successors(Some(first), move |&window| (window < page_end).then(|| SearchRequest::widen_window(window)))
+}
+
 impl<'a> Evaluation<'a> {
     pub(crate) fn new(case: Case<'a>) -> Self {
         let request = case.request;
-        let window = if request.is_hybrid() { request.rank_window } else { request.offset + request.limit };
+        let window = iterate_windows(request).last().expect("a search has a window");
         Self { case, keyword: Ranking::new(window), vector: Ranking::new(window), hit_documents: Vec::new() }
     }
 
@@ -67,7 +74,18 @@ impl<'a> Evaluation<'a> {
 
     /// Returns the exact answer.
     pub fn list_expected_hits(&self) -> Vec<ExpectedHit> {
-        self.fuse_rankings().into_iter().skip(self.case.request.offset).take(self.case.request.limit).collect()
+        let request = self.case.request;
+        let mut hits: Vec<ExpectedHit> = Vec::new();
+        for window in iterate_windows(request) {
+            let numerator = hits.last().map(|last| last.score * hits.len() as f64);
+            for hit in self.fuse_rankings(window) {
+                if hits.iter().all(|earlier| earlier.id != hit.id) {
+                    let score = numerator.map_or(hit.score, |numerator| numerator / (hits.len() + 1) as f64);
+                    hits.push(ExpectedHit { score, ..hit });
+                }
+            }
+        }
+        hits.into_iter().skip(request.offset).take(request.limit).collect()
     }
 
     /// Checks the case's hits and returns their recall: the fraction of the exact answer that they contain.
@@ -77,7 +95,7 @@ impl<'a> Evaluation<'a> {
     /// ranking must be right. A source document with version 0 matches a hit with any version.
     pub fn check(&self) -> Result<f64, Mismatch> {
         let expected = self.list_expected_hits();
-        self.check_hits(expected.len()).map_err(|Mismatch(cause)| {
+        self.check_hits(&expected).map_err(|Mismatch(cause)| {
             let actual: Vec<_> = self.case.hits.iter().take(20).map(|hit| (&hit.document.key.id, hit.score)).collect();
             let expected: Vec<_> = expected.iter().take(20).map(|hit| (&hit.id, hit.score)).collect();
             Mismatch(format!("{cause}; the hits start with {actual:?}, and the exact answer with {expected:?}"))
@@ -99,14 +117,14 @@ impl<'a> Evaluation<'a> {
         let Fusion::ReciprocalRank { k } = self.case.request.fusion else {
             panic!("the oracle checks only reciprocal rank fusion")
         };
-        if rank <= self.case.request.rank_window { 1.0 / (k + rank as f64) } else { 0.0 }
+        if rank <= self.keyword.window { 1.0 / (k + rank as f64) } else { 0.0 }
     }
 
-    /// Returns every document inside a window, best first.
-    fn fuse_rankings(&self) -> Vec<ExpectedHit> {
+    /// Returns every document among the first `window` of a ranking, best first.
+    fn fuse_rankings(&self, window: usize) -> Vec<ExpectedHit> {
         let mut hits = BTreeMap::<&str, ExpectedHit>::new();
         for (ranking, is_keyword) in [(&self.keyword, true), (&self.vector, false)] {
-            for (rank, entry) in (1..).zip(ranking.get_top()) {
+            for (rank, entry) in (1..=window).zip(ranking.get_top()) {
                 let hit = hits.entry(&entry.id).or_default();
                 hit.id.clone_from(&entry.id);
                 hit.score += if self.case.request.is_hybrid() { self.compute_contribution(rank) } else { entry.score };
@@ -118,8 +136,8 @@ impl<'a> Evaluation<'a> {
         hits
     }
 
-    fn check_hits(&self, expected_count: usize) -> Result<(), Mismatch> {
-        let Case { request, hits } = self.case;
+    fn check_hits(&self, expected: &[ExpectedHit]) -> Result<(), Mismatch> {
+        let (Case { request, hits }, expected_count) = (self.case, expected.len());
         require!(hits.len() == expected_count, "there are {} hits, expected {expected_count}", hits.len());
         let ids: BTreeSet<_> = hits.iter().map(|hit| &hit.document.key.id).collect();
         require!(ids.len() == hits.len(), "a document is returned twice");
@@ -127,6 +145,17 @@ impl<'a> Evaluation<'a> {
             compare_ranked((left.score, &left.document.key.id), (right.score, &right.document.key.id)).is_lt()
         });
         require!(is_sorted, "the hits are not sorted by descending score and ascending id");
+        if iterate_windows(request).count() > 1 {
+            return hits.iter().zip(expected).try_for_each(|(hit, expected)| {
+                let is_expected = hit.document.key.id == expected.id && are_close(hit.score, expected.score);
+                require!(
+                    is_expected || !self.is_exact(),
+                    "hit {} stands where {expected:?} belongs",
+                    hit.document.key.id
+                );
+                self.check_document(hit)
+            });
+        }
         for (rank, hit) in (request.offset + 1..).zip(hits) {
             let check_rank =
                 || if request.is_hybrid() { self.check_fused_score(hit) } else { self.check_rank(hit, rank) };

@@ -44,7 +44,7 @@ pub struct SearchRequestJson<'a> {
     /// The hits to skip; by default 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     offset: Option<usize>,
-    /// How many hits each ranking contributes to a hybrid search; by default the greater of 50 and `limit`.
+    /// How many hits each ranking contributes to a hybrid search; by default 50. Pages continue past it.
     #[serde(skip_serializing_if = "Option::is_none")]
     rank_window: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -208,7 +208,7 @@ impl SearchRequestJson<'_> {
             filter: self.filter.map(|filter| decode_filter(filter.get())).transpose()?,
             limit,
             offset: self.offset.unwrap_or(defaults.offset),
-            rank_window: self.rank_window.unwrap_or(defaults.rank_window.max(limit)),
+            rank_window: self.rank_window.unwrap_or(defaults.rank_window),
             fusion,
             fusion_weights,
             exact: self.exact.unwrap_or(defaults.exact),
@@ -237,6 +237,9 @@ impl SearchRequestJson<'_> {
             }),
             include_fields: self.include_fields,
         };
+        if request.is_sorted() && self.rank_window.is_none() {
+            request.rank_window = request.rank_window.max(limit);
+        }
         request.consistency = self.consistency.unwrap_or(choose_default_consistency(&request, defaults.consistency));
         Ok(request)
     }

@@ -1,4 +1,6 @@
-//! Combines the rankings into the requested page.
+//! Combines the rankings into one order.
+
+use std::ops::Range;
 
 use compact_str::CompactString;
 use raftsearch_index::RowAddress;
@@ -43,7 +45,14 @@ struct Fused<'a> {
     vector_score: Option<f64>,
 }
 
-pub(super) fn select_page(parts: &[Part], rankings: &Rankings, request: &SearchRequest) -> Vec<PageEntry> {
+/// Returns the documents of both rankings at `ranks` of their fused order, without those that `is_excluded` by id.
+pub(super) fn fuse_rankings(
+    parts: &[Part],
+    rankings: &Rankings,
+    request: &SearchRequest,
+    ranks: Range<usize>,
+    is_excluded: impl Fn(&str) -> bool,
+) -> Vec<PageEntry> {
     let mut fused = Vec::with_capacity(rankings.keyword.len() + rankings.vector.len());
     let mut indexes_by_id = HashMap::with_capacity_and_hasher(rankings.keyword.len(), Default::default());
     for (index, hit) in rankings.keyword.iter().enumerate() {
@@ -63,9 +72,10 @@ pub(super) fn select_page(parts: &[Part], rankings: &Rankings, request: &SearchR
             None => fused.push(Fused { ranked, keyword_score: None, vector_score: Some(hit.score) }),
         }
     }
-    keep_best(&mut fused, request.offset + request.limit, |left, right| left.ranked.compare(&right.ranked));
+    fused.retain(|hit| !is_excluded(&hit.ranked.candidate.id));
+    keep_best(&mut fused, ranks.end, |left, right| left.ranked.compare(&right.ranked));
 
-    let page = fused.into_iter().skip(request.offset);
+    let page = fused.into_iter().skip(ranks.start);
     page.map(|Fused { ranked, keyword_score, vector_score }| PageEntry {
         keyword_score,
         vector_score,

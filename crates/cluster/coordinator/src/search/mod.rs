@@ -7,6 +7,7 @@ mod confirm;
 mod fetch;
 mod fusion;
 mod gather;
+mod paging;
 mod presentation;
 mod query;
 mod ranking;
@@ -26,6 +27,7 @@ use raftsearch_model::{
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
+use self::paging::{Pager, Selection};
 use self::query::QueryBuilder;
 use self::ranking::Merge;
 use crate::protocol::{Omission, Pin, Vote};
@@ -165,7 +167,7 @@ impl Search<'_> {
             self.abandon_shards(leaderless_shards)?;
         }
         self.check_future_epochs().await?;
-        let mut inexact_parts = Vec::new();
+        let (mut inexact_parts, mut pager) = (Vec::new(), Pager::default());
         loop {
             self.gather_parts(std::mem::take(&mut inexact_parts)).await?;
             self.check_token_epochs()?;
@@ -182,9 +184,17 @@ impl Search<'_> {
                     if let Some(minimum) = request.min_vector_score {
                         rankings.vector.retain(|hit| hit.score >= minimum);
                     }
-                    let select_page =
-                        if request.is_sorted() { summary::select_sorted_page } else { fusion::select_page };
-                    let page = select_page(parts, &rankings, request);
+                    let selection = match request.is_sorted() {
+                        true => Selection::Page(summary::select_sorted_page(parts, &rankings, request)),
+                        false => pager.select_page(parts, &rankings, self.queries.window, request),
+                    };
+                    let page = match selection {
+                        Selection::Page(page) => page,
+                        Selection::Window(window) => {
+                            inexact_parts = self.change_window(window);
+                            continue;
+                        }
+                    };
                     let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
                     let facets = summary::count_facets(parts, &rankings, request)?;
                     if let Some(hits) = self.confirm_page(&page).await? {
@@ -194,6 +204,12 @@ impl Search<'_> {
                 }
             }
         }
+    }
+
+    /// Removes the parts, and returns them with the queries for `window`.
+    fn change_window(&mut self, window: usize) -> Vec<Part> {
+        self.queries.set_window(window);
+        self.parts.drain(..).map(|part| Part { query: self.queries.build_query(part.shards.len()), ..part }).collect()
     }
 
     /// Returns the instant at which the current step gives up on the shards that have not answered. A partial search
@@ -294,13 +310,7 @@ impl Search<'_> {
     }
 
     fn describe_coverage(self, response: SearchResponse) -> SearchResponse {
-        let positions = self.request.include_positions.then(|| {
-            let parts = self.parts.iter();
-            let mut positions: Vec<_> =
-                parts.flat_map(|part| part.shards.iter().copied().zip(part.positions.iter().copied())).collect();
-            positions.sort_unstable();
-            positions
-        });
+        let positions = self.request.include_positions.then(|| list_positions(&self.parts));
         SearchResponse {
             total_shards: self.routes.settings.shards,
             unreachable_shards: self.abandoned_shards.into_iter().collect(),
@@ -308,6 +318,14 @@ impl Search<'_> {
             ..response
         }
     }
+}
+
+/// Returns the log index of each searched shard's view, in ascending shard order.
+fn list_positions(parts: &[Part]) -> Vec<(ShardId, LogIndex)> {
+    let mut positions: Vec<_> =
+        parts.iter().flat_map(|part| part.shards.iter().copied().zip(part.positions.iter().copied())).collect();
+    positions.sort_unstable();
+    positions
 }
 
 impl Part {

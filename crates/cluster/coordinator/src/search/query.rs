@@ -77,6 +77,18 @@ impl QueryBuilder {
         Self { window, text: None, shard_count: routes.shards.len(), full_query: Arc::new(query), short_query: None }
     }
 
+    /// Changes how many hits each ranking of a hybrid search must get right.
+    pub fn set_window(&mut self, window: usize) {
+        let query = Arc::make_mut(&mut self.full_query);
+        if let Some(keyword) = &mut query.keyword {
+            keyword.limit = window;
+        }
+        if let Some(vector) = &mut query.vector {
+            (vector.limit, vector.window) = (window, window);
+        }
+        (self.window, self.short_query) = (window, None);
+    }
+
     /// Returns the query for a node that searches `shard_count` shards. Documents are hashed over the shards, so the
     /// node's share of the window is binomial. A list that turns out too short is detected when the parts are merged.
     pub fn build_query(&mut self, shard_count: usize) -> Arc<Query> {

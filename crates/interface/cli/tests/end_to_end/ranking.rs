@@ -108,6 +108,7 @@ impl Fixture {
             SearchRequest { exact: true, include_vector: true, ..vector.clone() },
             SearchRequest { exact: true, ..hybrid.clone() },
             SearchRequest { exact: true, offset: 10, limit: 20, rank_window: 30, ..hybrid.clone() },
+            SearchRequest { exact: true, offset: 3, limit: 30, rank_window: 3, ..hybrid.clone() },
             keyword,
             vector,
             hybrid,

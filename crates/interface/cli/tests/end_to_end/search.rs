@@ -81,10 +81,11 @@ fn pages_neither_repeat_nor_skip() {
 
     let create_page =
         |offset, limit| json!({"text": "ticket", "vector": [0, 1], "offset": offset, "limit": limit, "tokens": tokens});
-    let pages: Vec<_> = (0..5).flat_map(|page| collection.search_ids(create_page(10 * page, 10))).collect();
-    assert_eq!(pages, collection.search_ids(create_page(0, 50)));
-    collection.search(create_page(41, 10)).expect_invalid("rank_window");
-    assert_eq!(collection.search_ids(create_page(0, 1000)).len(), 120);
+    let pages: Vec<_> = (0..19).flat_map(|page| collection.search_ids(create_page(7 * page, 7))).collect();
+    assert_eq!((pages.len(), std::collections::BTreeSet::from_iter(&pages).len()), (120, 120));
+    for limit in [1, 50, 60, 101, 1000] {
+        assert_eq!(collection.search_ids(create_page(0, limit)), pages[..limit.min(120)]);
+    }
     assert!(collection.search_ids(create_page(0, 0)).is_empty());
     assert!(
         collection.search_ids(json!({"text": "ticket", "vector": [0, 1], "limit": 0, "rank_window": 1})).is_empty()

@@ -1,0 +1,75 @@
+//! Selects the page of a ranked search, which for a hybrid search may lie past the windows of its rankings.
+//!
+//! Fusing wider windows changes the order of the first hits. So the order is that of `rank_window`, followed by the
+//! documents that each wider window of a fixed series adds. It depends on neither `offset` nor `limit`.
+
+use raftsearch_index::RowAddress;
+use raftsearch_model::{LogIndex, SearchRequest, ShardId};
+use raftsearch_runtime::HashSet;
+
+use super::fusion::{PageEntry, fuse_rankings};
+use super::ranking::Rankings;
+use super::{Part, list_positions};
+
+pub(super) enum Selection {
+    Page(Vec<PageEntry>),
+    /// The same views must be searched again with this window.
+    Window(usize),
+}
+
+/// The order that the narrower windows of a search have settled.
+#[derive(Default)]
+pub(super) struct Pager {
+    entries: Vec<PageEntry>,
+    /// The views that `entries` are from.
+    positions: Vec<(ShardId, LogIndex)>,
+}
+
+impl Pager {
+    /// `rankings` are the first `window` hits of each ranking of `parts`.
+    pub fn select_page(
+        &mut self,
+        parts: &[Part],
+        rankings: &Rankings,
+        window: usize,
+        request: &SearchRequest,
+    ) -> Selection {
+        let page_end = request.offset + request.limit;
+        if !request.is_hybrid() || page_end <= request.rank_window {
+            return Selection::Page(fuse_rankings(parts, rankings, request, request.offset..page_end, |_| false));
+        }
+        let positions = list_positions(parts);
+        if window > request.rank_window && positions != self.positions {
+            *self = Self::default();
+            return Selection::Window(request.rank_window);
+        }
+        self.positions = positions;
+        let listed_ids: HashSet<_> = self.entries.iter().map(|entry| entry.id.as_str()).collect();
+        let missing_count = page_end - self.entries.len();
+        let mut added = fuse_rankings(parts, rankings, request, 0..missing_count, |id| listed_ids.contains(id));
+        if let Some(last) = self.entries.last() {
+            for (rank, entry) in (self.entries.len() + 1..).zip(&mut added) {
+                entry.score = last.score * self.entries.len() as f64 / rank as f64;
+            }
+        }
+        self.entries.append(&mut added);
+
+        let may_have_more = rankings.keyword.len().max(rankings.vector.len()) == window;
+        if self.entries.len() < page_end && may_have_more {
+            return Selection::Window(SearchRequest::widen_window(window));
+        }
+        let mut page = std::mem::take(self).entries;
+        page.drain(..request.offset.min(page.len()));
+        if window > request.rank_window {
+            page.iter_mut().for_each(|entry| relocate_entry(parts, entry));
+        }
+        Selection::Page(page)
+    }
+}
+
+/// Points `entry` to the part that now has its shard. That may be another replica, where its row differs.
+fn relocate_entry(parts: &[Part], entry: &mut PageEntry) {
+    let part_index = parts.iter().position(|part| part.get_position(entry.shard).is_some());
+    entry.part_index = part_index.expect("the parts cover the same shards");
+    entry.row = RowAddress::UNKNOWN;
+}
