@@ -28,12 +28,30 @@ impl DocumentKey {
 
     /// Returns the [`DocumentKey::compute_hash`] of the key of `tenant` and `id`.
     pub fn hash_parts(tenant: &str, id: &str) -> u64 {
-        xxh3_64_with_seed(id.as_bytes(), xxh3_64(tenant.as_bytes()))
+        Self::hash_id(Self::hash_tenant(tenant), id)
+    }
+
+    /// Returns the first step of [`DocumentKey::hash_parts`], which all keys of `tenant` share.
+    #[inline]
+    pub fn hash_tenant(tenant: &str) -> u64 {
+        xxh3_64(tenant.as_bytes())
+    }
+
+    /// Returns the hash of the key of `id` in the tenant with `tenant_hash`.
+    #[inline]
+    pub fn hash_id(tenant_hash: u64, id: &str) -> u64 {
+        xxh3_64_with_seed(id.as_bytes(), tenant_hash)
+    }
+
+    /// Returns the [`DocumentKey::compute_shard`] of the key with `key_hash`.
+    #[inline]
+    pub fn compute_shard_of_hash(key_hash: u64, shard_count: u32) -> ShardId {
+        (key_hash % u64::from(shard_count)) as ShardId
     }
 
     /// Returns the shard that stores the document in a collection of `shard_count` shards.
     pub fn compute_shard(&self, shard_count: u32) -> ShardId {
-        (self.compute_hash() % u64::from(shard_count)) as ShardId
+        Self::compute_shard_of_hash(self.compute_hash(), shard_count)
     }
 }
 

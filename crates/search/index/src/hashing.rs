@@ -1,7 +1,7 @@
 //! Hashes that stored data depends on.
 
 use raftsearch_model::{DocumentKey, ShardId};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::segment::format::InlineString;
 
@@ -34,7 +34,7 @@ pub(crate) struct HashedTenant<'a> {
 
 impl<'a> HashedTenant<'a> {
     pub fn new(name: &'a str) -> Self {
-        Self { name, inline_name: InlineString::new(name), hash: xxh3_64(name.as_bytes()) }
+        Self { name, inline_name: InlineString::new(name), hash: DocumentKey::hash_tenant(name) }
     }
 }
 
@@ -48,13 +48,13 @@ pub(crate) struct HashedKey<'a> {
 
 impl<'a> HashedKey<'a> {
     pub fn new(tenant: HashedTenant<'a>, id: &'a str) -> Self {
-        Self { tenant, id, hash: xxh3_64_with_seed(id.as_bytes(), tenant.hash) }
+        Self { tenant, id, hash: DocumentKey::hash_id(tenant.hash, id) }
     }
 
     /// Returns what [`DocumentKey::compute_shard`] returns.
     #[inline]
     pub fn compute_shard(&self, shard_count: u32) -> ShardId {
-        (self.hash % u64::from(shard_count)) as ShardId
+        DocumentKey::compute_shard_of_hash(self.hash, shard_count)
     }
 }
 
