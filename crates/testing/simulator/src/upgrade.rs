@@ -16,8 +16,12 @@ impl Cluster {
     }
 
     /// Waits until every segment has the latest version, and the replicas of each shard hold equal segment files.
+    /// A member that is lost for good keeps the version from rising, so it is drained first, as an operator must.
     pub async fn wait_until_upgraded(&self) -> Result<(), String> {
         let check = async || {
+            for member in self.list_all_members().iter().filter(|member| member.is_retired.get()) {
+                self.drain_member(member).await?;
+            }
             self.finish_upgrade().await?;
             let request = |node: Node| async move { node.get_upgrade_status().await };
             let status = require_success(self.choose_member().call(ADMINISTRATION_TIMEOUT, request).await)?;
