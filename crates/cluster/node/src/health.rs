@@ -10,44 +10,15 @@ use futures::future::join_all;
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
-use raftsearch_transport::{Lane, ServiceId};
-use serde::{Deserialize, Serialize};
+use raftsearch_protocol::health::{NodeReport, PROBLEMS_REQUEST, ReplicaHealth, decode_reply, encode_reply};
+use raftsearch_protocol::services::HEALTH_SERVICE;
+use raftsearch_transport::Lane;
 
 use crate::member::Member;
 
-pub(crate) const HEALTH_SERVICE: ServiceId = 25;
-/// Asks for [`NodeProblems`] after the [`NodeReport`]. A node of version 1 ignores the request's content.
-const PROBLEMS_REQUEST: &[u8] = &[1];
 /// A node that does not answer within this time counts as down.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LISTED_SHARDS: usize = 8;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReplicaHealth {
-    pub replica: ReplicaId,
-    pub is_ready: bool,
-    pub is_halted: bool,
-    /// Present if the replica leads with a majority.
-    pub led_configuration: Option<Arc<Configuration>>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct NodeReport {
-    pub is_disk_full: bool,
-    pub replicas: BTreeMap<GroupId, ReplicaHealth>,
-}
-
-fn encode_reply(multiraft: &MultiRaft, request: &[u8]) -> postcard::Result<Vec<u8>> {
-    let reply = postcard::to_stdvec(&create_report(multiraft))?;
-    if request == PROBLEMS_REQUEST { postcard::to_extend(&multiraft.get_problems(), reply) } else { Ok(reply) }
-}
-
-fn decode_reply(reply: &[u8]) -> postcard::Result<(NodeReport, NodeProblems)> {
-    match postcard::take_from_bytes(reply)? {
-        (report, []) => Ok((report, NodeProblems::default())),
-        (report, remainder) => Ok((report, postcard::from_bytes(remainder)?)),
-    }
-}
 
 /// A group as the metadata describes it.
 struct ExpectedGroup<'a> {
@@ -70,9 +41,10 @@ pub(crate) struct Survey {
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
     member.multiraft.get_transport().register_service(HEALTH_SERVICE, move |request| {
-        if let Some(Ok(report)) = weak_member.upgrade().map(|member| encode_reply(&member.multiraft, &request.payload))
-        {
-            request.responder.respond(&report);
+        let Some(member) = weak_member.upgrade() else { return };
+        let multiraft = &member.multiraft;
+        if let Ok(reply) = encode_reply(&request.payload, &create_report(multiraft), &multiraft.get_problems()) {
+            request.responder.respond(&reply);
         }
     });
 }

@@ -19,8 +19,6 @@ mod recovery;
 mod revocation;
 mod service;
 mod upgrade;
-#[cfg(test)]
-mod version_1_tests;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

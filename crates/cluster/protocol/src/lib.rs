@@ -9,7 +9,9 @@
 //!
 //! The messages of Raft and of the handshakes belong to the replication crates, which know nothing of documents.
 
+pub mod health;
 mod messages;
+pub mod recovery;
 pub mod services;
 mod upgrade;
 mod version_1;

@@ -7,60 +7,16 @@ mod plan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, RecoveryReport, RecoveryRequest, Result};
-use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
+use raftsearch_protocol::recovery::{Call, Inventory, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
-use serde::{Deserialize, Serialize};
 
 use self::plan::plan_recovery;
 use crate::member::Member;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ReplicaInventory {
-    pub replica: ReplicaId,
-    pub configuration: Arc<Configuration>,
-    pub last_term: u64,
-    pub last_index: LogIndex,
-    pub is_halted: bool,
-    pub is_damaged: bool,
-}
-
-/// Everything that one node holds.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Inventory {
-    pub disk: DiskId,
-    pub state: Arc<ClusterState>,
-    pub replicas: BTreeMap<GroupId, ReplicaInventory>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Call {
-    GetInventory,
-    /// Makes the node's replica the only voter.
-    Recover {
-        group: GroupId,
-        epoch: u64,
-    },
-    /// Creates an empty replica as the only voter.
-    Recreate {
-        group: GroupId,
-        epoch: u64,
-        descriptor: Bytes,
-        target: Target,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Reply {
-    Inventory(Inventory),
-    /// The last index that was kept, or the reason of a failure.
-    Recovered(Result<LogIndex, String>),
-}
 
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
@@ -101,8 +57,9 @@ fn create_inventory(member: &Member) -> Inventory {
         };
         (handle.get_group(), inventory)
     });
-    let (disk, state) = (multiraft.get_recovery().get_disk_id(), member.catalog.get_state());
-    Inventory { disk, state, replicas: replicas.collect() }
+    // The API keys can exceed the size of a message.
+    let state = Arc::new(ClusterState { api_keys: Arc::default(), ..ClusterState::clone(&member.catalog.get_state()) });
+    Inventory { disk: multiraft.get_recovery().get_disk_id(), state, replicas: replicas.collect() }
 }
 
 async fn call_node(member: &Member, node: NodeId, call: Call, deadline: Instant) -> Option<Reply> {

@@ -6,15 +6,14 @@ use bytes::Bytes;
 use raftsearch_metadata::{ClusterState, Collection, NodeRecord, ShardPlacement};
 use raftsearch_model::{Action, ApiKey, CollectionSettings, Filter, FormatVersion, Grant, Metric, Predicate};
 use raftsearch_multiraft::{Configuration, GroupId, Member, Target};
+use raftsearch_protocol::health::{NodeReport, ReplicaHealth};
+use raftsearch_protocol::recovery::{Call, Inventory, ReplicaInventory, Reply};
 use raftsearch_protocol::services::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::health::{HEALTH_SERVICE, NodeReport, ReplicaHealth};
-use crate::recovery::{Call, Inventory, ReplicaInventory, Reply};
-
 fn assert_messages<T: Serialize + DeserializeOwned>(set_name: &str, values: impl IntoIterator<Item = T>) {
-    let fixtures = include_str!("../fixtures/messages-1.hex");
+    let fixtures = include_str!("../fixtures/node-messages-1.hex");
     let encode = |value: &T| postcard::to_stdvec(value).unwrap();
     raftsearch_fixture::assert_encodings(fixtures, set_name, values, encode, |bytes| {
         postcard::from_bytes(bytes).unwrap()
