@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
+use postcard::experimental::serialized_size;
 use raftsearch_model::limits::{MAX_KEYS, check_limit};
-use raftsearch_model::{ApiKey, Error, ErrorCode, LogIndex, Result};
+use raftsearch_model::{ApiKey, Error, ErrorCode, FormatVersion, LogIndex, Result};
 
 use crate::{ClusterState, Outcome};
+
+/// A checkpoint of version 1 holds at most 32 MiB. This leaves room for collections.
+const MAX_VERSION_1_STATE_BYTES: usize = 31 << 20;
 
 impl ClusterState {
     /// Stores `key`. A proposal from before the last revocation is outdated: it might bring a revoked key back.
@@ -25,6 +29,18 @@ impl ClusterState {
         if Arc::make_mut(&mut self.api_keys).remove(id).is_some() {
             self.last_revocation_index = index;
         }
+    }
+
+    /// Fails if the state has no room for another key. Only version 1 has such a limit.
+    pub fn check_key_capacity(&self) -> Result<()> {
+        if self.version > FormatVersion::V1 || serialized_size(self).is_ok_and(|size| size < MAX_VERSION_1_STATE_BYTES)
+        {
+            return Ok(());
+        }
+        self.version.check_feature(
+            FormatVersion::V2,
+            format_args!("storing over {MAX_VERSION_1_STATE_BYTES} bytes of API keys"),
+        )
     }
 
     /// Fails unless the key `id` exists.

@@ -6,9 +6,11 @@
 //! Invariants:
 //! - Group ids are never reused, and a collection's shards have consecutive ones.
 //! - Applying a command twice has no further effect, so a proposer may always retry.
+//! - An entry that the cluster version lacks is refused on every replica, and changes nothing.
 //! - A target has exactly the collection's replica count, on distinct nodes.
 
 mod apply;
+mod checkpoint;
 mod command;
 mod creation;
 mod keys;

@@ -1,13 +1,15 @@
 //! Connects [`ClusterState`] to its Raft group.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use raftsearch_model::{FormatVersion, LogIndex, encode_versioned};
 use raftsearch_multiraft::{Checkpoint, Reader, StateMachine};
-use raftsearch_runtime::BoxFuture;
+use raftsearch_runtime::{BoxFuture, Pool, Runtime};
 
+use crate::checkpoint::CheckpointStore;
 use crate::{ClusterState, Command};
 
 /// Returns the metadata group's descriptor, which is its initial state.
@@ -28,14 +30,24 @@ impl MetadataReader {
 /// One replica of the metadata group.
 pub struct MetadataStateMachine {
     state: ClusterState,
+    store: CheckpointStore,
     reader: Arc<MetadataReader>,
 }
 
 impl MetadataStateMachine {
-    /// Opens the state of `checkpoint`, or else the initial state in `descriptor`.
-    pub fn open(descriptor: &Bytes, checkpoint: Option<&Checkpoint>) -> anyhow::Result<Self> {
-        let state = ClusterState::decode(checkpoint.map_or(descriptor, |checkpoint| &checkpoint.data))?;
-        Ok(Self { reader: Arc::new(MetadataReader(ArcSwap::from_pointee(state.clone()))), state })
+    /// Opens the state of `checkpoint`, or else the initial state in `descriptor`. It blocks.
+    pub fn open(
+        runtime: &Runtime,
+        descriptor: &[u8],
+        directory: &Path,
+        checkpoint: Option<&Checkpoint>,
+    ) -> anyhow::Result<Self> {
+        let store = CheckpointStore { runtime: runtime.clone(), directory: directory.to_owned() };
+        let state = match checkpoint {
+            Some(checkpoint) => store.read_checkpoint(checkpoint)?,
+            None => ClusterState::decode(descriptor)?,
+        };
+        Ok(Self { reader: Arc::new(MetadataReader(ArcSwap::from_pointee(state.clone()))), state, store })
     }
 }
 
@@ -52,8 +64,14 @@ impl StateMachine for MetadataStateMachine {
     }
 
     fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>> {
-        let state = self.reader.get_state();
-        Box::pin(async move { Ok(Checkpoint { data: state.encode().into(), files: Vec::new() }) })
+        let (state, store) = (self.reader.get_state(), self.store.clone());
+        Box::pin(self.store.runtime.run_blocking(Pool::Disk, move || Ok(store.write_checkpoint(&state)?)))
+    }
+
+    fn remove_unused_files(&mut self, retained_files: &[String]) {
+        if let Err(error) = self.store.remove_unused_files(retained_files) {
+            tracing::warn!("cannot remove unused metadata files: {error}");
+        }
     }
 
     fn get_reader(&self) -> Reader {

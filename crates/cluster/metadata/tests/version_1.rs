@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use raftsearch_fixtures::Fixtures;
 use raftsearch_metadata::{
     ClusterState, Collection, Command, ConfigurationReport, MetadataReader, MetadataStateMachine, Move, Outcome,
@@ -12,6 +11,7 @@ use raftsearch_model::{
     Action, ApiKey, CollectionSettings, EPOCH_SHIFT, ErrorCode, Filter, Grant, LogIndex, Metric, Predicate, Scalar,
 };
 use raftsearch_multiraft::{Checkpoint, GroupId, StateMachine, Target};
+use raftsearch_simulation::Simulation;
 
 const FIRST_INDEX: LogIndex = (1 << EPOCH_SHIFT) + 1;
 
@@ -100,7 +100,12 @@ fn commands_keep_their_bytes_and_effects() {
     let mut fixtures = load_fixtures();
     let initial_state = ClusterState::create_initial((1..=3).map(|node| (node, format!("n{node}:7000"), node * 10)));
     let descriptor = fixtures.check_bytes("descriptor", &encode_descriptor(&initial_state));
-    let mut machine = MetadataStateMachine::open(&descriptor, None).unwrap();
+    let simulation = Simulation::new(1);
+    let runtime = simulation.add_host("host").start();
+    let open_machine = |checkpoint: Option<&Checkpoint>| {
+        MetadataStateMachine::open(&runtime, &descriptor, "/".as_ref(), checkpoint).unwrap()
+    };
+    let mut machine = open_machine(None);
     assert_eq!(*get_state(&machine), initial_state);
     for (index, (name, command, expected)) in (FIRST_INDEX..).zip(create_log()) {
         let previous_state = ClusterState { index, ..(*get_state(&machine)).clone() };
@@ -110,9 +115,9 @@ fn commands_keep_their_bytes_and_effects() {
         machine.publish(index);
         assert_eq!(*get_state(&machine) != previous_state, expected == Ok(Outcome::Done), "{name}");
 
-        let checkpoint = machine.begin_checkpoint().now_or_never().unwrap().unwrap();
+        let checkpoint = simulation.block_on(machine.begin_checkpoint()).unwrap();
         let data = fixtures.check_bytes(&format!("{name}.checkpoint"), &checkpoint.data);
-        let reopened = MetadataStateMachine::open(&descriptor, Some(&Checkpoint { data, files: Vec::new() })).unwrap();
+        let reopened = open_machine(Some(&Checkpoint { data, files: Vec::new() }));
         assert_eq!(get_state(&reopened), get_state(&machine), "{name}");
     }
 }

@@ -43,7 +43,7 @@ impl StateMachineFactory for Factory {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Box<dyn StateMachine>> {
         Ok(if group == GroupId::METADATA {
-            Box::new(MetadataStateMachine::open(descriptor, checkpoint)?)
+            Box::new(MetadataStateMachine::open(&self.runtime, descriptor, directory, checkpoint)?)
         } else {
             let options = self.index_options.clone();
             let machine = ShardStateMachine::open(&self.runtime, descriptor, directory, options, checkpoint)?;

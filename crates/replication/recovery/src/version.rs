@@ -75,3 +75,31 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_simulation::Simulation;
+
+    use super::*;
+    use crate::identity::Identity;
+    use crate::identity_file::IdentityFiles;
+
+    #[test]
+    fn peer_is_refused_unless_the_version_ranges_overlap() {
+        let simulation = Simulation::new(1);
+        let runtime = simulation.add_host("host").start();
+        let (files, _) = IdentityFiles::open(&runtime, "/".as_ref()).unwrap();
+        let identity = Identity::new(&runtime, 0, files.file_identity);
+        let mut state = State::new(Default::default(), identity, false);
+        let check = |state: &State, versions| {
+            let greeting = Greeting { sender: 7, versions, ..state.create_greeting(None, false) };
+            state.check_versions(&Greeting::decode(&greeting.encode()).unwrap())
+        };
+        assert_eq!(check(&state, None), Ok(()));
+        state.raise_cluster_version(FormatVersion::V2);
+        assert!(check(&state, None).unwrap_err().contains("node 7 supports versions up to 1"));
+        assert_eq!(check(&state, Some(VersionRange { oldest: 2, newest: 200, founding: 1 })), Ok(()));
+        let error = check(&state, Some(VersionRange { oldest: 200, newest: 200, founding: 1 })).unwrap_err();
+        assert!(error.contains("the cluster is at version 200, but the release of node 0"), "{error}");
+    }
+}

@@ -16,6 +16,7 @@ impl Node {
     pub async fn create_key(&self, key: &ApiKey) -> Result<()> {
         key.grant.check()?;
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.member.catalog.get_state().check_key_capacity()?;
         loop {
             let base_index = context.member.catalog.get_state().index;
             let command = Command::CreateKey { key: Box::new(key.clone()), base_index };

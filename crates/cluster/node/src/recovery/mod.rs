@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use raftsearch_metadata::{ClusterState, Command};
-use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_model::{Error, ErrorCode, NodeId, RecoveryReport, RecoveryRequest, Result};
 use raftsearch_protocol::recovery::{Call, Inventory, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;

@@ -21,6 +21,10 @@ struct SecureCluster {
 
 impl SecureCluster {
     fn start(node_count: usize) -> Self {
+        Self::start_with_arguments(node_count, &[])
+    }
+
+    fn start_with_arguments(node_count: usize, node_arguments: &[&str]) -> Self {
         let credentials = tempfile::tempdir().unwrap();
         let directory = credentials.path().to_str().unwrap();
         run_command(&["create-credentials", directory]).unwrap();
@@ -29,6 +33,7 @@ impl SecureCluster {
         let cluster = Self {
             cluster: TestCluster::start_with(node_count, |config| {
                 config.node_arguments = vec![format!("--credentials={directory}/node")];
+                config.node_arguments.extend(node_arguments.iter().map(ToString::to_string));
                 config.environment = vec![("RUST_LOG".into(), "info,raftsearch_server=debug".into())];
             }),
             https: Client::builder().no_proxy().timeout(TIMEOUT).add_root_certificate(authority).build().unwrap(),
@@ -225,4 +230,36 @@ fn metrics_report_the_expiry_of_the_http_certificate() {
         metrics.as_str().unwrap().lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap();
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
     assert_eq!(((expiry - now) / 86_400.0).round(), 823.0);
+}
+
+#[test]
+fn keys_beyond_32_mib_need_version_2_and_survive_checkpoints_and_snapshots() {
+    let mut secure = SecureCluster::start_with_arguments(3, &["--hold-cluster-version=1"]);
+    secure.load_tickets();
+    let tenants: Vec<_> = (0..39).map(|number| format!("long-tenant-{number:088}")).chain(["acme".into()]).collect();
+    let grant = json!({"actions": ["search"], "tenants": tenants});
+    let first_key = secure.create_key(grant.clone());
+    let create_until_refused = || {
+        let mut replies = (0..10_000).map(|_| secure.send(&secure.admin_key, Method::POST, "/v1/keys", &grant));
+        replies.find(|reply| reply.status != 200).unwrap().expect_invalid("API keys needs cluster version 2");
+    };
+    std::thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(create_until_refused))));
+    secure.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
+    let create_more = || (0..40).for_each(|_| drop(secure.create_key(grant.clone())));
+    std::thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(create_more))));
+    let last_key = secure.create_key(grant.clone());
+
+    // A purge returns once every group has a checkpoint and the WAL before it is gone.
+    secure.send_as_admin(Method::POST, &format!("{TICKETS}/purge"), "");
+    let files = std::fs::read_dir(secure.cluster.get_data_directory(1).join("data/groups/0")).unwrap();
+    assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).any(|length| length > 32 << 20));
+    secure.cluster.stop_all().unwrap();
+    secure.cluster.wipe_node(3).unwrap();
+    secure.cluster.start_all().unwrap();
+    for key in [first_key, last_key] {
+        let search = || {
+            secure.send(&key, Method::POST, &format!("{TICKETS}/search"), json!({"tenant": "acme", "text": "ticket"}))
+        };
+        assert_eq!(get_ids(&wait_for_success(search)), ["1", "2"]);
+    }
 }

@@ -4,3 +4,4 @@ mod bootstrap;
 mod cluster;
 mod damage;
 mod rollback;
+mod versions;
