@@ -81,7 +81,7 @@ thread_local! {
 /// Records a step that takes about `cost_ns` nanoseconds, and returns whether the thread's job is interrupted.
 ///
 /// Once it returns true, it does so until the job ends. It returns false outside [`Runtime::run_interruptible`].
-/// `cost_ns` only decides how often the limits are checked, so an error of a factor of 10 is harmless.
+/// `cost_ns` mainly decides how often the limits are checked, so an error of a factor of 10 is harmless.
 #[inline(always)]
 #[must_use]
 pub fn should_stop(cost_ns: usize) -> bool {
@@ -90,14 +90,14 @@ pub fn should_stop(cost_ns: usize) -> bool {
         REMAINING_WORK_NS.set(remaining_ns - cost_ns);
         return false;
     }
-    check_current_job()
+    check_current_job(cost_ns)
 }
 
 #[cold]
-fn check_current_job() -> bool {
+fn check_current_job(cost_ns: usize) -> bool {
     let remaining_ns = CURRENT_JOB.with_borrow_mut(|job| {
         let Some(job) = job else { return usize::MAX };
-        job.interruption = job.interruption.or_else(|| job.check_limits().err());
+        job.interruption = job.interruption.or_else(|| job.check_limits(cost_ns).err());
         if job.interruption.is_some() { 0 } else { CHECK_INTERVAL.as_nanos() as usize }
     });
     REMAINING_WORK_NS.set(remaining_ns);
@@ -105,7 +105,7 @@ fn check_current_job() -> bool {
 }
 
 impl Job {
-    fn check_limits(&mut self) -> Result<(), Interruption> {
+    fn check_limits(&mut self, cost_ns: usize) -> Result<(), Interruption> {
         let now = self.clock.now();
         if self.limits.deadline.is_some_and(|deadline| now >= deadline) {
             return Err(Interruption::Deadline);
@@ -115,7 +115,9 @@ impl Job {
         }
         if let Some(time_slice) = &mut self.limits.time_slice {
             let elapsed = now - self.last_check.replace(now).unwrap_or(now);
-            let counted = elapsed.clamp(MIN_COUNTED_INTERVAL, MAX_COUNTED_INTERVAL);
+            // A step that is known to exceed the time slice does not start.
+            let counted =
+                elapsed.clamp(MIN_COUNTED_INTERVAL, MAX_COUNTED_INTERVAL).max(Duration::from_nanos(cost_ns as u64));
             *time_slice = time_slice.checked_sub(counted).ok_or(Interruption::TimeSlice)?;
         }
         Ok(())
@@ -191,7 +193,7 @@ mod tests {
         let job = || {
             [0, 10].map(|pause_ms| {
                 std::thread::sleep(Duration::from_millis(pause_ms));
-                should_stop(usize::MAX)
+                should_stop(CHECK_INTERVAL.as_nanos() as usize)
             })
         };
         let limits = JobLimits { time_slice, cancellation, ..JobLimits::default() };

@@ -2,7 +2,7 @@
 //!
 //! - [`Admission`] limits the requests in progress that a node coordinates, fairly by tenant.
 //! - [`Throttle`] delays bulk writes and flooding tenants while they raise the latency of searches.
-//! - [`Scheduler`] shares the cores between the searches of local replicas.
+//! - [`SearchExecutor`] shares the cores between tenants, and moves costly searches off the shared workers.
 //! - [`NodeHealth`] and [`Penalty`] steer calls away from slow peers, and limit the hedges.
 //!
 //! Invariant: a decision changes only when and where a request runs, or refuses it before it has an effect.
@@ -11,6 +11,7 @@
 
 mod budget;
 mod controller;
+mod executor;
 mod hedging;
 mod node_health;
 mod penalty;
@@ -20,9 +21,11 @@ mod throttle;
 mod tuning;
 
 pub use controller::Access;
+pub use executor::{ExecutionError, SearchExecutor, StepRunner};
 pub use hedging::{Hedge, StepProgress};
 pub use node_health::NodeHealth;
 pub use penalty::{Cause, Penalty};
 pub use requests::{Admission, Permit};
-pub use scheduler::{Scheduler, Slot};
+pub use scheduler::Slot;
 pub use throttle::{Throttle, ThrottlePermit};
+pub use tuning::search_cost;

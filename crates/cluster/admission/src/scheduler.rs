@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_runtime::{HashMap, Instant};
+use raftsearch_runtime::{HashMap, HashSet, Instant};
 use tokio::sync::oneshot;
 
 use crate::tuning::scheduler::*;
@@ -15,9 +15,16 @@ use crate::tuning::scheduler::*;
 #[derive(Debug, PartialEq, Eq)]
 pub struct QueueFullError;
 
+#[derive(Clone, Copy)]
+enum SlotKind {
+    Shared,
+    /// The reserve slot of this tenant.
+    Reserve(u64),
+}
+
 struct Waiter {
     enqueued_at: Instant,
-    grant: oneshot::Sender<()>,
+    grant: oneshot::Sender<SlotKind>,
 }
 
 #[derive(Default)]
@@ -41,6 +48,9 @@ impl TenantQueue {
 
 struct Queue {
     free_slots: usize,
+    reserve_slot_count: usize,
+    /// The tenants that have a reserve slot.
+    reserve_holders: HashSet<u64>,
     /// The waiting searches of each tenant. No list is empty.
     waiters: HashMap<u64, TenantQueue>,
     /// The total length of the lists of `waiters`.
@@ -62,8 +72,9 @@ pub struct Scheduler {
 /// The right to run one search. Dropping it passes the slot on.
 pub struct Slot<'a> {
     scheduler: &'a Scheduler,
+    kind: SlotKind,
     /// Set while the slot is only requested.
-    grant: Option<oneshot::Receiver<()>>,
+    grant: Option<oneshot::Receiver<SlotKind>>,
 }
 
 impl Scheduler {
@@ -71,6 +82,8 @@ impl Scheduler {
     pub fn new(slot_count: usize, max_wait: Duration, min_refusing_length: usize) -> Self {
         let queue = Queue {
             free_slots: slot_count,
+            reserve_slot_count: 0,
+            reserve_holders: HashSet::default(),
             waiters: HashMap::default(),
             waiter_count: 0,
             rotation: VecDeque::new(),
@@ -79,12 +92,18 @@ impl Scheduler {
         Self { queue: Mutex::new(queue), max_wait, min_refusing_length }
     }
 
+    /// Adds `slot_count` slots of which each tenant may hold one, so that it need not wait for long searches of others.
+    pub fn with_reserve(mut self, slot_count: usize) -> Self {
+        self.queue.get_mut().reserve_slot_count = slot_count;
+        self
+    }
+
     /// Waits for a slot. Searches run in the order of their arrival, except that a tenant's excess over its share of
     /// the rotation waits behind the searches of other tenants.
     pub async fn acquire_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
         let mut slot = self.request_slot(tenant, now)?;
         if let Some(grant) = &mut slot.grant {
-            grant.await.expect("a waiter leaves the queue only by a grant");
+            slot.kind = grant.await.expect("a waiter leaves the queue only by a grant");
             slot.grant = None;
         }
         Ok(slot)
@@ -94,7 +113,10 @@ impl Scheduler {
         let mut queue = self.queue.lock();
         if queue.free_slots > 0 {
             queue.free_slots -= 1;
-            return Ok(Slot { scheduler: self, grant: None });
+            return Ok(Slot { scheduler: self, kind: SlotKind::Shared, grant: None });
+        }
+        if queue.reserve_holders.len() < queue.reserve_slot_count && queue.reserve_holders.insert(tenant) {
+            return Ok(Slot { scheduler: self, kind: SlotKind::Reserve(tenant), grant: None });
         }
         let Queue { waiters, waiter_count, rotation, busy_since, .. } = &mut *queue;
         let Some(next_tenant) = rotation.front() else {
@@ -125,13 +147,34 @@ impl Scheduler {
         tenant_queue.waiters.push_back(Waiter { enqueued_at: now, grant });
         tenant_queue.join_rotation(tenant, &mut queue.rotation);
         queue.waiter_count += 1;
-        Slot { scheduler: self, grant: Some(receiver) }
+        Slot { scheduler: self, kind: SlotKind::Shared, grant: Some(receiver) }
     }
 }
 
 impl Queue {
-    fn pop_waiter(&mut self) -> Option<Waiter> {
-        let tenant = self.rotation.pop_front()?;
+    fn pass_on_shared_slot(&mut self) {
+        while let Some(waiter) = self.pop_waiter(0) {
+            if waiter.grant.send(SlotKind::Shared).is_ok() {
+                return;
+            }
+        }
+        self.free_slots += 1;
+    }
+
+    fn pass_on_reserve_slot(&mut self, holder: u64) {
+        self.reserve_holders.remove(&holder);
+        while let Some(index) = self.rotation.iter().position(|tenant| !self.reserve_holders.contains(tenant)) {
+            let tenant = self.rotation[index];
+            if self.pop_waiter(index).is_some_and(|waiter| waiter.grant.send(SlotKind::Reserve(tenant)).is_ok()) {
+                self.reserve_holders.insert(tenant);
+                return;
+            }
+        }
+    }
+
+    /// Removes the oldest waiter of the tenant at `index` of the rotation.
+    fn pop_waiter(&mut self, index: usize) -> Option<Waiter> {
+        let tenant = self.rotation.remove(index)?;
         let tenant_queue = self.waiters.get_mut(&tenant)?;
         let waiter = tenant_queue.waiters.pop_front();
         self.waiter_count -= 1;
@@ -149,17 +192,14 @@ impl Drop for Slot<'_> {
         // A search that is cancelled while it waits owns a slot only if that was already granted.
         if let Some(mut grant) = self.grant.take() {
             grant.close();
-            if grant.try_recv().is_err() {
-                return;
-            }
+            let Ok(kind) = grant.try_recv() else { return };
+            self.kind = kind;
         }
         let mut queue = self.scheduler.queue.lock();
-        while let Some(waiter) = queue.pop_waiter() {
-            if waiter.grant.send(()).is_ok() {
-                return;
-            }
+        match self.kind {
+            SlotKind::Shared => queue.pass_on_shared_slot(),
+            SlotKind::Reserve(tenant) => queue.pass_on_reserve_slot(tenant),
         }
-        queue.free_slots += 1;
     }
 }
 
@@ -227,6 +267,18 @@ mod tests {
         let _slots: Vec<_> = (0..10).map(|_| scheduler.request_slot(1, START).unwrap()).collect();
         let _tenth_waiter = scheduler.request_slot(1, late).unwrap();
         assert_eq!(scheduler.request_slot(1, late).err(), Some(QueueFullError));
+    }
+
+    #[test]
+    fn each_tenant_gets_one_reserve_slot_beside_the_long_searches_of_others() {
+        let scheduler = Scheduler::new(1, MAX_WAIT, 0).with_reserve(2);
+        let mut slots = Vec::from([1, 1, 1, 2, 3].map(|tenant| scheduler.request_slot(tenant, START).unwrap()));
+        assert!(slots.iter().map(is_granted).eq([true, true, false, true, false]));
+        slots.remove(3);
+        assert!(slots.iter().map(is_granted).eq([true, true, false, true]));
+        slots.clear();
+        let queue = scheduler.queue.lock();
+        assert_eq!((queue.free_slots, queue.reserve_holders.len()), (1, 0));
     }
 
     #[test]

@@ -92,6 +92,30 @@ pub(crate) mod scheduler {
     pub const ROTATION_SHARE_DIVISOR: usize = 4;
 }
 
+pub(crate) mod executor {
+    use super::Duration;
+
+    /// How long one step of a search may occupy a worker that serves connections.
+    pub const TIME_SLICE: Duration = Duration::from_millis(4);
+    /// The waits beyond which cheap and costly searches are refused.
+    pub const MAX_INLINE_WAIT: Duration = Duration::from_millis(50);
+    pub const MAX_OFFLOADED_WAIT: Duration = Duration::from_millis(500);
+    /// The cheap searches that may always wait.
+    pub const MIN_REFUSING_INLINE_LENGTH: usize = 256;
+}
+
+/// The cost estimate that spares a search the time slice that it would use up. Its unit is one quantized vector.
+pub mod search_cost {
+    /// A search of a higher cost, which is about 2 ms, is offloaded at once.
+    pub const MAX_INLINE_COST: u64 = 8_000_000;
+    /// The cost of selecting one candidate.
+    pub const CANDIDATE_COST: u64 = 1000;
+    /// The cost of one row for each facet, and for a sort.
+    pub const COLLECTED_ROW_COST: u64 = 50;
+    /// The dimensions that an exact comparison handles per unit.
+    pub const EXACT_DIMENSIONS_PER_UNIT: u64 = 2;
+}
+
 pub(crate) mod node_health {
     use super::Duration;
 

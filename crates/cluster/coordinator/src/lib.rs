@@ -23,7 +23,7 @@ mod write;
 
 use std::sync::Arc;
 
-use raftsearch_admission::{Hedge, NodeHealth, StepProgress, Throttle};
+use raftsearch_admission::{Hedge, NodeHealth, SearchExecutor, StepProgress, Throttle};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
@@ -49,6 +49,9 @@ pub trait Cluster: Send + Sync {
 
     /// Returns a version that every member supports. It never falls.
     fn get_version(&self) -> FormatVersion;
+
+    /// Returns this node's threads for searches.
+    fn get_executor(&self) -> &SearchExecutor;
 
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use raftsearch_admission::SearchExecutor;
 use raftsearch_index::IndexOptions;
 use raftsearch_model::{FormatVersion, NodeId};
 
@@ -43,6 +44,8 @@ pub struct Tuning {
     pub max_incoming_replicas: usize,
     /// The time in which the checksums of all local segments are verified once.
     pub scrub_interval: Duration,
+    /// How long one step of a search may occupy a worker that serves connections.
+    pub search_time_slice: Duration,
 }
 
 impl Default for Tuning {
@@ -53,6 +56,7 @@ impl Default for Tuning {
             replacement_delay: Duration::from_secs(600),
             max_incoming_replicas: 8,
             scrub_interval: Duration::from_secs(6 * 3600),
+            search_time_slice: SearchExecutor::DEFAULT_TIME_SLICE,
         }
     }
 }
@@ -71,6 +75,7 @@ impl Tuning {
             },
             replacement_delay: Duration::from_secs(3),
             scrub_interval: Duration::from_secs(10),
+            search_time_slice: Duration::from_nanos(1900),
             ..Self::default()
         }
     }

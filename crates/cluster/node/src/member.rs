@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_admission::Admission;
+use raftsearch_admission::{Admission, SearchExecutor};
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_metadata::{ClusterState, encode_descriptor};
 use raftsearch_multiraft::{Genesis, GroupId, MultiRaft};
@@ -42,7 +42,8 @@ impl Member {
 
         let catalog = Arc::new(Catalog::default());
         catalog.raise_cluster_version(multiraft.get_recovery().get_cluster_version());
-        let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone()));
+        let executor = SearchExecutor::new(runtime.clone(), config.tuning.search_time_slice);
+        let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone(), executor));
         let member = Arc::new(Self {
             coordinator: Coordinator::new(runtime.clone(), Arc::new(Peers(service.clone())), config.id),
             admission: Admission::new(runtime.clone()),

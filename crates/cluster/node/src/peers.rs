@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
+use raftsearch_admission::SearchExecutor;
 use raftsearch_coordinator::{CallError, Cluster};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_service};
-use raftsearch_protocol::{LeaderAction, Request, Response, decode_message, encode_message};
-use raftsearch_runtime::{BoxFuture, Instant};
+use raftsearch_protocol::{LeaderAction, Request, Response, SearchCall, decode_message, encode_message};
+use raftsearch_runtime::{BoxFuture, Instant, Pool, Runtime};
 use raftsearch_transport::{Lane, Responder};
 
 use crate::member::Member;
@@ -18,6 +20,8 @@ use crate::service::{Origin, Service};
 const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;
 /// A call for more documents leaves the task that reads its connection.
 const MAX_INLINE_DOCUMENTS: usize = 16;
+/// A larger response is encoded and decoded outside the workers that serve connections.
+const MAX_INLINE_RESPONSE_BYTES: usize = 512 << 10;
 
 /// The coordinator's view of the cluster. A request to this node is a function call.
 pub(crate) struct Peers(pub Arc<Service>);
@@ -40,15 +44,28 @@ impl Cluster for Peers {
             tracing::error!("a request cannot be encoded at version {version}");
             return Box::pin(async { Err(CallError::NotSent) });
         };
-        let call =
-            service.multiraft.get_transport().call(node, lane, get_coordinator_service(version), &payload, deadline);
+        let (transport, service_id) = (service.multiraft.get_transport(), get_coordinator_service(version));
+        let Request::Search(SearchCall { pin: earlier_pin, .. }) = request else {
+            let call = transport.call(node, lane, service_id, &payload, deadline);
+            return Box::pin(async move {
+                decode_response(&service.runtime, version, call.await.map_err(convert_error)?).await
+            });
+        };
+        let call = transport.call_with_lease(node, lane, service_id, &payload, deadline);
         Box::pin(async move {
-            match call.await {
-                Ok(response) => decode_message(version, &response).ok_or(CallError::NoResponse),
-                Err(raftsearch_transport::CallError::NotSent(_)) => Err(CallError::NotSent),
-                Err(_) => Err(CallError::NoResponse),
+            let (payload, lease) = call.await.map_err(convert_error)?;
+            // The peer may need the views of the earlier call until it has answered.
+            drop(earlier_pin);
+            let mut response = decode_response(&service.runtime, version, payload).await?;
+            if let Response::Search(reply) = &mut response {
+                reply.pin.lease = Some(Arc::new(lease));
             }
+            Ok(response)
         })
+    }
+
+    fn get_executor(&self) -> &SearchExecutor {
+        &self.0.executor
     }
 
     fn get_version(&self) -> FormatVersion {
@@ -72,6 +89,31 @@ impl Cluster for Peers {
     }
 }
 
+fn convert_error(error: raftsearch_transport::CallError) -> CallError {
+    match error {
+        raftsearch_transport::CallError::NotSent(_) => CallError::NotSent,
+        _ => CallError::NoResponse,
+    }
+}
+
+async fn decode_response(runtime: &Runtime, version: FormatVersion, payload: Bytes) -> Result<Response, CallError> {
+    let is_small = payload.len() <= MAX_INLINE_RESPONSE_BYTES;
+    let decode = move || decode_message(version, &payload).ok_or(CallError::NoResponse);
+    if is_small { decode() } else { runtime.run_blocking(Pool::Compute, decode).await }
+}
+
+/// Sends `response`, and leaves its pin to the caller's lease.
+fn answer_call(runtime: &Runtime, responder: Responder, version: FormatVersion, mut response: Response) {
+    if let Response::Search(reply) = &mut response
+        && let Some(lease) = reply.pin.lease.take()
+    {
+        responder.attach_resource(lease);
+    }
+    let is_small = response.estimate_byte_count() <= MAX_INLINE_RESPONSE_BYTES;
+    let send = move || send_response(responder, version, &response);
+    if is_small { send() } else { runtime.tasks.spawn_blocking(Pool::Compute, Box::new(send)) }
+}
+
 fn send_response(responder: Responder, version: FormatVersion, response: &Response) {
     match encode_message(version, response) {
         Some(payload) => responder.respond(&payload),
@@ -90,20 +132,26 @@ fn register_coordinator_service(member: &Member, version: FormatVersion) {
     let service = Arc::downgrade(&member.service);
     member.multiraft.get_transport().register_service(get_coordinator_service(version), move |call| {
         let (Some(service), Some(deadline)) = (service.upgrade(), call.responder.get_deadline()) else { return };
-        match decode_message(version, &call.payload) {
-            // Votes and a few documents cost less than a task would.
-            Some(Request::Confirm(confirm)) if confirm.count_documents() <= MAX_INLINE_DOCUMENTS => {
-                send_response(call.responder, version, &service.handle_confirm_call(&confirm));
-            }
-            Some(request) => service.runtime.tasks.spawn(Box::pin({
-                let service = service.clone();
-                async move {
-                    let response = service.handle_request(request, Origin::Remote, deadline).await;
-                    send_response(call.responder, version, &response);
-                }
-            })),
-            None => tracing::warn!(peer = call.sender, "cannot decode a request of version {version}"),
+        let Some(request) = decode_message(version, &call.payload) else {
+            return tracing::warn!(peer = call.sender, "cannot decode a request of version {version}");
+        };
+        // Votes and a few documents cost less than a task would.
+        if let Request::Confirm(confirm) = &request
+            && confirm.count_documents() <= MAX_INLINE_DOCUMENTS
+            && let Some(response) = service.try_confirm_hits(confirm, deadline)
+        {
+            return send_response(call.responder, version, &response);
         }
+        let is_search = matches!(request, Request::Search(_));
+        let cancellation = OptionFuture::from(is_search.then(|| call.responder.watch_lease(service.runtime.now())));
+        service.clone().runtime.spawn(async move {
+            let response = tokio::select! {
+                biased;
+                Some(()) = cancellation => return,
+                response = service.handle_request(request, Origin::Remote, deadline) => response,
+            };
+            answer_call(&service.runtime, call.responder, version, response);
+        });
     });
 }
 

@@ -30,7 +30,7 @@ use crate::version_1::Frozen;
 /// The buffer size that most messages fit in.
 const MESSAGE_CAPACITY: usize = 1 << 10;
 
-/// Encodes a [`Request`] or a [`Response`]. Returns `None` if it holds a local pin, or a variant that `version` lacks.
+/// Encodes a [`Request`] or a [`Response`]. Returns `None` if it holds a variant that `version` lacks.
 pub fn encode_message(version: FormatVersion, message: &(impl Serialize + Frozen)) -> Option<Vec<u8>> {
     let mut output = Vec::with_capacity(MESSAGE_CAPACITY);
     match version {

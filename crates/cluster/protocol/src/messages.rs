@@ -8,6 +8,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress};
 use raftsearch_model::{Document, DocumentKey, ExportedDocuments, LogIndex, NodeId, ShardId};
+use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -70,22 +71,35 @@ pub enum Response {
     TooLarge,
 }
 
+impl Response {
+    /// Returns about how much memory the candidates or the documents of a search's response take.
+    pub fn estimate_byte_count(&self) -> usize {
+        match self {
+            Self::Search(reply) => reply.candidates.estimate_byte_count(),
+            Self::Confirm(reply) => {
+                let count_bytes = |document: &Document| {
+                    size_of::<Document>() + document.key.id.len() + document.content.get_byte_count()
+                };
+                reply.documents.iter().flatten().map(count_bytes).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
 /// The views that one search uses on one node.
 pub type PinnedViews = Arc<ViewSet>;
 
 /// A reference to the views of an earlier [`SearchCall`].
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Pin {
-    /// The views stay on the searched node until the search's deadline.
-    Remote {
-        /// That deadline on the searched node's clock.
-        expiry: u64,
-        /// A number that the node never uses again.
-        id: u64,
-    },
-    /// The searched node is the coordinator, which holds the views itself.
+pub struct Pin {
+    /// The search's deadline on the searched node's clock.
+    pub expiry: u64,
+    /// A number that the node never uses again.
+    pub id: u64,
+    /// The node releases the views once this and its clones are dropped. It is not sent.
     #[serde(skip)]
-    Local(PinnedViews),
+    pub lease: Option<Resource>,
 }
 
 /// One node's part of a search.

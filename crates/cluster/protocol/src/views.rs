@@ -23,6 +23,11 @@ impl ViewSet {
         chunk[shard as usize % CHUNK_SHARDS].as_ref().map(|(index, view)| (*index, view.as_ref()))
     }
 
+    /// Iterates over the views in ascending shard order.
+    pub fn iterate_views(&self) -> impl Iterator<Item = (ShardId, &View)> {
+        (0..(self.chunks.len() * CHUNK_SHARDS) as ShardId).filter_map(|shard| Some((shard, self.get_view(shard)?.1)))
+    }
+
     /// Adds or replaces the view of `shard`.
     pub fn set_view(&mut self, shard: ShardId, view: Arc<View>) {
         let chunk_index = shard as usize / CHUNK_SHARDS;

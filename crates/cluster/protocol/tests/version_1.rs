@@ -18,7 +18,7 @@ use raftsearch_protocol::*;
 use raftsearch_textquery::{Clause, Role, TermPattern, TextQuery};
 
 const FIXTURES: &str = include_str!("../fixtures/messages-1.hex");
-const PIN: Pin = Pin::Remote { expiry: 1 << 40, id: 301 };
+const PIN: Pin = Pin { expiry: 1 << 40, id: 301, lease: None };
 const ROW: RowAddress = RowAddress { source: 3, row: 70_000 };
 const VOTES: [Vote; 4] = [
     Vote::Current { configuration_index: 302, voter_count: 5 },

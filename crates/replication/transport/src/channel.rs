@@ -14,6 +14,7 @@ use raftsearch_runtime::{FrameReceiver, FrameSender, HashMap, Instant, Runtime};
 use tokio::sync::{Notify, oneshot};
 
 use crate::frame::{self, DuplicateFilter, FrameBuilder, MessageHeader, MessageKind};
+use crate::lease::{CallLease, FINISH_SERVICE, ResourceTable};
 use crate::pacer::FramePacer;
 use crate::request::IncomingCall;
 use crate::transport::Shared;
@@ -69,6 +70,7 @@ pub(crate) struct Channel {
     /// Whether the node with the lower id dialed.
     pub is_preferred: bool,
     state: Mutex<ChannelState>,
+    pub resources: ResourceTable,
     pacer: FramePacer,
     closed: Notify,
     ticks_since_send: AtomicU32,
@@ -85,6 +87,7 @@ impl Channel {
             peer_process,
             is_preferred,
             state: Mutex::default(),
+            resources: ResourceTable::default(),
             pacer: FramePacer::default(),
             closed: Notify::new(),
             ticks_since_send: AtomicU32::new(0),
@@ -101,6 +104,14 @@ impl Channel {
 
     pub fn send_message(&self, header: MessageHeader, payload: &[u8]) -> Result<(), SendError> {
         self.enqueue_message(payload, |_| header)
+    }
+
+    /// Adds a message without payload to the next frame, which the next tick causes at the latest.
+    pub fn defer_message(&self, header: MessageHeader) {
+        let mut state = self.state.lock();
+        if !state.is_closed && state.frame.get_byte_count() < QUEUE_OVERFLOW_BYTES {
+            state.frame.push_message(header, &[]);
+        }
     }
 
     pub fn start_call(
@@ -138,13 +149,18 @@ impl Channel {
         if let Some(writer) = previous.writer {
             writer.wake();
         }
+        self.resources.clear();
         self.closed.notify_one();
     }
 
     /// Advances the idle timers: sends a ping after `ping_ticks` without a frame sent, and returns the number of ticks
     /// since a frame was received. Counting ticks keeps a pause of this process from looking like a silent peer.
     pub fn advance_tick(&self, ping_ticks: u32) -> u32 {
-        if self.ticks_since_send.fetch_add(1, Ordering::Relaxed) + 1 == ping_ticks {
+        let has_only_deferred_messages = {
+            let state = self.state.lock();
+            state.message_count == 0 && state.frame.get_byte_count() > 0
+        };
+        if self.ticks_since_send.fetch_add(1, Ordering::Relaxed) + 1 == ping_ticks || has_only_deferred_messages {
             // A connection that cannot take a ping is closed or has other frames to send.
             self.send_message(MessageHeader::new(MessageKind::Ping), &[]).ok();
         }
@@ -262,6 +278,7 @@ impl Channel {
 
     fn dispatch_message(self: &Arc<Self>, header: MessageHeader, payload: Bytes, shared: &Shared) {
         let result = match header.kind {
+            MessageKind::OneWay if header.service == FINISH_SERVICE => return self.resources.remove(header.call_id),
             MessageKind::OneWay | MessageKind::Call => return self.dispatch_request(header, payload, shared),
             MessageKind::Ping => return,
             MessageKind::Response => Ok(payload),
@@ -300,6 +317,10 @@ pub(crate) struct PendingCall {
 }
 
 impl PendingCall {
+    pub fn create_lease(&self) -> CallLease {
+        CallLease { channel: self.channel.clone(), call_id: self.call_id, is_answered: false }
+    }
+
     pub async fn wait_for_response(mut self, runtime: &Runtime, sent_at: Instant) -> CallResult {
         let result = (&mut self.receiver).await.unwrap_or(Err(CallError::Lost));
         self.is_finished = true;

@@ -24,6 +24,7 @@ mod error;
 mod frame;
 mod handshake;
 mod io_thread;
+mod lease;
 mod pacer;
 mod peer;
 mod request;
@@ -32,6 +33,7 @@ mod transport;
 mod version_1_tests;
 
 pub use error::{CallError, SendError};
+pub use lease::{CallLease, Resource};
 pub use request::{Request, Responder};
 pub use transport::Transport;
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_runtime::Instant;
+use tokio::sync::oneshot;
 
-use crate::NodeId;
 use crate::channel::Channel;
 use crate::frame::MessageKind;
+use crate::{NodeId, Resource};
 
 /// An incoming message or call.
 pub struct Request {
@@ -33,6 +34,24 @@ impl Responder {
     pub fn respond(mut self, payload: &[u8]) {
         if let Some(call) = self.0.take() {
             call.channel.send_reply(MessageKind::Response, call.call_id, payload);
+        }
+    }
+
+    /// Returns a future that completes when the caller drops its [`crate::CallLease`] or the connection closes. Call it
+    /// in the handler itself, which runs before the connection's next message is read.
+    pub fn watch_lease(&self, now: Instant) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel::<()>();
+        if let Some(call) = &self.0 {
+            call.channel.resources.insert(call.call_id, Arc::new(sender), now, call.deadline);
+        }
+        async { _ = receiver.await }
+    }
+
+    /// Keeps `resource` for as long as the caller's lease lasts, instead of the future of [`Responder::watch_lease`].
+    /// Without a lease, it is dropped at some time after the deadline.
+    pub fn attach_resource(&self, resource: Resource) {
+        if let Some(call) = &self.0 {
+            call.channel.resources.replace(call.call_id, resource);
         }
     }
 

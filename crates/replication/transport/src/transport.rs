@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use raftsearch_runtime::{BoxFuture, HashMap, Instant, Runtime};
 use tokio::sync::oneshot;
 
-use crate::channel::{Channel, LaneMetrics};
+use crate::channel::{Channel, LaneMetrics, PendingCall};
 use crate::frame::{MessageHeader, MessageKind};
 use crate::handshake::{Answer, Hello};
 use crate::io_thread::IoThread;
 use crate::peer::{Peer, TICK_INTERVAL};
-use crate::{CallError, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
+use crate::{CallError, CallLease, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
 type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync>;
@@ -210,16 +210,46 @@ impl Transport {
         payload: &[u8],
         deadline: Instant,
     ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
+        self.start_call(peer, lane, service, payload, deadline, |_| ()).1
+    }
+
+    /// Like [`Transport::call`], but the callee learns when the future or the returned lease is dropped.
+    pub fn call_with_lease(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        service: ServiceId,
+        payload: &[u8],
+        deadline: Instant,
+    ) -> impl Future<Output = Result<(Bytes, CallLease), CallError>> + Send + use<> {
+        let (lease, response) = self.start_call(peer, lane, service, payload, deadline, PendingCall::create_lease);
+        async move {
+            let (response, mut lease) = (response.await?, lease.ok_or(CallError::Lost)?);
+            lease.is_answered = true;
+            Ok((response, lease))
+        }
+    }
+
+    /// Returns the result of `inspect_call` if the call was queued, and the future of its response.
+    fn start_call<T>(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        service: ServiceId,
+        payload: &[u8],
+        deadline: Instant,
+        inspect_call: fn(&PendingCall) -> T,
+    ) -> (Option<T>, impl Future<Output = Result<Bytes, CallError>> + Send + use<T>) {
         let sent_at = self.shared.runtime.now();
         let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000);
         let call = self
             .get_channel(peer, lane)
             .and_then(|channel| channel.start_call(service, timeout_ms.try_into().unwrap_or(u32::MAX), payload));
         let shared = Arc::clone(&self.shared);
-        async move {
+        (call.as_ref().ok().map(inspect_call), async move {
             let response = call?.wait_for_response(&shared.runtime, sent_at);
             shared.runtime.timeout_at(deadline, response).await.unwrap_or(Err(CallError::Timeout))
-        }
+        })
     }
 
     /// Makes one call over a connection of its own to whichever node listens on `address`, in any cluster or none.

@@ -118,6 +118,55 @@ fn concurrent_calls_share_frames() {
 }
 
 #[test]
+fn a_lease_holds_the_callees_resource_and_its_release_needs_no_frame() {
+    const LEASE: ServiceId = 4;
+    let cluster = Cluster::new(1, 2);
+    cluster.simulation.block_on(async {
+        let [caller, callee] = cluster.start_pair().await;
+        let resource = Arc::new(());
+        let (runtime, weak_resource) = (callee.runtime.clone(), Arc::downgrade(&resource));
+        callee.transport.register_service(LEASE, move |Request { payload, responder, .. }| {
+            let (cancellation, resource) = (responder.watch_lease(runtime.now()), weak_resource.upgrade().unwrap());
+            if payload == "answer" {
+                responder.attach_resource(resource);
+                return responder.respond(&[]);
+            }
+            runtime.spawn(async move {
+                cancellation.await;
+                drop((resource, responder));
+            });
+        });
+        let deadline = caller.runtime.now() + 3600 * SECOND;
+        let call =
+            |payload: &str| caller.transport.call_with_lease(1, Lane::Request, LEASE, payload.as_bytes(), deadline);
+        let is_released = || Arc::strong_count(&resource) == 1;
+
+        let (_, lease) = call("answer").await.unwrap();
+        assert!(!is_released());
+        let frame_count = cluster.simulation.get_network().get_sent_frame_count();
+        drop(lease);
+        caller.runtime.sleep(SECOND / 100).await;
+        caller.call(1, ECHO, b"").await.unwrap();
+        assert!(is_released());
+        assert_eq!(cluster.simulation.get_network().get_sent_frame_count() - frame_count, 2);
+
+        drop(call("answer").await.unwrap());
+        assert!(cluster.simulation.wait_until(SECOND / 3, is_released).await, "an idle connection kept the notice");
+
+        let unanswered_call = call("wait");
+        caller.runtime.sleep(SECOND).await;
+        assert!(!is_released());
+        drop(unanswered_call);
+        caller.runtime.sleep(SECOND / 100).await;
+        assert!(is_released());
+
+        let _lease = call("answer").await.unwrap();
+        caller.transport.close();
+        assert!(cluster.simulation.wait_until(SECOND, is_released).await, "a closed connection kept its resources");
+    });
+}
+
+#[test]
 fn killed_peer_fails_calls_at_once_and_reconnects_after_restart() {
     for (victim, is_power_loss) in [(0, false), (1, false), (0, true), (1, true)] {
         let cluster = Cluster::new(1, 2);

@@ -88,6 +88,11 @@ impl FacetCounts {
         )
     }
 
+    /// Returns about how much memory the counts take.
+    pub fn estimate_byte_count(&self) -> usize {
+        self.byte_count + self.counts.len() * 2 * size_of::<(Vec<u8>, u64)>()
+    }
+
     fn exceeds_limits(&self) -> bool {
         self.counts.len() > MAX_FACET_VALUES || self.byte_count > MAX_FACET_BYTES
     }

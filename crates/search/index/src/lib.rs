@@ -31,6 +31,7 @@ mod hashing;
 mod history;
 mod memtable;
 mod posting;
+mod retention;
 mod search;
 mod segment;
 mod source;

@@ -68,8 +68,7 @@ pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
     let mut activities = HashMap::<GroupId, Activity>::default();
     loop {
         member.runtime.sleep(MAINTENANCE_INTERVAL).await;
-        member.service.pins.remove_expired(member.runtime.now());
-        member.service.exports.remove_expired(member.runtime.now());
+        member.service.release_views();
         let previous_activities = std::mem::take(&mut activities);
         let mut handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {

@@ -8,11 +8,12 @@ use raftsearch_index::{HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
+use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_shard::may_write_key;
 use smallvec::SmallVec;
 
 use super::pins::PinTable;
-use super::{DroppedError, Service};
+use super::{DroppedError, Service, describe_execution_error};
 use crate::catalog::{LocalReplica, LocalReplicas};
 
 /// A document that a call asks for.
@@ -52,8 +53,9 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
             replica.report_error(error);
         }
         let document = result.ok().flatten().filter(|document| document.version <= max_version);
-        byte_count += document.as_ref().map_or(0, |document| document.content.get_byte_count());
-        if byte_count > MAX_RESPONSE_BYTES {
+        let document_bytes = document.as_ref().map_or(0, |document| document.content.get_byte_count());
+        byte_count += document_bytes;
+        if byte_count > MAX_RESPONSE_BYTES || should_stop(500 + document_bytes) {
             return None;
         }
         documents.push(document);
@@ -69,16 +71,33 @@ fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View
 }
 
 impl Service {
-    pub(super) fn confirm_hits(&self, call: &ConfirmCall) -> Result<Response, DroppedError> {
-        let replicas = self.get_replicas(call.collection)?;
-        let votes = call.checks.iter().map(|check| match replicas.find_replica(check.shard) {
-            Some(replica) => cast_vote(replica, &call.tenant, check),
-            None => Ok(Vote::Abstain),
-        });
-        let votes = votes.collect::<Result<_, _>>()?;
-        let documents = fetch_documents(&replicas, &self.pins, call);
-        Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
+    /// Answers `call` on the calling thread, unless that takes more than a time slice.
+    pub fn try_confirm_hits(&self, call: &ConfirmCall, deadline: Instant) -> Option<Response> {
+        let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call);
+        let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
+        Some(runner.try_inline(confirm)?.unwrap_or(Response::Dropped))
     }
+
+    pub(super) async fn confirm_hits(&self, call: ConfirmCall, deadline: Instant) -> Result<Response, DroppedError> {
+        if let Some(response) = self.try_confirm_hits(&call, deadline) {
+            return Ok(response);
+        }
+        let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
+        let (replicas, pins) = (self.get_replicas(call.collection)?, self.pins.clone());
+        let result = Box::pin(runner.offload(move || build_reply(&replicas, &pins, &call))).await;
+        result.unwrap_or_else(|error| Ok(describe_execution_error(error)))
+    }
+}
+
+fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Response, DroppedError> {
+    let checks = call.checks.iter().take_while(|check| !should_stop(100 * check.ids.len()));
+    let votes = checks.map(|check| match replicas.find_replica(check.shard) {
+        Some(replica) => cast_vote(replica, &call.tenant, check),
+        None => Ok(Vote::Abstain),
+    });
+    let votes = votes.collect::<Result<_, _>>()?;
+    let documents = fetch_documents(replicas, pins, call);
+    Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
 }
 
 /// Returns the replica's vote on every document of its view at `position`, if its log has no later entry.
@@ -97,7 +116,7 @@ fn cast_vote(replica: &LocalReplica, tenant: &str, check: &Check) -> Result<Vote
     let tail = replica.handle.inspect_tail(check.position, |_, entry| {
         // A drop writes every key, so any one key finds it.
         let hashes = if hashes.is_empty() { &[0] } else { hashes.as_slice() };
-        has_pending_write |= hashes.iter().any(|&hash| may_write_key(entry, hash));
+        has_pending_write |= hashes.iter().any(|&hash| should_stop(entry.len() / 256) || may_write_key(entry, hash));
     });
     let may_be_outdated = || replica.reader.is_dropped() || replica.reader.may_have_written(check.position, &hashes);
     if tail.is_none_or(|tail| tail.last_index > check.position && may_be_outdated()) {
@@ -107,7 +126,7 @@ fn cast_vote(replica: &LocalReplica, tenant: &str, check: &Check) -> Result<Vote
         }
         let applied_index = view.get_log_index();
         if tail.is_some() && applied_index > check.position {
-            for id in &check.ids {
+            for id in check.ids.iter().take_while(|_| !should_stop(500)) {
                 match view.get_version(&DocumentKey::new(tenant, id.as_str())) {
                     Ok(Some(version)) if version <= check.position => {}
                     Ok(_) => return Ok(Vote::Stale { applied_index }),

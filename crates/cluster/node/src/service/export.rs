@@ -1,5 +1,6 @@
 //! Serves the pages of exports, and keeps each export's view between them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,18 @@ impl ExportTable {
     pub fn remove_expired(&self, now: Instant) {
         // The views are freed outside the lock.
         let _expired: Vec<_> = self.0.lock().extract_if(.., |_, export| export.expiry < now).collect();
+    }
+
+    /// Ends the exports for which `is_evicted(collection, shard, view)`. It is called for the most recently read first.
+    pub fn evict(&self, mut is_evicted: impl FnMut(u64, ShardId, &View) -> bool) {
+        let describe = |(&id, export): (&u64, &Export)| (export.expiry, id, export.owner, export.view.clone());
+        let mut exports: Vec<_> = self.0.lock().iter().map(describe).collect();
+        exports.sort_by_key(|&(expiry, ..)| Reverse(expiry));
+        for (_, id, (collection, shard), view) in exports {
+            if is_evicted(collection, shard, &view) {
+                let _export = self.0.lock().remove(&id);
+            }
+        }
     }
 }
 

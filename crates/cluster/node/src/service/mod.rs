@@ -11,14 +11,14 @@ mod views;
 
 use std::sync::Arc;
 
-use raftsearch_coordinator::protocol::{ConfirmCall, Request, Response};
+use raftsearch_admission::{ExecutionError, SearchExecutor};
+use raftsearch_coordinator::protocol::{Request, Response};
 use raftsearch_multiraft::{GroupId, MultiRaft};
 use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_shard::Stamper;
 
 use self::export::ExportTable;
 use self::pins::PinTable;
-use self::search::SearchQueues;
 use crate::catalog::{Catalog, LocalReplicas};
 
 /// Where a request comes from.
@@ -33,23 +33,31 @@ pub(crate) enum Origin {
 pub(crate) struct Service {
     pub runtime: Runtime,
     pub multiraft: MultiRaft,
-    pub pins: PinTable,
+    pub pins: Arc<PinTable>,
     pub exports: ExportTable,
     pub stamper: Stamper,
     pub catalog: Arc<Catalog>,
-    search_queues: SearchQueues,
+    pub executor: SearchExecutor,
 }
 
 /// The collection of a request was dropped.
 struct DroppedError;
 
+/// Returns the response to a call whose step was refused or interrupted.
+fn describe_execution_error(error: ExecutionError) -> Response {
+    match error {
+        // The coordinator's own deadline tells these apart.
+        ExecutionError::Overloaded | ExecutionError::Deadline => Response::Overloaded,
+    }
+}
+
 impl Service {
-    pub fn new(runtime: Runtime, multiraft: MultiRaft, catalog: Arc<Catalog>) -> Self {
+    pub fn new(runtime: Runtime, multiraft: MultiRaft, catalog: Arc<Catalog>, executor: SearchExecutor) -> Self {
         Self {
             pins: PinTable::new(&runtime),
             exports: ExportTable::default(),
             stamper: Stamper::new(&runtime),
-            search_queues: SearchQueues::new(&runtime),
+            executor,
             runtime,
             multiraft,
             catalog,
@@ -59,7 +67,7 @@ impl Service {
     pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
         let response = match request {
             Request::Search(call) => self.search_shards(call, origin, deadline).await,
-            Request::Confirm(call) => self.confirm_hits(&call),
+            Request::Confirm(call) => self.confirm_hits(call, deadline).await,
             Request::Leader { group, action } => self.act_as_leader(GroupId(group), action, deadline).await,
             Request::Purge { collection, indexes, is_final } => {
                 Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
@@ -70,9 +78,11 @@ impl Service {
         response.unwrap_or(Response::Dropped)
     }
 
-    /// Answers a [`Request::Confirm`], which never waits.
-    pub fn handle_confirm_call(&self, call: &ConfirmCall) -> Response {
-        self.confirm_hits(call).unwrap_or(Response::Dropped)
+    /// Removes the pins and the exports that have expired.
+    pub fn release_views(&self) {
+        self.pins.remove_expired(self.runtime.now());
+        self.exports.remove_expired(self.runtime.now());
+        metrics::gauge!("raftsearch_search_pins").set(self.pins.count_pins() as f64);
     }
 
     /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use raftsearch_coordinator::protocol::Response;
-use raftsearch_model::LogIndex;
+use raftsearch_index::View;
+use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
@@ -22,13 +23,18 @@ impl Service {
         is_final: bool,
         deadline: Instant,
     ) -> Response {
+        let mut awaited = String::new();
         let purge = async {
-            for (group, &index) in (first_group..).map(GroupId).zip(indexes) {
+            for (shard, &index) in (0..).zip(indexes) {
+                let group = GroupId(first_group + u64::from(shard));
                 if let Some(handle) = self.multiraft.get_replica(group) {
+                    awaited = format!("the purge entry of shard {shard}");
                     let result = handle.wait_until_applied(index).await;
                     result.ok().with_context(|| format!("the replica of group {group} was replaced"))?;
                     let replica = LocalReplica::new(handle).with_context(|| format!("group {group} is not open"))?;
+                    awaited = format!("shard {shard} to rewrite its segments and remove the old files");
                     while !is_final && replica.reader.get_view().has_lingering_files() {
+                        self.evict_older_views((first_group, shard), &replica.reader.get_view());
                         self.runtime.sleep(BUILD_POLL_INTERVAL).await;
                     }
                 }
@@ -36,14 +42,25 @@ impl Service {
             // Every view that a later combined index is built from follows the purge entries.
             let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
             if let Some(combined) = combined.filter(|_| !is_final) {
+                awaited = "the removal of the combined index".into();
                 let _suspension = combined.suspend();
                 while combined.has_files() {
                     self.runtime.sleep(BUILD_POLL_INTERVAL).await;
                 }
             }
+            awaited = "the checkpoints that truncate the log".into();
             if is_final { self.multiraft.purge_log().await } else { Ok(()) }
         };
-        let result = self.runtime.timeout_at(deadline, purge).await.unwrap_or_else(|timeout| Err(timeout.into()));
+        let result = self.runtime.timeout_at(deadline, purge).await;
+        let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
         Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Ends the exports and evicts the pins that keep files of a shard on disk which its `current` view lacks.
+    fn evict_older_views(&self, owner: (u64, ShardId), current: &View) {
+        let is_evicted =
+            |collection, shard, view: &View| (collection, shard) == owner && view.retains_replaced_files(current);
+        self.exports.evict(is_evicted);
+        self.pins.evict(self.runtime.now(), is_evicted);
     }
 }

@@ -79,7 +79,6 @@ freeze_enums! {
         7 => Overloaded,
         8 => TooLarge,
     }
-    Pin { 0 => Remote { expiry, id } }
     Omission { 0 => Unavailable, 1 => Lagging }
     Vote { 0 => Current { configuration_index, voter_count }, 1 => Stale { applied_index }, 2 => Undecided, 3 => Abstain }
     ExportStart { 0 => New { minimum_index }, 1 => Continue { export, row } }
@@ -98,4 +97,16 @@ freeze_enums! {
     Scalar { 0 => Null, 1 => Boolean(value), 2 => Integer(value), 3 => Float(value), 4 => String(value) }
     Role { 0 => Optional, 1 => Required, 2 => Mandatory, 3 => Excluded }
     Direction { 0 => Ascending, 1 => Descending }
+}
+
+/// Version 1 has a variant index of 0 before the fields.
+impl Frozen for Pin {
+    fn write_to(&self, output: &mut Vec<u8>) -> Option<()> {
+        (0u8, self.expiry, self.id).write_to(output)
+    }
+
+    fn read_from(input: &mut &[u8]) -> Option<Self> {
+        let (variant, expiry, id) = <(u8, u64, u64)>::read_from(input)?;
+        (variant == 0).then_some(Self { expiry, id, lease: None })
+    }
 }

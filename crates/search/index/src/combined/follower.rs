@@ -75,15 +75,34 @@ impl Follower {
         Ok(())
     }
 
-    /// Brings `shard` to the revision of `view`, unless that takes more than `max_change_count` changes or is
-    /// impossible. Returns the number of applied changes.
-    pub fn follow_view(&mut self, shard: ShardId, view: &View, max_change_count: u64) -> Result<u64> {
-        let (Some(revision), Some(history)) = (self.revisions[shard as usize], &view.history) else { return Ok(0) };
-        let change_count = view.revision.wrapping_sub(revision);
-        if !(1..=max_change_count).contains(&change_count) || self.index.get_backlog() != Backlog::Normal {
+    /// Returns the changes that bring `shard` to the revision of `view`, if there are 1 to `max_change_count`.
+    fn read_changes(&self, shard: ShardId, view: &View, max_change_count: u64) -> Option<Vec<KeyChange>> {
+        let count_changes = |revision: Revision| view.revision.wrapping_sub(revision);
+        let revision = self.revisions[shard as usize]
+            .filter(|&revision| (1..=max_change_count).contains(&count_changes(revision)))?;
+        view.history.as_ref()?.read_changes(revision, view.revision)
+    }
+
+    /// Returns the time of [`Self::follow_view`], unless it would apply no change or more than `max_change_count`.
+    pub fn estimate_cost_ns(&self, shard: ShardId, view: &View, max_change_count: u64) -> Result<Option<usize>> {
+        let estimate_row = |snapshot: &Snapshot, row| {
+            Ok(snapshot.read_length(row)? as usize * 50 + snapshot.read_metadata(row)?.as_json().len() * 10)
+        };
+        let estimate_change = |change: KeyChange| {
+            let key = DocumentKey::new(change.tenant, change.id);
+            Ok(1000 + read_live_row(&view.snapshots, &key, estimate_row)?.unwrap_or(0))
+        };
+        let changes = self.read_changes(shard, view, max_change_count);
+        changes.map(|changes| changes.into_iter().map(estimate_change).sum()).transpose()
+    }
+
+    /// Brings `shard` to the revision of `view`, if that is possible. Returns the number of applied changes.
+    pub fn follow_view(&mut self, shard: ShardId, view: &View) -> Result<u64> {
+        if self.index.get_backlog() != Backlog::Normal {
             return Ok(0);
         }
-        let Some(changes) = history.read_changes(revision, view.revision) else { return Ok(0) };
+        let Some(changes) = self.read_changes(shard, view, u64::MAX) else { return Ok(0) };
+        let change_count = changes.len() as u64;
         changes.into_iter().try_for_each(|change| self.copy_document(view, change))?;
         self.entry_count += 1;
         self.index.finish_entry(self.entry_count);

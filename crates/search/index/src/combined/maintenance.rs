@@ -111,7 +111,7 @@ impl CombinedIndex {
         let Some(published) = self.published.load_full() else { return };
         for (shard, view) in views {
             if published.revisions[*shard as usize] != Some(view.revision) {
-                let follow = |follower: &mut Follower| follower.follow_view(*shard, view, u64::MAX).map(drop);
+                let follow = |follower: &mut Follower| follower.follow_view(*shard, view).map(drop);
                 self.update_follower(&mut self.follower.lock(), follow);
             }
         }

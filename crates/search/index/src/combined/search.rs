@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_model::ShardId;
+use raftsearch_runtime::{run_uninterrupted, should_stop};
 
 use super::{CombinedIndex, CombinedView};
 use crate::hashing::{HashedKey, HashedTenant};
@@ -12,6 +13,8 @@ use crate::{Candidates, Query, Result, RowAddress, SearchPlan, View};
 
 /// A search follows no further shard after this many changes, and no shard that has more than four times as many.
 const MAX_FOLLOWED_CHANGES: u64 = 64;
+/// Changes that take longer, such as writes of huge documents, are left to the maintenance.
+const MAX_FOLLOWING_COST_NS: usize = 2_000_000;
 /// The index is used only if it answers for its shards divided by this, because it reads the masked rows as well.
 const MIN_COVERAGE_DIVISOR: usize = 8;
 
@@ -35,6 +38,7 @@ impl CombinedIndex {
                 self.search_counters[usize::from(!direct_indexes.is_empty())].increment(1);
                 match combined.search_views(shards, views, &direct_indexes, query, &is_admitted) {
                     Ok(candidates) => return Ok(candidates),
+                    Err(error) if should_stop(0) => return Err(error),
                     Err(_) => has_failed = true,
                 }
             }
@@ -42,7 +46,7 @@ impl CombinedIndex {
         let plan = SearchPlan::new(views, query)?;
         let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute()).transpose()?;
         // Neither the query nor a shard has caused the failure.
-        if has_failed && candidates.is_some() {
+        if has_failed && candidates.is_some() && !should_stop(0) {
             let error = Corruption::new("a search failed, but not on the shards themselves").into();
             self.discard_after_error(&mut self.follower.lock(), &error);
         }
@@ -61,8 +65,13 @@ impl CombinedIndex {
             self.update_follower(&mut slot, |follower| {
                 let mut change_count = 0;
                 for &index in &direct_indexes {
-                    if change_count < MAX_FOLLOWED_CHANGES {
-                        change_count += follower.follow_view(shards[index], views[index], 4 * MAX_FOLLOWED_CHANGES)?;
+                    let (shard, view) = (shards[index], views[index]);
+                    if change_count < MAX_FOLLOWED_CHANGES
+                        && let Some(cost_ns) = follower.estimate_cost_ns(shard, view, 4 * MAX_FOLLOWED_CHANGES)?
+                        && cost_ns <= MAX_FOLLOWING_COST_NS
+                        && !should_stop(cost_ns)
+                    {
+                        change_count += run_uninterrupted(|| follower.follow_view(shard, view))?;
                     }
                 }
                 Ok(())

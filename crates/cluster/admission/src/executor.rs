@@ -1,0 +1,139 @@
+//! Decides on which thread the steps of a search run. See `journal/search-interruption.md`.
+//!
+//! A step starts on the worker that polls it. If it uses up its time slice there, it is interrupted and starts again on
+//! [`Pool::Search`], where it stops at its deadline or when its future is dropped.
+
+use std::time::Duration;
+
+use metrics::{Counter, counter};
+use raftsearch_runtime::{CancellationGuard, Instant, Interruption, JobLimits, Pool, Runtime, should_stop};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::scheduler::{Scheduler, Slot};
+use crate::tuning::executor::*;
+
+/// Why a step has no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExecutionError {
+    /// The node has no thread or no memory for it.
+    Overloaded,
+    /// The search's deadline has passed.
+    Deadline,
+}
+
+/// One node's threads for searches.
+pub struct SearchExecutor {
+    runtime: Runtime,
+    time_slice: Duration,
+    /// Costly steps have slots of their own, so that they never delay the cheap ones.
+    inline: Scheduler,
+    offloaded: Scheduler,
+    refusals: Counter,
+    expired_time_slices: Counter,
+}
+
+/// Runs the steps of one search.
+#[derive(Clone, Copy)]
+pub struct StepRunner<'a> {
+    executor: &'a SearchExecutor,
+    /// The hash of the collection and the tenant.
+    tenant: u64,
+    deadline: Instant,
+}
+
+impl SearchExecutor {
+    /// The default of `time_slice`.
+    pub const DEFAULT_TIME_SLICE: Duration = TIME_SLICE;
+
+    /// Creates an executor whose steps may occupy a shared worker for `time_slice`.
+    pub fn new(runtime: Runtime, time_slice: Duration) -> Self {
+        let core_count = runtime.tasks.get_parallelism();
+        Self {
+            runtime,
+            time_slice,
+            inline: Scheduler::new(core_count, MAX_INLINE_WAIT, MIN_REFUSING_INLINE_LENGTH),
+            offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0)
+                .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT),
+            refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
+            expired_time_slices: counter!("raftsearch_search_interruptions_total", "cause" => "time_slice"),
+        }
+    }
+
+    /// Returns the runner of a search of `tenant`. `collection` is any id of its collection.
+    pub fn create_runner(&self, collection: u64, tenant: &str, deadline: Instant) -> StepRunner<'_> {
+        StepRunner { executor: self, tenant: xxh3_64_with_seed(tenant.as_bytes(), collection), deadline }
+    }
+}
+
+impl<'a> StepRunner<'a> {
+    /// Waits for the tenant's share of the shared workers, which the first step on a node's replicas needs.
+    pub async fn acquire_inline_slot(self) -> Result<Slot<'a>, ExecutionError> {
+        let slot = self.acquire_slot(&self.executor.inline).await?;
+        // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
+        self.executor.runtime.tasks.yield_to_io().await;
+        Ok(slot)
+    }
+
+    /// Runs `step` on the calling thread. Returns `None` if it needs more than one time slice.
+    pub fn try_inline<T>(self, step: impl FnOnce() -> T) -> Option<T> {
+        let limits = JobLimits { time_slice: Some(self.executor.time_slice), ..JobLimits::default() };
+        let result = self.executor.runtime.run_interruptible(limits, step);
+        result.inspect_err(|_| self.executor.expired_time_slices.increment(1)).ok()
+    }
+
+    /// Runs `step` on [`Pool::Search`]. Dropping the future interrupts it.
+    pub async fn offload<T: Send + 'static>(
+        self,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ExecutionError> {
+        let _slot = self.acquire_slot(&self.executor.offloaded).await?;
+        let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
+        let (deadline, cancellation) = (Some(self.deadline), Some(guard.create_token()));
+        let job = move || {
+            let limits = JobLimits { deadline, cancellation, ..JobLimits::default() };
+            let result = runtime.run_interruptible(limits, || (!should_stop(usize::MAX)).then(step));
+            result.map_err(record_interruption)?.ok_or(ExecutionError::Deadline)
+        };
+        let runtime = &self.executor.runtime;
+        let result = runtime.timeout_at(self.deadline, runtime.run_blocking(Pool::Search, job)).await;
+        result.unwrap_or(Err(ExecutionError::Deadline))
+    }
+
+    /// Runs `step`, which may be interrupted once and then called again, on the thread that suits its cost. Returns its
+    /// `state` and its result.
+    pub async fn run_restartable<S: Send + 'static, T: Send + 'static>(
+        self,
+        mut state: S,
+        step: impl Fn(&mut S) -> T + Send + 'static,
+    ) -> Result<(S, T), ExecutionError> {
+        if let Some(output) = self.try_inline(|| step(&mut state)) {
+            return Ok((state, output));
+        }
+        let job = move || {
+            let output = step(&mut state);
+            (state, output)
+        };
+        Box::pin(self.offload(job)).await
+    }
+
+    async fn acquire_slot(self, scheduler: &'a Scheduler) -> Result<Slot<'a>, ExecutionError> {
+        let (runtime, deadline) = (&self.executor.runtime, self.deadline);
+        let now = runtime.now();
+        // The wait ends before the deadline, so that the client learns of the overload and not of unreachable shards.
+        match runtime.timeout_at(now + (deadline - now) * 2 / 3, scheduler.acquire_slot(self.tenant, now)).await {
+            _ if runtime.now() >= deadline => Err(ExecutionError::Deadline),
+            Ok(Ok(slot)) => Ok(slot),
+            _ => Err(ExecutionError::Overloaded),
+        }
+        .inspect_err(|_| self.executor.refusals.increment(1))
+    }
+}
+
+fn record_interruption(interruption: Interruption) -> ExecutionError {
+    let (cause, error) = match interruption {
+        Interruption::Deadline | Interruption::TimeSlice => ("deadline", ExecutionError::Deadline),
+        Interruption::Cancelled => ("cancellation", ExecutionError::Deadline),
+    };
+    counter!("raftsearch_search_interruptions_total", "cause" => cause).increment(1);
+    error
+}

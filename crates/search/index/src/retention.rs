@@ -1,0 +1,38 @@
+//! The files and the memory that views and search results hold.
+
+use raftsearch_columns::FacetCounts;
+
+use crate::source::Snapshot;
+use crate::{Candidate, Candidates, View};
+
+impl View {
+    /// Returns whether the view keeps a file on disk that the same replica's `current` view no longer has.
+    pub fn retains_replaced_files(&self, current: &Self) -> bool {
+        let mut segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
+        let is_current = |segment| {
+            current.snapshots.iter().filter_map(Snapshot::as_segment).any(|other| std::ptr::eq(other, segment))
+        };
+        segments.any(|segment| segment.file.is_temporary() && !is_current(segment))
+            && self.log_index <= current.log_index
+    }
+}
+
+impl Candidates {
+    /// Returns about how much memory the candidates take.
+    pub fn estimate_byte_count(&self) -> usize {
+        let count_hit_bytes = |hit: &Candidate| size_of::<Candidate>() + hit.id.len();
+        let count_facet_bytes =
+            |facets: &[FacetCounts]| facets.iter().map(FacetCounts::estimate_byte_count).sum::<usize>();
+        let keyword =
+            self.keyword.iter().map(|hit| count_hit_bytes(&hit.candidate) + size_of_val(&*hit.term_frequencies));
+        let summary = self.summary.iter().flat_map(|summary| {
+            let sorted = summary.sorted.iter().map(|(key, hit)| key.len() + count_hit_bytes(hit));
+            let neighbors = summary
+                .neighbors
+                .values()
+                .map(|neighbor| neighbor.sort_key.len() + count_facet_bytes(&neighbor.facets));
+            sorted.chain(neighbors).chain([count_facet_bytes(&summary.facets)])
+        });
+        keyword.chain(self.vector.iter().map(count_hit_bytes)).chain(summary).sum()
+    }
+}
