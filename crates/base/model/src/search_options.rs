@@ -33,6 +33,9 @@ pub enum Operator {
     Or,
     /// A document needs all of the words.
     And,
+    /// A document needs all of the words, stop words too, and each identifier whole. Deletions use it.
+    #[serde(skip)]
+    Whole,
 }
 
 /// How many typing errors a word may have.

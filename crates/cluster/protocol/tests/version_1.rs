@@ -65,7 +65,7 @@ fn create_extension() -> Extension {
             TermPattern { term: "jam".into(), prefix: None, max_edits: 0, field: None },
         ],
         is_scored: vec![true, false],
-        clauses: roles.map(|role| Clause { role, words: vec![(0, 2), (1, 300)] }).into(),
+        clauses: roles.map(|role| Clause { role, words: vec![(0, 2), (1, 300)], alternatives: Vec::new() }).into(),
         field_weights: [("title".into(), 2.5)].into(),
     };
     let fields = vec![

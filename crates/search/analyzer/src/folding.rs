@@ -1,4 +1,4 @@
-//! Case folding and Latin accent folding.
+//! Case folding and accent folding.
 
 use std::iter::once;
 
@@ -22,7 +22,7 @@ pub(crate) fn fold_case(word: &str, output: &mut String) {
 }
 
 /// Returns whether `character` is a format character, such as a soft hyphen, or a variation selector.
-fn is_invisible(character: char) -> bool {
+pub(crate) fn is_invisible(character: char) -> bool {
     matches!(character, '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}')
         || character.general_category() == GeneralCategory::Format
 }
@@ -48,6 +48,45 @@ pub(crate) fn fold_accents(word: &str, output: &mut String) {
             output.push(character);
         }
     }
+}
+
+/// Appends the case-folded `word` to `output` as a hurried user types it: without apostrophes, and without the accents
+/// of Latin, Greek and Cyrillic letters and of the Arabic alef. The marks of other scripts are vowels, tones or voicing.
+pub(crate) fn fold_spelling(word: &str, output: &mut String) {
+    // Without their apostrophes, contractions such as "I'd" and "we'll" would be other common words.
+    let is_ambiguous =
+        |(first, rest): (&str, &str)| matches!(first, "i" | "we" | "he" | "she") && rest.starts_with(['d', 'l', 'r']);
+    if word.is_ascii() && word.split_once('\'').is_none_or(is_ambiguous) {
+        output.push_str(word);
+        return;
+    }
+    let mut has_accents = false;
+    for character in word.chars() {
+        match character {
+            // The last is the Arabic tatweel, which only stretches a word.
+            '\'' | 'ʼ' | '·' | '׳' | '״' | 'ـ' => {}
+            'آ' | 'أ' | 'إ' | 'ٱ' => output.push('ا'),
+            _ if is_combining_mark(character) => output.extend((!has_accents).then_some(character)),
+            // The letters й, ї and ў decompose, but no one types them without their marks.
+            '\0'..='\x7f' | 'а'..='я' | 'ї' | 'ў' | 'α'..='ω' => {
+                has_accents = true;
+                output.push(character);
+            }
+            _ => {
+                has_accents = matches!(character.script(), Script::Latin | Script::Greek | Script::Cyrillic);
+                if has_accents {
+                    decompose_canonical(character, |part| push_base_letter(part, output));
+                } else {
+                    output.push(character);
+                }
+            }
+        }
+    }
+}
+
+/// Returns whether `character` is a Hebrew or Arabic mark, which most texts leave out.
+pub(crate) fn is_optional_vowel_mark(character: char) -> bool {
+    ('\u{591}'..='\u{6ed}').contains(&character) && is_combining_mark(character)
 }
 
 /// Appends one part of a decomposed Latin letter. Strokes and ligatures have no decomposition, so they are listed.

@@ -1,5 +1,6 @@
 //! Stemmers and stop words.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
 use frostem::{Algorithm, Stemmer};
@@ -46,17 +47,30 @@ impl Language {
         self.0.name()
     }
 
-    /// Appends the term of the case-folded `word` to `output`. The term of a stop word is empty.
+    pub(crate) fn has_accents(self) -> bool {
+        self.0 != Algorithm::English
+    }
+
+    pub(crate) fn is_stop_word(self, word: &str) -> bool {
+        self.0 == Algorithm::English && ENGLISH_STOP_WORDS.binary_search(&word).is_ok()
+    }
+
+    /// Some stemmers remove all of a word that looks like a suffix. Such a word is its own stem.
+    pub(crate) fn stem_word(self, word: &str) -> Cow<'_, str> {
+        let stem = Stemmer::new(self.0).stem(word);
+        if stem.is_empty() { word.into() } else { stem }
+    }
+
+    /// Appends the version 1 term of the case-folded `word` to `output`. The term of a stop word is empty.
     pub(crate) fn append_term(self, word: &str, output: &mut String) {
         TERM_CACHE.with_borrow_mut(|cache| {
             let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
             if slot.language != Some(self) || slot.text[..slot.word_length] != *word {
                 (slot.language, slot.word_length) = (Some(self), word.len());
                 word.clone_into(&mut slot.text);
-                if !(self.0 == Algorithm::English && ENGLISH_STOP_WORDS.binary_search(&word).is_ok()) {
-                    // Stemmers need the accents, so they run first. Some remove all of a word that looks like a suffix.
-                    let stem = Stemmer::new(self.0).stem(word);
-                    fold_accents(if stem.is_empty() { word } else { &stem }, &mut slot.text);
+                if !self.is_stop_word(word) {
+                    // Stemmers need the accents, so they run first.
+                    fold_accents(&self.stem_word(word), &mut slot.text);
                 }
             }
             output.push_str(&slot.text[slot.word_length..]);

@@ -1,8 +1,8 @@
 //! Turns text into terms, identically in every release.
 //!
-//! Every analyzer applies NFKC, splits on Unicode word boundaries (UAX #29), keeps the words that contain a letter or a
-//! number, folds case and Latin accents, and emits unspaced scripts (CJK, Thai, Lao, Khmer, Myanmar) as overlapping
-//! bigrams. `standard` does nothing else. A language analyzer also stems, and `english` drops stop words.
+//! Every analyzer applies NFKC, splits the text into words, folds case and accents, and emits unspaced scripts (CJK,
+//! Thai, Lao, Khmer, Myanmar) as overlapping bigrams. A language analyzer also stems, and `english` has stop words.
+//! Version 2 adds the terms of the other [`TokenKind`]s, and reads HTML.
 //!
 //! Invariants:
 //!
@@ -10,45 +10,46 @@
 //!   indexes. All Unicode data comes from exactly pinned crates, never from the standard library.
 //! - The ASCII path gives the same tokens as the Unicode path.
 //! - A term is not empty and has at most [`MAX_TERM_BYTES`] bytes. Its byte range lies on character boundaries of the
-//!   input. Positions increase strictly.
+//!   input. Positions never decrease.
+//! - The output ends early only inside a search that [`raftsearch_runtime::should_stop`] interrupts.
 
 mod ascii;
 mod folding;
 mod language;
 mod normalization;
+mod token;
 mod unicode;
+mod version1;
+mod version2;
 
 use std::collections::BTreeSet;
-use std::fmt::Write;
 use std::ops::Range;
 
 use raftsearch_model::{Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
 
 use language::Language;
-
-/// The longest term. A longer word is replaced by its start and a hash of all of it, so it still matches only itself.
-pub const MAX_TERM_BYTES: usize = 255;
+use token::shorten_term;
+pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind};
 
 const STANDARD: &str = "standard";
 
 /// Buffers that [`Analyzer::analyze`] reuses between calls.
 #[derive(Debug, Default)]
 pub struct Scratch {
-    lowercase_text: String,
-    unicode: unicode::Buffers,
-    term: String,
+    version1: version1::Buffers,
+    version2: version2::Buffers,
 }
 
 /// One version of one analyzer.
 #[derive(Clone, Copy, Debug)]
 pub struct Analyzer {
     language: Option<Language>,
+    version: u8,
 }
 
 impl Analyzer {
     /// The version that new collections use.
-    pub const CURRENT_VERSION: u32 = 1;
+    pub const CURRENT_VERSION: u32 = 2;
 
     /// Returns the analyzer `name` at `version`, or an error that lists the supported ones.
     pub fn new(name: &str, version: u32) -> Result<Self> {
@@ -57,13 +58,13 @@ impl Analyzer {
             let names = Self::list_names().collect::<Vec<_>>().join(", ");
             return Err(Error::invalid_request(format!("`analyzer` is \"{name:.64}\", but must be one of: {names}")));
         }
-        if version != Self::CURRENT_VERSION {
+        if !(1..=Self::CURRENT_VERSION).contains(&version) {
             return Err(Error::invalid_request(format!(
-                "`analyzer_version` is {version}, but this release supports only version {}",
+                "`analyzer_version` is {version}, but this release supports only versions 1 to {}",
                 Self::CURRENT_VERSION
             )));
         }
-        Ok(Self { language })
+        Ok(Self { language, version: version as u8 })
     }
 
     /// Returns the names that [`Analyzer::new`] accepts.
@@ -73,137 +74,90 @@ impl Analyzer {
 
     /// Returns this analyzer without stemming and stop words, which is `standard` at the same version.
     pub fn to_standard(self) -> Self {
-        Self { language: None }
+        Self { language: None, ..self }
     }
 
-    /// Calls `emit(term, position, byte_range)` for each token of `text`, in order.
-    ///
-    /// Positions count from 0, and a dropped stop word leaves a gap. The length of a text is the number of calls.
-    /// `standard` allocates only to grow `scratch`.
+    /// Returns the analyzer of the same name at [`Analyzer::CURRENT_VERSION`].
+    pub fn to_current_version(self) -> Self {
+        Self { version: Self::CURRENT_VERSION as u8, ..self }
+    }
+
+    /// Returns the version.
+    pub fn get_version(self) -> u32 {
+        self.version.into()
+    }
+
+    /// Returns whether the analyzer emits terms with a [`STEM_SEPARATOR`].
+    pub fn has_written_forms(self) -> bool {
+        self.version > 1 && self.language.is_some()
+    }
+
+    /// Calls `emit` for each token of `text`, in order of position. At one position, longer spans come first.
+    /// Positions count words from 0, including stop words.
     #[inline]
-    pub fn analyze(&self, text: &str, scratch: &mut Scratch, mut emit: impl FnMut(&str, u32, Range<usize>)) {
-        let Scratch { lowercase_text, unicode, term } = scratch;
-        let mut position = 0;
-        let mut emit_word = |word: &str, is_ascii: bool, byte_range: Range<usize>| {
-            if self.language.is_none() && is_ascii && word.len() <= MAX_TERM_BYTES {
-                emit(word, position, byte_range);
-            } else if self.build_term(word, term) {
-                emit(term, position, byte_range);
-            }
-            position += 1;
-        };
-        let mut start = 0;
-        while start < text.len() {
-            let chunk = find_unicode_chunk(text, start);
-            ascii::split_words(&text[start..chunk.start], lowercase_text, |word, range| {
-                emit_word(word, true, start + range.start..start + range.end);
-            });
-            if !chunk.is_empty() {
-                unicode::split_words(&text[chunk.clone()], unicode, &mut |word, range| {
-                    emit_word(word, false, chunk.start + range.start..chunk.start + range.end);
-                });
-            }
-            start = chunk.end;
+    pub fn tokenize(&self, text: &str, scratch: &mut Scratch, emit: impl FnMut(Token<'_>)) {
+        match self.version {
+            1 => version1::tokenize(self.language, text, &mut scratch.version1, emit),
+            _ => version2::tokenize(self.language, text, &mut scratch.version2, emit),
         }
     }
 
-    /// Returns the distinct terms of `text` in order of first occurrence.
+    /// Calls `emit(term, position, byte_range)` for each indexed token of `text`, and returns the text's length for BM25.
+    #[inline]
+    pub fn analyze(&self, text: &str, scratch: &mut Scratch, mut emit: impl FnMut(&str, u32, Range<usize>)) -> u32 {
+        let mut length = 0;
+        self.tokenize(
+            text,
+            scratch,
+            #[inline(always)]
+            |token| {
+                length += u32::from(token.kind == TokenKind::Word);
+                if token.kind != TokenKind::QueryOnly {
+                    emit(token.term, token.position, token.range);
+                }
+            },
+        );
+        length
+    }
+
+    /// Returns the distinct terms that a query for `text` looks for, in order of first occurrence. They are its stop
+    /// words only if it has no other word.
     pub fn analyze_query(&self, text: &str) -> Vec<String> {
+        let terms = self.collect_terms(text, |token| token.kind.is_searched());
+        if terms.is_empty() { self.collect_terms(text, |token| token.kind == TokenKind::StopWord) } else { terms }
+    }
+
+    /// Returns those terms of [`Analyzer::analyze_query`] that stand for whole identifiers: order ids, error codes, long
+    /// numbers, phone numbers, e-mail addresses, host names, URLs and paths. It leaves out an identifier inside
+    /// another, such as the host of an address. Version 1 has none.
+    pub fn list_identifiers(&self, text: &str) -> Vec<String> {
+        if self.version == 1 || version2::find_complex_byte(text, 0).is_none() {
+            return Vec::new();
+        }
+        let mut end = 0;
+        self.collect_terms(text, |token| {
+            let is_outermost = token.is_identifier && token.position >= end;
+            if is_outermost {
+                end = token.position + token.word_count;
+            }
+            is_outermost
+        })
+    }
+
+    fn collect_terms(&self, text: &str, mut is_selected: impl FnMut(&Token<'_>) -> bool) -> Vec<String> {
         /// Up to this many terms, a linear search for duplicates is faster than a set.
         const LINEAR_SEARCH_TERMS: usize = 16;
         let mut terms: Vec<String> = Vec::new();
         let mut later_terms = BTreeSet::new();
-        self.analyze(text, &mut Scratch::default(), |term, _, _| {
-            let is_new = !terms.iter().take(LINEAR_SEARCH_TERMS).any(|earlier| earlier == term)
+        self.tokenize(text, &mut Scratch::default(), |token| {
+            let term = token.term;
+            let is_new = is_selected(&token)
+                && !terms.iter().take(LINEAR_SEARCH_TERMS).any(|earlier| earlier == term)
                 && (terms.len() < LINEAR_SEARCH_TERMS || later_terms.insert(term.to_owned()));
             if is_new {
                 terms.push(term.to_owned());
             }
         });
         terms
-    }
-
-    /// Writes the term of the case-folded `word` to `term`. Returns false if the word is dropped.
-    fn build_term(&self, word: &str, term: &mut String) -> bool {
-        term.clear();
-        match self.language {
-            Some(language) if word.len() <= MAX_TERM_BYTES => language.append_term(word, term),
-            _ => folding::fold_accents(word, term),
-        }
-        if term.len() > MAX_TERM_BYTES {
-            const SUFFIX_BYTES: usize = 17;
-            let hash = xxh3_64(term.as_bytes());
-            term.truncate(term.floor_char_boundary(MAX_TERM_BYTES - SUFFIX_BYTES));
-            write!(term, "#{hash:016x}").expect("writing to a String succeeds");
-        }
-        !term.is_empty()
-    }
-}
-
-/// Returns the first run without ASCII whitespace, at or after `start`, that contains a non-ASCII character, or the
-/// empty range at the end of `text`. No word spans ASCII whitespace, so such runs are analyzed independently.
-fn find_unicode_chunk(text: &str, start: usize) -> Range<usize> {
-    const BLOCK_BYTES: usize = 64;
-    let bytes = text.as_bytes();
-    let ascii_blocks = bytes[start..].chunks(BLOCK_BYTES).take_while(|block| block.is_ascii()).count();
-    let Some(inside) = (start + ascii_blocks * BLOCK_BYTES..bytes.len()).find(|&index| !bytes[index].is_ascii()) else {
-        return bytes.len()..bytes.len();
-    };
-    let first = bytes[start..inside].iter().rposition(u8::is_ascii_whitespace).map_or(start, |index| start + index + 1);
-    let end = bytes[inside..].iter().position(u8::is_ascii_whitespace).map_or(bytes.len(), |index| inside + index);
-    first..end
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    /// Analyzes `text` with the Unicode path alone, as one chunk.
-    fn analyze_with_unicode_path(analyzer: Analyzer, text: &str) -> Vec<(String, Range<usize>)> {
-        let mut tokens = Vec::new();
-        let mut term = String::new();
-        unicode::split_words(text, &mut unicode::Buffers::default(), &mut |word, range| {
-            if analyzer.build_term(word, &mut term) {
-                tokens.push((term.clone(), range));
-            }
-        });
-        tokens
-    }
-
-    fn check_paths_agree(text: &str) {
-        for name in [STANDARD, "english"] {
-            let analyzer = Analyzer::new(name, 1).unwrap();
-            let mut tokens = Vec::new();
-            analyzer.analyze(text, &mut Scratch::default(), |term, _, range| tokens.push((term.to_owned(), range)));
-            assert_eq!(tokens, analyze_with_unicode_path(analyzer, text), "{name}: {text:?}");
-        }
-    }
-
-    #[test]
-    fn paths_agree_on_every_ascii_character_between_every_class() {
-        let neighbors = ["", "a", "Z", "7", "_", ".", " "];
-        for byte in 0..128u8 {
-            for before in neighbors {
-                for after in neighbors {
-                    check_paths_agree(&format!("{before}{}{after}", char::from(byte)));
-                }
-            }
-        }
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(3000))]
-
-        #[test]
-        fn paths_agree_on_ascii(text in "[\\x00-\\x7f]{0,200}|[aB1_.,:;' \"-]{0,200}|[a-c.]{250,600}") {
-            check_paths_agree(&text);
-        }
-
-        #[test]
-        fn paths_agree_on_mixed_text(text in "[aB1_.,' \néİß東京ｶﬁ’ก]{0,100}") {
-            check_paths_agree(&text);
-        }
     }
 }

@@ -20,7 +20,7 @@ impl NormalizedText {
     pub(crate) fn normalize(&mut self, source: &str) {
         self.text.clear();
         self.pieces.clear();
-        if is_nfkc_quick(source.chars()) == IsNormalized::Yes {
+        if source.is_ascii() || is_nfkc_quick(source.chars()) == IsNormalized::Yes {
             self.text.push_str(source);
             return;
         }

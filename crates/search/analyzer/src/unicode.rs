@@ -18,7 +18,7 @@ pub(crate) struct Buffers {
 
 /// How a run of characters is split. A bigram never spans two runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum RunKind {
+pub(crate) enum RunKind {
     /// Split on word boundaries.
     Spaced,
     /// Han, kana, Hangul and Bopomofo, split into bigrams.
@@ -52,7 +52,7 @@ pub(crate) fn split_words(text: &str, buffers: &mut Buffers, emit: &mut dyn FnMu
 }
 
 /// Emits each pair of adjacent characters of `run`, or its only character. A character includes its combining marks.
-fn split_bigrams(run: &str, mut emit: impl FnMut(Range<usize>)) {
+pub(crate) fn split_bigrams(run: &str, mut emit: impl FnMut(Range<usize>)) {
     let mut boundaries = run.char_indices().filter(|&(_, character)| !is_mark(character)).map(|(offset, _)| offset);
     let mut start = boundaries.next().unwrap_or(0);
     if let Some(mut middle) = boundaries.next() {
@@ -65,7 +65,7 @@ fn split_bigrams(run: &str, mut emit: impl FnMut(Range<usize>)) {
 }
 
 /// Returns the maximal runs of one kind. A combining mark continues the run of its base.
-fn split_runs(text: &str) -> impl Iterator<Item = (RunKind, Range<usize>)> {
+pub(crate) fn split_runs(text: &str) -> impl Iterator<Item = (RunKind, Range<usize>)> {
     let mut start = 0;
     std::iter::from_fn(move || {
         let mut characters = text[start..].char_indices();
@@ -93,13 +93,14 @@ fn classify_character(character: char) -> RunKind {
     if is_letter_or_number(character) { kind } else { RunKind::Spaced }
 }
 
-fn is_letter_or_number(character: char) -> bool {
+#[inline]
+pub(crate) fn is_letter_or_number(character: char) -> bool {
     if character.is_ascii() {
         return character.is_ascii_alphanumeric();
     }
     matches!(character.general_category_group(), GeneralCategoryGroup::Letter | GeneralCategoryGroup::Number)
 }
 
-fn is_mark(character: char) -> bool {
+pub(crate) fn is_mark(character: char) -> bool {
     unicode_normalization::char::is_combining_mark(character)
 }

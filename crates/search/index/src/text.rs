@@ -83,24 +83,30 @@ impl TextLayout {
         }
     }
 
-    /// Calls `emit(term, position)` for each token of a `text` that fits, with strictly increasing positions, and sets
-    /// the fields' token counts and first positions.
+    /// Calls `emit(term, position)` for each token of a `text` that fits, in order of position, and sets the
+    /// fields' token counts and first positions. Returns the text's length for BM25.
     #[inline]
-    pub fn analyze(&mut self, analyzer: Analyzer, text: &str, scratch: &mut Scratch, mut emit: impl FnMut(&str, u32)) {
+    pub fn analyze(
+        &mut self,
+        analyzer: Analyzer,
+        text: &str,
+        scratch: &mut Scratch,
+        mut emit: impl FnMut(&str, u32),
+    ) -> u32 {
         let mut plain =
             [Field { name: String::new(), byte_length: text.len() as u32, token_count: 0, first_position: 0 }];
         let fields = if let Self::Fields(fields) = self { fields.as_mut_slice() } else { &mut plain };
         let (mut rest, mut first_position) = (text, 0);
-        for field in fields {
+        for field in &mut *fields {
             let (field_text, later) = rest.split_at(field.byte_length as usize);
-            let (mut token_count, mut last_position) = (0, first_position);
-            analyzer.analyze(field_text, scratch, |term, position, _| {
-                token_count += 1;
+            let mut last_position = first_position;
+            let token_count = analyzer.analyze(field_text, scratch, |term, position, _| {
                 last_position = first_position + position;
                 emit(term, last_position);
             });
             (field.token_count, field.first_position) = (token_count, first_position);
             (rest, first_position) = (later, last_position + 1 + FIELD_POSITION_GAP);
         }
+        fields.iter().map(|field| field.token_count).sum()
     }
 }

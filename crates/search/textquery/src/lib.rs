@@ -12,12 +12,16 @@ mod matcher;
 mod parse;
 mod pattern;
 mod syntax;
+mod tokens;
+mod verifier;
 
 use raftsearch_model::FieldWeights;
+use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
 pub use highlight::Highlighter;
 pub use pattern::{TermMatcher, TermPattern, TermSignature};
+pub use verifier::SelectionVerifier;
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.
 const WEIGHT_UNIT: u32 = 100;
@@ -42,6 +46,8 @@ pub struct Clause {
     pub role: Role,
     /// The index of each word's pattern, and the word's position relative to the first.
     pub words: Vec<(usize, u32)>,
+    /// The indexes of the patterns of other spellings. A document with any of them also matches.
+    pub alternatives: Vec<usize>,
 }
 
 /// A parsed query text.
@@ -67,8 +73,9 @@ impl TextQuery {
 
     /// Returns whether all indexes are in bounds, as they are after parsing. A query from a peer is checked with it.
     pub fn is_consistent(&self) -> bool {
-        let mut words = self.clauses.iter().flat_map(|clause| &clause.words);
-        self.is_scored.len() == self.patterns.len() && words.all(|&(pattern, _)| pattern < self.patterns.len())
+        let words = self.clauses.iter().flat_map(|clause| &clause.words).map(|(pattern, _)| pattern);
+        let mut indexes = words.chain(self.clauses.iter().flat_map(|clause| &clause.alternatives));
+        self.is_scored.len() == self.patterns.len() && indexes.all(|&pattern| pattern < self.patterns.len())
     }
 
     /// Returns whether a clause has `role`.
@@ -95,7 +102,7 @@ impl TextQuery {
     /// count as a match.
     pub fn get_occurrence_weight(&self, pattern: &TermPattern, field: &str) -> u32 {
         let weight = self.field_weights.get(field).copied().unwrap_or(1.0);
-        if weight == 0.0 || pattern.field.as_ref().is_some_and(|name| name != field) {
+        if weight == 0.0 || pattern.field.as_ref().is_some_and(|name| !is_same_field(name, field)) {
             return 0;
         }
         self.scale_weight(weight)
@@ -106,11 +113,16 @@ impl TextQuery {
     }
 }
 
+/// Compares field names without regard to case.
+fn is_same_field(left: &str, right: &str) -> bool {
+    left == right || left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
+}
+
 impl Clause {
-    /// Returns the positions at which the clause starts, given the ascending positions of each pattern.
+    /// Returns the positions at which `words` start, given the ascending positions of each pattern.
     pub fn find_starts<'a>(&'a self, positions: &'a [Vec<u64>]) -> impl Iterator<Item = u64> + 'a {
         let first_positions = self.words.first().map_or(&[][..], |&(pattern, _)| &positions[pattern]);
-        first_positions.iter().copied().filter(|start| {
+        first_positions.iter().copied().take_while(|_| !should_stop(20 * self.words.len())).filter(|start| {
             let mut later_words = self.words.iter().skip(1);
             later_words.all(|&(pattern, offset)| positions[pattern].binary_search(&(start + u64::from(offset))).is_ok())
         })

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::{PLAIN_TEXT_FIELD, Text};
+use raftsearch_runtime::should_stop;
 
 use crate::{Clause, TermMatcher, TextQuery};
 
@@ -59,6 +60,9 @@ impl<'a> FieldMatcher<'a> {
         let mut groups = BTreeMap::<Vec<usize>, Vec<MatchedToken>>::new();
         let mut indexes = Vec::new();
         self.analyzer.analyze(text, &mut self.scratch, |term, position, range| {
+            if should_stop(20 * (self.expanded_patterns.len() + indexes.len())) {
+                return;
+            }
             let exact = self.exact_patterns.get(term).into_iter().flatten().copied();
             let expanded = self.expanded_patterns.iter_mut();
             let expanded = expanded.filter_map(|(index, matcher)| matcher.matches(term).then_some(*index));
@@ -83,12 +87,16 @@ impl FieldMatches {
     /// Returns the byte range of each match of `clause`, in any order.
     pub fn find_ranges(&self, clause: &Clause) -> impl Iterator<Item = Range<usize>> {
         let first_tokens = clause.words.first().into_iter().flat_map(|&(pattern, _)| self.iterate_groups(pattern));
-        first_tokens.flatten().filter_map(|first| {
+        let first_tokens = first_tokens.flatten().take_while(|_| !should_stop(20 * clause.words.len()));
+        let ranges = first_tokens.filter_map(|first| {
             let mut later_words = clause.words[1..].iter();
             let last = later_words
                 .try_fold(first, |_, &(pattern, offset)| self.find_token(pattern, first.position + offset))?;
-            Some(first.range.start as usize..last.range.end.max(first.range.end) as usize)
-        })
+            Some(first.range.start..last.range.end.max(first.range.end))
+        });
+        let alternatives = clause.alternatives.iter().flat_map(|&pattern| self.iterate_groups(pattern)).flatten();
+        let alternatives = alternatives.take_while(|_| !should_stop(20)).map(|token| token.range.clone());
+        ranges.chain(alternatives).map(|range| range.start as usize..range.end as usize)
     }
 
     fn iterate_groups(&self, pattern: usize) -> impl Iterator<Item = &[MatchedToken]> {

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_analyzer::{Analyzer, STEM_SEPARATOR, Scratch, TokenKind};
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextOptions};
+use raftsearch_runtime::should_stop;
 
 use crate::syntax::{Item, split_items};
+use crate::tokens::{QueryToken, TokenList, iterate_covering, split_connected, split_positions};
 use crate::{Clause, Role, TermPattern, TextQuery};
 
 impl TextQuery {
@@ -17,32 +19,21 @@ impl TextQuery {
         options: &TextOptions,
         default_weights: &FieldWeights,
     ) -> Result<Self> {
-        let mut field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
-        field_weights.retain(|_, weight| *weight != 1.0);
-        let mut parser = Parser {
-            analyzer,
-            options,
-            scratch: Scratch::default(),
-            query: Self { field_weights, ..Self::default() },
-            pattern_indexes: BTreeMap::new(),
-            clauses: BTreeSet::new(),
-            word_count: 0,
-            expanded_count: 0,
-        };
-        match options.syntax {
-            Syntax::Plain => {
-                let is_unfinished = !text.ends_with(char::is_whitespace);
-                parser.add_item(Item { text, is_unfinished, ..Item::default() })?;
-            }
-            Syntax::Simple => split_items(text).try_for_each(|item| parser.add_item(item))?,
+        let mut query = Parser::new(analyzer, options, options.operator == Operator::Whole).parse_text(text)?;
+        if analyzer.has_written_forms() && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
+            query = Parser::new(analyzer, options, true).parse_text(text)?;
         }
-        Ok(Self { clauses: parser.clauses.into_iter().collect(), ..parser.query })
+        query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
+        query.field_weights.retain(|_, weight| *weight != 1.0);
+        Ok(query)
     }
 }
 
 struct Parser<'a> {
     analyzer: Analyzer,
     options: &'a TextOptions,
+    /// Whether stop words count outside phrases too.
+    keeps_stop_words: bool,
     scratch: Scratch,
     query: TextQuery,
     pattern_indexes: BTreeMap<TermPattern, usize>,
@@ -52,62 +43,205 @@ struct Parser<'a> {
     expanded_count: usize,
 }
 
-struct Token {
-    term: String,
-    position: u32,
+/// An item's tokens, and how they match.
+struct AnalyzedItem<'a> {
+    list: TokenList,
+    /// The tokens without stemming, if a prefix or a typing error needs them.
+    written_list: TokenList,
+    field: Option<&'a str>,
+    role: Role,
+    /// The position of the word that is a prefix.
+    prefix_position: Option<u32>,
+    allows_edits: bool,
 }
 
-impl Parser<'_> {
-    fn add_item(&mut self, item: Item<'_>) -> Result<()> {
-        let is_typed = self.options.prefix && item.is_unfinished && !item.is_excluded;
-        // A prefix is neither stemmed nor dropped as a stop word, because it is not a whole word.
-        let mut prefix = None;
-        if is_typed || (item.has_wildcard && self.expanded_count < MAX_EXPANDED_WORDS) {
-            prefix = self.list_tokens(self.analyzer.to_standard(), item.text).pop();
+impl<'a> Parser<'a> {
+    fn new(analyzer: Analyzer, options: &'a TextOptions, keeps_stop_words: bool) -> Self {
+        Self {
+            analyzer,
+            options,
+            keeps_stop_words,
+            scratch: Scratch::default(),
+            query: TextQuery::default(),
+            pattern_indexes: BTreeMap::new(),
+            clauses: BTreeSet::new(),
+            word_count: 0,
+            expanded_count: 0,
         }
-        let tokens = self.list_tokens(self.analyzer, item.text);
-        let is_mandatory = item.is_quoted || item.field.is_some();
-        let role = match self.options.operator {
-            _ if item.is_excluded => Role::Excluded,
-            _ if is_mandatory => Role::Mandatory,
-            Operator::And => Role::Required,
-            Operator::Or => Role::Optional,
-        };
-        let is_phrase =
-            item.is_excluded || is_mandatory || (self.options.syntax == Syntax::Simple && is_code(item.text));
-        let allows_edits = !item.is_excluded && !item.is_quoted && (!is_phrase || tokens.len() == 1);
+    }
 
-        let mut words = Vec::new();
-        for token in &tokens {
-            let prefix = prefix.take_if(|prefix| prefix.position == token.position).map(|prefix| prefix.term);
-            let max_edits = if allows_edits { self.choose_max_edits(&token.term) } else { 0 };
-            let pattern =
-                TermPattern { term: token.term.clone(), prefix, max_edits, field: item.field.map(Into::into) };
-            let index = self.add_word(pattern, role);
-            if is_phrase {
-                words.push((index, token.position - tokens[0].position));
-                self.check_size(words.len())?;
-            } else {
-                self.add_clause(Clause { role, words: vec![(index, 0)] })?;
+    fn parse_text(mut self, text: &str) -> Result<TextQuery> {
+        match self.options.syntax {
+            Syntax::Plain => {
+                let is_unfinished = !text.ends_with(char::is_whitespace);
+                self.add_item(Item { text, is_unfinished, ..Item::default() })?;
+            }
+            Syntax::Simple => {
+                let mut items = split_items(self.analyzer, text).take_while(|_| !should_stop(1000));
+                items.try_for_each(|item| self.add_item(item))?;
             }
         }
-        if !words.is_empty() {
-            self.add_clause(Clause { role, words })?;
+        Ok(TextQuery { clauses: self.clauses.into_iter().collect(), ..self.query })
+    }
+
+    fn add_item(&mut self, source: Item<'_>) -> Result<()> {
+        let item = self.analyze_item(source);
+        let tokens = item.list.tokens.as_slice();
+        if matches!(item.role, Role::Excluded | Role::Mandatory)
+            || (self.options.syntax == Syntax::Simple && is_code(source.text))
+        {
+            let literal = source.text_with_field.and_then(|text| self.add_literal(text, &item));
+            return self.add_phrase(&item, tokens, literal);
         }
-        // A final stop word may be complete, and is then in no document, so nothing requires it.
-        if let Some(Token { term, .. }) = prefix.filter(|_| !is_phrase) {
-            let index =
-                self.add_pattern(TermPattern { prefix: Some(term.clone()), term, max_edits: 0, field: None }, true);
-            self.add_clause(Clause { role: Role::Optional, words: vec![(index, 0)] })?;
+        for tokens in split_connected(tokens).take_while(|_| !should_stop(1000)) {
+            match self.options.operator {
+                Operator::Or => self.add_optional_terms(&item, tokens),
+                Operator::And if !iterate_covering(tokens).any(|token| token.is_identifier) => {
+                    self.add_required_words(&item, tokens)
+                }
+                Operator::And | Operator::Whole => self.add_phrase(&item, tokens, None),
+            }?;
+        }
+        // A final stop word may be complete, and is then ignored, so nothing requires it.
+        if let Some(position) = item.prefix_position
+            && !tokens.iter().any(|token| token.position == position && self.is_searched(token))
+            && let Some(word) = item.written_list.find_word(position)
+        {
+            let pattern = TermPattern { term: word.into(), prefix: Some(word.into()), max_edits: 0, field: None };
+            let index = self.add_pattern(pattern, true);
+            self.add_clause(Role::Optional, vec![(index, 0)], Vec::new())?;
         }
         Ok(())
     }
 
-    fn list_tokens(&mut self, analyzer: Analyzer, text: &str) -> Vec<Token> {
-        let mut tokens = Vec::new();
-        analyzer
-            .analyze(text, &mut self.scratch, |term, position, _| tokens.push(Token { term: term.into(), position }));
-        tokens
+    fn analyze_item<'b>(&mut self, item: Item<'b>) -> AnalyzedItem<'b> {
+        let is_typed = self.options.prefix && item.is_unfinished && !item.is_excluded;
+        let has_prefix = is_typed || (item.has_wildcard && self.expanded_count < MAX_EXPANDED_WORDS);
+        let allows_edits = !item.is_excluded && !item.is_quoted && self.options.fuzziness != Fuzziness::Edits(0);
+        let mut written_list = TokenList::default();
+        if has_prefix || (allows_edits && self.analyzer.has_written_forms()) {
+            written_list = TokenList::new(self.analyzer.to_standard(), item.text, &mut self.scratch);
+        }
+        AnalyzedItem {
+            list: TokenList::new(self.analyzer, item.text, &mut self.scratch),
+            field: item.field,
+            role: match self.options.operator {
+                _ if item.is_excluded => Role::Excluded,
+                _ if item.is_quoted || item.field.is_some() => Role::Mandatory,
+                Operator::And | Operator::Whole => Role::Required,
+                Operator::Or => Role::Optional,
+            },
+            prefix_position: written_list.tokens.last().filter(|_| has_prefix).map(|token| token.position),
+            written_list,
+            allows_edits,
+        }
+    }
+
+    fn is_searched(&self, token: &QueryToken) -> bool {
+        token.kind.is_searched() || (self.keeps_stop_words && token.kind == TokenKind::StopWord)
+    }
+
+    fn add_optional_terms(&mut self, item: &AnalyzedItem<'_>, tokens: &[QueryToken]) -> Result<()> {
+        for index in self.add_searched_tokens(item, tokens) {
+            self.add_clause(item.role, vec![(index, 0)], Vec::new())?;
+        }
+        Ok(())
+    }
+
+    /// Requires each of the connected words `tokens` in one of its forms, or else all of them written as one.
+    fn add_required_words(&mut self, item: &AnalyzedItem<'_>, tokens: &[QueryToken]) -> Result<()> {
+        let covering = self.add_searched_tokens(item, iterate_covering(tokens));
+        for tokens in split_positions(tokens) {
+            self.add_searched_tokens(item, tokens);
+            if let Some(word) = tokens.iter().find(|token| token.is_word() && self.is_searched(token)) {
+                let forms = self.add_searched_tokens(item, tokens.iter().filter(|token| token.kind != TokenKind::Span));
+                let index = self.add_token(item, word, true);
+                self.add_clause(item.role, vec![(index, 0)], [&forms[..], &covering].concat())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a clause for the words of `tokens` in order, for a term that covers all of them, or for `literal`.
+    fn add_phrase(&mut self, item: &AnalyzedItem<'_>, tokens: &[QueryToken], literal: Option<usize>) -> Result<()> {
+        let needs_whole = self.options.operator == Operator::Whole && item.role != Role::Excluded;
+        let mut alternatives = Vec::from_iter(literal);
+        // The words of one e-mail address also occur in order in longer ones.
+        if let Some(identifier) = iterate_covering(tokens).find(|token| token.is_identifier)
+            && (needs_whole || item.list.get_term(identifier).contains('@'))
+        {
+            let index = self.add_token(item, identifier, !needs_whole);
+            return self.add_clause(item.role, vec![(index, 0)], alternatives);
+        }
+        let (is_one_word, mut words, mut identifier_end) = (split_positions(tokens).count() == 1, Vec::new(), 0);
+        for forms in split_positions(tokens) {
+            // A word has this term whether or not it is written with its accents.
+            let unaccented = forms.iter().find(|token| token.kind == TokenKind::Unaccented && !is_one_word);
+            if let Some(token) = unaccented.or(forms.iter().find(|token| token.is_word())) {
+                words.push((self.add_token(item, token, is_one_word), token.position - tokens[0].position));
+            }
+            if let Some(token) = forms.iter().find(|token| token.is_identifier && token.position >= identifier_end) {
+                identifier_end = token.get_positions().end;
+                let index = self.add_token(item, token, false);
+                if needs_whole {
+                    self.add_clause(item.role, vec![(index, 0)], alternatives.clone())?;
+                }
+            }
+            self.check_size(words.len())?;
+        }
+        if !needs_whole {
+            alternatives.extend(self.add_searched_tokens(item, iterate_covering(tokens)));
+        }
+        if words.is_empty() { Ok(()) } else { self.add_clause(item.role, words, alternatives) }
+    }
+
+    /// Adds the pattern of `name:word` as a document's text, for the case that `name` is no field.
+    fn add_literal(&mut self, text: &str, item: &AnalyzedItem<'_>) -> Option<usize> {
+        let list = TokenList::new(self.analyzer, text, &mut self.scratch);
+        let mut spans = iterate_covering(&list.tokens).filter(|token| !token.is_word());
+        let term = spans.find_map(|token| Some(list.get_term(token)).filter(|term| term.contains(':')))?;
+        let prefix = item.prefix_position.map(|_| term.into());
+        Some(self.add_pattern(
+            TermPattern { term: term.into(), prefix, max_edits: 0, field: None },
+            item.role != Role::Excluded,
+        ))
+    }
+
+    fn add_searched_tokens<'b>(
+        &mut self,
+        item: &AnalyzedItem<'_>,
+        tokens: impl IntoIterator<Item = &'b QueryToken>,
+    ) -> Vec<usize> {
+        let add_token = |token| self.is_searched(token).then(|| self.add_token(item, token, true));
+        tokens.into_iter().filter_map(add_token).collect()
+    }
+
+    /// Returns the index of the pattern of `token`. An expanded token also scores as its exact term, so that exact
+    /// matches rank higher.
+    fn add_token(&mut self, item: &AnalyzedItem<'_>, token: &QueryToken, allows_edits: bool) -> usize {
+        let term = item.list.get_term(token);
+        let written = match token.kind {
+            TokenKind::Word | TokenKind::StopWord | TokenKind::Unaccented => {
+                Some(item.written_list.find_word(token.position).unwrap_or(term))
+            }
+            TokenKind::Span if self.expanded_count < MAX_EXPANDED_WORDS => Some(term),
+            _ => None,
+        };
+        let is_prefix = item.prefix_position == Some(token.get_positions().end - 1);
+        let exact = TermPattern { term: term.into(), prefix: None, max_edits: 0, field: item.field.map(Into::into) };
+        let mut pattern = TermPattern { prefix: written.filter(|_| is_prefix).map(Into::into), ..exact.clone() };
+        if allows_edits && item.allows_edits && (token.kind == TokenKind::Word || token.is_identifier) {
+            let spelling = written.filter(|_| self.analyzer.has_written_forms()).unwrap_or(term);
+            pattern.max_edits = self.choose_max_edits(spelling);
+            if pattern.max_edits > 0 && spelling != term {
+                pattern.term = [spelling, STEM_SEPARATOR, term].concat();
+            }
+        }
+        let is_scored = item.role != Role::Excluded;
+        if is_scored && pattern.is_expanded() {
+            self.add_pattern(exact, true);
+        }
+        self.add_pattern(pattern, is_scored)
     }
 
     fn choose_max_edits(&self, term: &str) -> u8 {
@@ -118,15 +252,6 @@ impl Parser<'_> {
             Fuzziness::Auto if term.contains(|character: char| character.is_ascii_digit()) => 0,
             Fuzziness::Auto => (term.chars().count() / 3).min(2) as u8,
         }
-    }
-
-    /// An expanded word also scores as its exact term, so that exact matches rank higher.
-    fn add_word(&mut self, pattern: TermPattern, role: Role) -> usize {
-        let is_scored = role != Role::Excluded;
-        if is_scored && pattern.is_expanded() {
-            self.add_pattern(TermPattern { prefix: None, max_edits: 0, ..pattern.clone() }, true);
-        }
-        self.add_pattern(pattern, is_scored)
     }
 
     fn add_pattern(&mut self, pattern: TermPattern, is_scored: bool) -> usize {
@@ -140,16 +265,20 @@ impl Parser<'_> {
         index
     }
 
-    fn add_clause(&mut self, clause: Clause) -> Result<()> {
-        let word_count = clause.words.len();
-        if self.clauses.insert(clause) {
+    fn add_clause(&mut self, role: Role, words: Vec<(usize, u32)>, mut alternatives: Vec<usize>) -> Result<()> {
+        alternatives.retain(|&index| words != [(index, 0)]);
+        alternatives.sort_unstable();
+        alternatives.dedup();
+        let word_count = words.len();
+        if self.clauses.insert(Clause { role, words, alternatives }) {
             self.word_count += word_count;
         }
         self.check_size(0)
     }
 
     fn check_size(&self, pending_word_count: usize) -> Result<()> {
-        check_limit("the term count of `text`", self.word_count + pending_word_count, MAX_QUERY_TERMS)
+        let term_count = self.query.patterns.len().max(self.word_count + pending_word_count);
+        check_limit("the term count of `text`", term_count, MAX_QUERY_TERMS)
     }
 }
 

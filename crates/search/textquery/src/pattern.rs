@@ -1,11 +1,12 @@
 //! The terms that one word of a query stands for.
 
+use raftsearch_analyzer::STEM_SEPARATOR;
 use serde::{Deserialize, Serialize};
 
 /// A set of terms: one exact term, and optionally its completions and its near misses.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TermPattern {
-    /// The analyzed word.
+    /// The analyzed word. In a fuzzy pattern, the word as it was typed and [`STEM_SEPARATOR`] may precede it.
     pub term: String,
     /// Every term that starts with this also matches.
     pub prefix: Option<String>,
@@ -22,10 +23,21 @@ impl TermPattern {
         self.prefix.is_some() || self.max_edits > 0
     }
 
+    /// Returns the analyzed word.
+    pub fn get_exact_term(&self) -> &str {
+        split_written_form(&self.term).filter(|_| self.max_edits > 0).map_or(&self.term, |(_, stem)| stem)
+    }
+
     /// Returns what every near miss starts with, if the pattern has any.
     pub fn get_fuzzy_prefix(&self) -> Option<&str> {
         (self.max_edits > 0).then(|| &self.term[..self.term.ceil_char_boundary(1)])
     }
+}
+
+/// Splits a term that has both into a word as it was written and its stem, which is empty for a stop word.
+fn split_written_form(term: &str) -> Option<(&str, &str)> {
+    let offset = term.bytes().position(|byte| [byte] == STEM_SEPARATOR.as_bytes())?;
+    Some((&term[..offset], &term[offset + 1..]))
 }
 
 /// A term's length and set of characters in 32 bits, which rule out most near misses without reading the term.
@@ -36,8 +48,9 @@ impl TermSignature {
     const SET_BITS: u32 = 27;
     const MAX_LENGTH: u32 = u32::MAX >> Self::SET_BITS;
 
-    /// Computes the signature of `term`.
+    /// Computes the signature of `term`, or of its written form if it has one.
     pub fn new(term: &str) -> Self {
+        let term = split_written_form(term).map_or(term, |(written, _)| written);
         let set = term.chars().fold(0, |set, character| set | 1 << (u32::from(character) % Self::SET_BITS));
         Self(set | Self::MAX_LENGTH.min(term.chars().count() as u32) << Self::SET_BITS)
     }
@@ -59,43 +72,44 @@ impl TermSignature {
     }
 }
 
-/// Tests terms against a pattern. It is fastest on terms in sorted order, because it keeps the rows of the edit distance
-/// table that consecutive terms share.
+/// Tests terms against a pattern. It is fastest on terms in sorted order.
 pub struct TermMatcher<'a> {
     pattern: &'a TermPattern,
-    signature: TermSignature,
-    characters: Vec<char>,
-    /// The start of the previous term, as far as the table was computed.
-    previous: Vec<char>,
-    /// Row `i` holds the distances from `previous[..i]` to each prefix of `characters`.
-    table: Vec<u16>,
-    /// Whether every distance in the last row exceeds the maximum, so that no continuation of `previous` matches.
-    is_dead_end: bool,
+    exact_term: &'a str,
+    /// For a fuzzy pattern: the word as it was typed, and its stem if that differs.
+    spellings: Vec<EditDistance>,
 }
 
 impl<'a> TermMatcher<'a> {
     /// Creates a matcher for `pattern`.
     pub fn new(pattern: &'a TermPattern) -> Self {
-        let characters: Vec<char> = pattern.term.chars().collect();
-        let signature = TermSignature::new(&pattern.term);
-        let table = (0..=characters.len()).map(|distance| distance as u16).collect();
-        Self { pattern, signature, characters, previous: Vec::new(), table, is_dead_end: false }
+        let spellings = match (pattern.get_fuzzy_prefix(), split_written_form(&pattern.term)) {
+            (None, _) => Vec::new(),
+            (Some(_), None) => vec![EditDistance::new(&pattern.term, pattern.max_edits)],
+            (Some(first_character), Some((written, stem))) => {
+                let stem_edits = usize::from(pattern.max_edits).min(stem.chars().count() / 3) as u8;
+                let stem = stem.starts_with(first_character).then(|| EditDistance::new(stem, stem_edits));
+                std::iter::once(EditDistance::new(written, pattern.max_edits)).chain(stem).collect()
+            }
+        };
+        Self { pattern, exact_term: pattern.get_exact_term(), spellings }
     }
 
     /// Returns false only if the term with `signature` is no near miss.
     #[inline]
     pub fn may_be_near(&self, signature: TermSignature) -> bool {
-        self.signature.may_be_near(signature, self.pattern.max_edits)
+        self.spellings.iter().any(|spelling| spelling.signature.may_be_near(signature, spelling.max_edits))
     }
 
     /// Calls `visit` with the index of each of `signatures` that [`TermMatcher::may_be_near`] accepts.
     pub fn visit_candidates(&self, signatures: &[TermSignature], mut visit: impl FnMut(u32)) {
         const BLOCK_LENGTH: usize = 64;
-        let (own_signature, max_edits) = (self.signature, self.pattern.max_edits);
         for (block, first_index) in signatures.chunks(BLOCK_LENGTH).zip((0..).step_by(BLOCK_LENGTH)) {
             let mut flags = [0u8; BLOCK_LENGTH];
-            for (flag, &signature) in flags.iter_mut().zip(block) {
-                *flag = own_signature.may_be_near(signature, max_edits).into();
+            for &EditDistance { signature: own_signature, max_edits, .. } in &self.spellings {
+                for (flag, &signature) in flags.iter_mut().zip(block) {
+                    *flag |= u8::from(own_signature.may_be_near(signature, max_edits));
+                }
             }
             for (bytes, offset) in flags.as_chunks().0.iter().zip((0..).step_by(8)) {
                 let mut word = u64::from_le_bytes(*bytes);
@@ -107,16 +121,54 @@ impl<'a> TermMatcher<'a> {
         }
     }
 
-    /// Returns whether `term` is in the pattern's set.
+    /// Returns whether `term` is in the pattern's set. A written form is only if its stem is not, because each
+    /// occurrence has both terms and must count once.
     pub fn matches(&mut self, term: &str) -> bool {
-        let TermPattern { term: exact_term, prefix, max_edits, .. } = self.pattern;
-        term == exact_term
-            || prefix.as_ref().is_some_and(|prefix| term.starts_with(prefix))
-            || (*max_edits > 0 && term.chars().next() == self.characters.first().copied() && self.is_near(term))
+        term == self.exact_term
+            || match split_written_form(term) {
+                None => self.matches_word(term),
+                // Most short words are near a stop word.
+                Some((stop_word, "")) => self.has_prefix(stop_word),
+                Some((written, stem)) => {
+                    self.matches_word(written) && stem != self.exact_term && !self.matches_word(stem)
+                }
+            }
+    }
+
+    fn has_prefix(&self, word: &str) -> bool {
+        self.pattern.prefix.as_ref().is_some_and(|prefix| word.starts_with(prefix))
+    }
+
+    fn matches_word(&mut self, word: &str) -> bool {
+        self.has_prefix(word) || self.spellings.iter_mut().any(|spelling| spelling.is_near(word))
+    }
+}
+
+/// Finds the near misses of one word. It keeps the rows of the edit distance table that consecutive terms share.
+struct EditDistance {
+    max_edits: u8,
+    signature: TermSignature,
+    characters: Vec<char>,
+    /// The start of the previous term, as far as the table was computed.
+    previous: Vec<char>,
+    /// Row `i` holds the distances from `previous[..i]` to each prefix of `characters`.
+    table: Vec<u16>,
+    /// Whether every distance in the last row exceeds the maximum, so that no continuation of `previous` matches.
+    is_dead_end: bool,
+}
+
+impl EditDistance {
+    fn new(word: &str, max_edits: u8) -> Self {
+        let characters: Vec<char> = word.chars().collect();
+        let signature = TermSignature::new(word);
+        let table = (0..=characters.len()).map(|distance| distance as u16).collect();
+        Self { max_edits, signature, characters, previous: Vec::new(), table, is_dead_end: false }
     }
 
     fn is_near(&mut self, term: &str) -> bool {
-        if !self.may_be_near(TermSignature::new(term)) {
+        if term.chars().next() != self.characters.first().copied()
+            || !self.signature.may_be_near(TermSignature::new(term), self.max_edits)
+        {
             return false;
         }
         let shared_count = term.chars().zip(&self.previous).take_while(|(left, right)| left == *right).count();
@@ -127,12 +179,12 @@ impl<'a> TermMatcher<'a> {
         self.table.truncate((shared_count + 1) * (self.characters.len() + 1));
         self.is_dead_end = false;
         for character in term.chars().skip(shared_count) {
-            if self.push_row(character) > self.pattern.max_edits.into() {
+            if self.push_row(character) > self.max_edits.into() {
                 self.is_dead_end = true;
                 return false;
             }
         }
-        self.table[self.table.len() - 1] <= self.pattern.max_edits.into()
+        self.table[self.table.len() - 1] <= self.max_edits.into()
     }
 
     /// Appends the row for the next `character` of a term, and returns its smallest distance.

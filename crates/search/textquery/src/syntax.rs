@@ -1,14 +1,19 @@
 //! Splits a text in the `simple` syntax into items.
 
+use raftsearch_analyzer::Analyzer;
 use raftsearch_model::limits::MAX_FIELD_NAME_BYTES;
 
-const QUOTES: [char; 4] = ['"', '“', '”', '„'];
+const QUOTES: [char; 12] = ['"', '“', '”', '„', '‟', '«', '»', '＂', '「', '」', '『', '』'];
+/// More than any phone or card number has, with its spaces.
+const MAX_NUMBER_BYTES: usize = 40;
 
 /// A word or a quoted phrase, with its modifiers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Item<'a> {
     pub(crate) text: &'a str,
     pub(crate) field: Option<&'a str>,
+    /// All of an unquoted `field:word`.
+    pub(crate) text_with_field: Option<&'a str>,
     pub(crate) is_quoted: bool,
     pub(crate) is_excluded: bool,
     /// Whether `*` follows the item.
@@ -18,18 +23,19 @@ pub(crate) struct Item<'a> {
 }
 
 /// Returns the items of `input`. A quotation that is not closed extends to the end.
-pub(crate) fn split_items(mut input: &str) -> impl Iterator<Item = Item<'_>> {
+pub(crate) fn split_items(analyzer: Analyzer, mut input: &str) -> impl Iterator<Item = Item<'_>> {
     std::iter::from_fn(move || {
         input = input.trim_start();
-        (!input.is_empty()).then(|| take_item(&mut input))
+        (!input.is_empty()).then(|| take_item(analyzer, &mut input))
     })
 }
 
-fn take_item<'a>(input: &mut &'a str) -> Item<'a> {
+fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     let mut item = Item::default();
     if let Some(rest) = input.strip_prefix('-').filter(|rest| starts_operand(rest)) {
         (item.is_excluded, *input) = (true, rest);
     }
+    let operand = *input;
     let name_length = input.find(|next: char| !(next.is_alphanumeric() || "_-.".contains(next))).unwrap_or(input.len());
     if let Some(rest) = input[name_length..].strip_prefix(':').filter(|rest| starts_operand(rest))
         && input.starts_with(|first: char| first.is_alphabetic() || first == '_')
@@ -45,11 +51,25 @@ fn take_item<'a>(input: &mut &'a str) -> Item<'a> {
         item.is_unfinished = quotation.is_none() && !rest.ends_with(char::is_whitespace);
     } else {
         let length = input.find(|next: char| next.is_whitespace() || QUOTES.contains(&next)).unwrap_or(input.len());
-        (item.text, *input) = input.split_at(length);
+        (item.text, *input) = input.split_at(find_number_end(analyzer, input).unwrap_or(length));
+        item.text_with_field = item.field.map(|_| &operand[..operand.len() - input.len()]);
         item.has_wildcard = item.text.ends_with('*');
         item.is_unfinished = input.is_empty();
     }
     item
+}
+
+/// Returns the end of a phone or card number with spaces at the start of `input`.
+fn find_number_end(analyzer: Analyzer, input: &str) -> Option<usize> {
+    let is_in_number = |byte: &u8| byte.is_ascii_digit() || b" +()-./".contains(byte);
+    let length = input.bytes().take(MAX_NUMBER_BYTES).take_while(is_in_number).count();
+    let words = if length == input.len() { input } else { input[..length].rsplit_once(' ')?.0 };
+    let number = words.split(" -").next().map(str::trim_end).filter(|number| number.contains(' '))?;
+    let mut is_one_number = false;
+    analyzer.tokenize(number, &mut Default::default(), |token| {
+        is_one_number |= token.is_identifier && token.position == 0 && !number[token.range.end..].contains(' ');
+    });
+    is_one_number.then_some(number.len())
 }
 
 /// Returns whether `input` starts with something that `-` or `field:` can apply to, unlike `--help` or `http://`.

@@ -105,8 +105,7 @@ impl TermCounter {
         self.frequencies.resize(batch.term_numbers.len(), 0);
         self.length = 0;
         let mut count_text = |text: &str| {
-            batch.oracle.analyzer.analyze(text, &mut self.scratch, |term, _, _| {
-                self.length += 1;
+            self.length += batch.oracle.analyzer.analyze(text, &mut self.scratch, |term, _, _| {
                 if let Some(&number) = batch.term_numbers.get(term) {
                     self.frequencies[number] += 1;
                 }

@@ -32,7 +32,7 @@ freeze_structs! {
     Extension { text, excluded_id, sort, facet_keys, tenants }
     TextQuery { patterns, is_scored, clauses, field_weights }
     TermPattern { term, prefix, max_edits, field }
-    Clause { role, words }
+    Clause { role, words; alternatives: Vec::new() }
     SortQuery { fields, after, limit }
     SortField { key, direction }
     Cursor { sort_key, id }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::BlockReader;
 use raftsearch_index::{
     Backlog, CombinedIndex, HitLocation, Index, IndexOptions, IndexReader, Query, View, prefetch_hits,
@@ -52,6 +53,10 @@ struct Arguments {
     /// A directory with documents.jsonl and queries.jsonl, whose `text` replaces the generated text.
     #[arg(long)]
     text: Option<PathBuf>,
+    #[arg(long, default_value = "standard")]
+    analyzer: String,
+    #[arg(long, default_value_t = Analyzer::CURRENT_VERSION)]
+    analyzer_version: u32,
     /// The documents of one log entry of the load.
     #[arg(long, default_value_t = 100)]
     entry_documents: usize,
@@ -141,8 +146,8 @@ impl Benchmark {
             shards: self.arguments.collection_shards.unwrap_or(self.arguments.shards),
             replicas: 1,
             multi_tenant: !self.arguments.single_tenant,
-            analyzer: "standard".into(),
-            analyzer_version: 1,
+            analyzer: self.arguments.analyzer.clone(),
+            analyzer_version: self.arguments.analyzer_version,
         }
     }
 
@@ -342,7 +347,11 @@ fn main() -> anyhow::Result<()> {
     let kind = if arguments.single_tenant { CorpusKind::SingleTenant } else { CorpusKind::Helpdesk };
     let corpus =
         Corpus::new(CorpusSpec { dimensions: arguments.dimensions, ..CorpusSpec::new(kind, arguments.documents) });
-    let workload = Workload::new(corpus, arguments.text.as_deref())?;
+    let workload = Workload::new(
+        corpus,
+        arguments.text.as_deref(),
+        Analyzer::new(&arguments.analyzer, arguments.analyzer_version)?,
+    )?;
     let mut benchmark = Benchmark { arguments, workload, shards: Vec::new(), write_count: 0 };
 
     let start_time = Instant::now();

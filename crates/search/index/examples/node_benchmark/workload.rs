@@ -23,12 +23,12 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(corpus: Corpus, text_directory: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn new(corpus: Corpus, text_directory: Option<&Path>, analyzer: Analyzer) -> anyhow::Result<Self> {
         let read_data_set = |directory: &Path| {
             anyhow::Ok((read_texts(&directory.join("documents.jsonl"))?, read_texts(&directory.join("queries.jsonl"))?))
         };
         let real_text = text_directory.map(read_data_set).transpose()?;
-        Ok(Self { corpus, real_text, analyzer: Analyzer::new("standard", Analyzer::CURRENT_VERSION)? })
+        Ok(Self { corpus, real_text, analyzer })
     }
 
     /// With a data set, replaces the text by the start of one of its documents and the end of another.

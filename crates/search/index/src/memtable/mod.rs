@@ -119,12 +119,11 @@ impl Memtable {
             + content.metadata.as_json().len();
         self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
         buffers.keys.clear();
-        layout.analyze(analyzer, &text, &mut buffers.analysis, |term, _| {
+        let length = layout.analyze(analyzer, &text, &mut buffers.analysis, |term, _| {
             let posting_key = get_posting_key(key.tenant, hash_term(term));
             self.postings.prefetch_head(posting_key);
             buffers.keys.push(posting_key);
         });
-        let length = buffers.keys.len() as u32;
         let row = self.vectors.push_row(content.vector.as_deref());
         let parsed = ParsedRow::new(&content.metadata);
         let summary = &self.summaries[row as usize];

@@ -9,6 +9,7 @@ use std::ops::Bound;
 use compact_str::CompactString;
 use parking_lot::Mutex;
 use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_runtime::should_stop;
 
 use super::Memtable;
 use crate::bitmap::{clear_trailing_bits, iterate_bits};
@@ -44,11 +45,16 @@ impl LazyVocabulary {
             clear_trailing_bits(&mut mask, row_count);
             let mut scratch = Scratch::default();
             for row in iterate_bits(&mask).filter(|&row| row >= known.row_count).map(|row| memtable.get_row(row)) {
-                row.layout
-                    .clone()
-                    .analyze(analyzer, &row.text, &mut scratch, |term, _| _ = known.terms.insert(term.into()));
+                row.layout.clone().analyze(analyzer, &row.text, &mut scratch, |term, _| {
+                    if !should_stop(200) {
+                        known.terms.insert(term.into());
+                    }
+                });
             }
-            known.row_count = row_count;
+            // An interrupted analysis leaves out terms.
+            if !should_stop(0) {
+                known.row_count = row_count;
+            }
         }
         let later_terms = known.terms.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         later_terms.take_while(|term| term.starts_with(prefix)).for_each(|term| visit(term));

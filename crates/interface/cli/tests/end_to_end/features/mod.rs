@@ -4,4 +4,5 @@ mod brute_force;
 mod data;
 mod examples;
 mod randomized;
+mod ticket_text;
 mod user_reports;

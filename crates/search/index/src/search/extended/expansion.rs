@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
-use raftsearch_runtime::HashMap;
+use raftsearch_runtime::{HashMap, should_stop};
 use raftsearch_textquery::{TermMatcher, TermPattern};
 
 use crate::hashing::hash_term;
@@ -36,7 +36,7 @@ pub(super) struct Expander<'q> {
 impl<'q> Expander<'q> {
     /// Also starts loading the dictionary buckets of the exact terms.
     pub fn new(patterns: &'q [TermPattern], analyzer: Analyzer, scopes: &Scopes<'_>) -> Self {
-        let patterns: Vec<_> = patterns.iter().map(PatternExpander::new).collect();
+        let patterns: Vec<_> = patterns.iter().map(|pattern| PatternExpander::new(pattern, analyzer)).collect();
         for scope in &scopes.scopes {
             if let TenantRows::Segment(segment, partition) = scope.tenant_rows {
                 patterns.iter().for_each(|pattern| segment.get_dictionary(partition).prefetch(pattern.exact_hash));
@@ -63,22 +63,30 @@ struct PatternExpander<'q> {
     pattern: &'q TermPattern,
     exact_hash: u64,
     matcher: TermMatcher<'q>,
+    /// Without written forms, every term with the pattern's prefix matches.
+    has_written_forms: bool,
     /// Whether the term with each hash matches. Segments have nearly the same vocabulary, so most terms recur.
     verdicts: HashMap<u64, bool>,
 }
 
 /// The ordinals of a segment's vocabulary that may match a pattern.
 struct OrdinalRanges {
-    /// The terms with the pattern's prefix, which all match.
+    /// The terms with the pattern's prefix.
     prefix: Range<u32>,
     /// The terms with the first character of a fuzzy pattern.
     fuzzy: Range<u32>,
 }
 
 impl<'q> PatternExpander<'q> {
-    fn new(pattern: &'q TermPattern) -> Self {
-        let (exact_hash, matcher) = (hash_term(&pattern.term), TermMatcher::new(pattern));
-        Self { pattern, exact_hash, matcher, verdicts: HashMap::default() }
+    fn new(pattern: &'q TermPattern, analyzer: Analyzer) -> Self {
+        let (exact_hash, matcher) = (hash_term(pattern.get_exact_term()), TermMatcher::new(pattern));
+        Self {
+            pattern,
+            exact_hash,
+            matcher,
+            has_written_forms: analyzer.has_written_forms(),
+            verdicts: HashMap::default(),
+        }
     }
 
     fn list_hashes(&mut self, memtable: &Memtable, tenant: u32, row_count: u32, analyzer: Analyzer) -> Vec<u64> {
@@ -136,9 +144,10 @@ impl<'q> PatternExpander<'q> {
         });
         let vocabulary = &segment.vocabulary;
         let mut matches = Vec::new();
-        for entry in entries {
-            if ranges.prefix.contains(&entry.ordinal)
-                || (self.matcher.may_be_near(vocabulary.read_signature(entry.ordinal)?)
+        for entry in entries.into_iter().take_while(|_| !should_stop(50)) {
+            let has_prefix = ranges.prefix.contains(&entry.ordinal);
+            if (has_prefix && !self.has_written_forms)
+                || ((has_prefix || self.matcher.may_be_near(vocabulary.read_signature(entry.ordinal)?))
                     && self.matches_term(vocabulary, entry.ordinal, vocabulary.read_hash(entry.ordinal)?)?)
             {
                 matches.push(entry);
@@ -157,10 +166,12 @@ impl<'q> PatternExpander<'q> {
             });
         })?;
         let mut terms = Vec::new();
-        for ordinal in ranges.prefix.clone() {
-            terms.push((ordinal, vocabulary.read_hash(ordinal)?));
+        for ordinal in ranges.prefix.clone().take_while(|_| !should_stop(100)) {
+            let hash = vocabulary.read_hash(ordinal)?;
+            let is_match = !self.has_written_forms || self.matches_term(vocabulary, ordinal, hash)?;
+            terms.extend(is_match.then_some((ordinal, hash)));
         }
-        for ordinal in candidates.into_iter().filter(|ordinal| !ranges.prefix.contains(ordinal)) {
+        for ordinal in candidates.into_iter().filter(|ordinal| !ranges.prefix.contains(ordinal) && !should_stop(100)) {
             let hash = vocabulary.read_hash(ordinal)?;
             terms.extend(self.matches_term(vocabulary, ordinal, hash)?.then_some((ordinal, hash)));
         }

@@ -104,6 +104,7 @@ impl ClauseMatcher<'_, '_> {
 
     /// Sets the bits of the eligible rows that satisfy `clause`, and possibly those of rows that are not eligible.
     fn mark_clause(&self, clause: &Clause, positions: &[Vec<u64>], mask: &mut [u64]) {
+        clause.alternatives.iter().for_each(|&pattern| self.mark_pattern(pattern, mask));
         match clause.words[..] {
             [(pattern, _)] => self.mark_pattern(pattern, mask),
             _ if should_stop(mask.len()) => {}

@@ -2,6 +2,7 @@
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_blockfile::Corruption;
+use raftsearch_runtime::should_stop;
 
 use super::expansion::{Expander, Expansion};
 use crate::bitmap::{get_bit, iterate_bits};
@@ -48,6 +49,9 @@ impl<'a> Occurrences<'a> {
             Expansion::Segment(segment, partition, entries) => {
                 for &entry in entries {
                     let list = segment.read_list(partition, entry)?;
+                    if should_stop(50 + 5 * list.count_postings()) {
+                        break;
+                    }
                     frequencies.reserve(list.count_postings());
                     list.visit_postings(|row, posting| {
                         if is_live(row) {
@@ -58,7 +62,7 @@ impl<'a> Occurrences<'a> {
                 }
             }
             Expansion::Memtable(memtable, hashes) => {
-                for &hash in hashes {
+                for &hash in hashes.iter().take_while(|_| !should_stop(200)) {
                     let postings = memtable.postings.iterate_chain(get_posting_key(self.scopes.tenant, hash));
                     frequencies.extend(
                         postings.map(|posting| (posting.row, posting.frequency)).filter(|&(row, _)| is_live(row)),
@@ -83,12 +87,16 @@ impl<'a> Occurrences<'a> {
             match expansion {
                 Expansion::Segment(segment, partition, entries) => {
                     for &entry in entries {
-                        segment.read_list(partition, entry)?.visit_positions(|row, _, encoded| {
+                        let (list, earlier_count) = (segment.read_list(partition, entry)?, positions[pattern].len());
+                        list.visit_positions(|row, _, encoded| {
                             if get_bit(mask, row) {
                                 positions[pattern]
                                     .extend(encoded.decode().map(|position| pack_position(row, position)));
                             }
                         })?;
+                        if should_stop(10 * (list.count_postings() + positions[pattern].len() - earlier_count)) {
+                            return Ok(vec![Vec::new(); is_needed.len()]);
+                        }
                     }
                     positions[pattern].sort_unstable();
                 }
@@ -99,7 +107,7 @@ impl<'a> Occurrences<'a> {
         if let TenantRows::Memtable(memtable, _) = self.scope.tenant_rows {
             memtable_hashes.sort_unstable();
             let mut scratch = Scratch::default();
-            for row in iterate_bits(mask) {
+            for row in iterate_bits(mask).take_while(|_| !should_stop(1000)) {
                 let stored = memtable.get_row(row);
                 stored.layout.clone().analyze(self.analyzer, &stored.text, &mut scratch, |term, position| {
                     let hash = hash_term(term);

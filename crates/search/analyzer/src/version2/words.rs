@@ -1,0 +1,154 @@
+//! Splits any Unicode text into words, bigrams and emoji.
+
+use std::ops::Range;
+
+use raftsearch_runtime::should_stop;
+use unicode_properties::UnicodeEmoji;
+use unicode_segmentation::UnicodeSegmentation;
+
+use super::spans::{Group, Span, Word};
+use super::terms::TokenWriter;
+use crate::folding::is_invisible;
+use crate::normalization::NormalizedText;
+use crate::unicode::{RunKind, is_letter_or_number, is_mark, split_bigrams, split_runs};
+use crate::{Token, TokenKind};
+
+/// A longer sequence of connected words is cut, which bounds the memory and the work per word.
+const MAX_GROUP_WORDS: usize = 128;
+/// NFKC would append these to the preceding word as letters.
+const TRADEMARK_SIGNS: [char; 2] = ['™', '℠'];
+
+/// Buffers that [`write_chunk`] reuses.
+#[derive(Debug, Default)]
+pub(super) struct Buffers {
+    normalized: NormalizedText,
+    words: Vec<Word>,
+    spans: Vec<Span>,
+}
+
+/// Writes the tokens of the range `chunk` of `text`.
+pub(super) fn write_chunk(
+    text: &str,
+    chunk: Range<usize>,
+    buffers: &mut Buffers,
+    writer: &mut TokenWriter<'_, impl FnMut(Token<'_>)>,
+) {
+    let Buffers { normalized, words, spans } = buffers;
+    let mut source_offset = chunk.start;
+    for piece in text[chunk].split_inclusive(TRADEMARK_SIGNS) {
+        normalized.normalize(piece.trim_end_matches(TRADEMARK_SIGNS));
+        let mut scanner = Scanner { normalized, text: normalized.as_str(), source_offset, words, spans, writer };
+        for (kind, run) in split_runs(scanner.text).take_while(|_| !should_stop(100)) {
+            match kind {
+                RunKind::Spaced => scanner.write_spaced_run(run),
+                _ => scanner.write_bigrams(run, kind == RunKind::Cjk),
+            }
+        }
+        source_offset += piece.len();
+    }
+}
+
+/// All ranges refer to the normalized `text`.
+struct Scanner<'a, 'b, E> {
+    normalized: &'a NormalizedText,
+    text: &'a str,
+    source_offset: usize,
+    /// The words that are not written yet.
+    words: &'a mut Vec<Word>,
+    spans: &'a mut Vec<Span>,
+    writer: &'a mut TokenWriter<'b, E>,
+}
+
+impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
+    fn map_to_source(&self, range: Range<usize>) -> Range<usize> {
+        let range = self.normalized.map_to_source(range);
+        self.source_offset + range.start..self.source_offset + range.end
+    }
+
+    fn write_spaced_run(&mut self, run: Range<usize>) {
+        let (text, mut offset) = (&self.text[..run.end], run.start);
+        while let Some(character) = text[offset..].chars().next().filter(|_| !should_stop(100)) {
+            let start = offset;
+            if is_letter_or_number(character) {
+                offset = find_word_end(text, start);
+                if self.words.len() == MAX_GROUP_WORDS {
+                    self.write_words();
+                }
+                self.words.push(Word::new(text, start..offset, self.words.last()));
+            } else if is_emoji(character) {
+                offset += text[start..].graphemes(true).next().map_or(character.len_utf8(), str::len);
+                self.write_words();
+                self.writer.write_emoji(&text[start..offset], self.map_to_source(start..offset));
+            } else {
+                offset += character.len_utf8();
+                if matches!(character, ',' | ';' | '"' | '|' | '<' | '>') {
+                    self.write_words();
+                }
+            }
+        }
+        self.write_words();
+    }
+
+    /// Writes the pending words, each after the spans that start with it.
+    fn write_words(&mut self) {
+        if self.words.is_empty() {
+            return;
+        }
+        Group { text: self.text, words: self.words }.list_spans(self.spans);
+        let mut spans = self.spans.iter().peekable();
+        for (index, word) in self.words.iter().enumerate() {
+            while let Some(span) = spans.next_if(|span| span.words.start == index) {
+                let range = self.map_to_source(word.range.start..self.words[span.words.end - 1].range.end);
+                self.writer.write_span(span, range);
+            }
+            self.writer.write_word(&self.text[word.range.clone()], self.map_to_source(word.range.clone()));
+        }
+        self.words.clear();
+    }
+
+    fn write_bigrams(&mut self, run: Range<usize>, has_unigrams: bool) {
+        split_bigrams(&self.text[run.clone()], |range| {
+            let (start, end) = (run.start + range.start, run.start + range.end);
+            if should_stop(200) {
+                return;
+            }
+            let second = self.text[start..end].char_indices().filter(|&(_, character)| !is_mark(character)).nth(1);
+            if let Some((offset, _)) = second.filter(|_| has_unigrams) {
+                let last = (end == run.end).then_some(start + offset..end);
+                for unigram in std::iter::once(start..start + offset).chain(last) {
+                    self.writer.write_form(TokenKind::Part, &self.text[unigram.clone()], self.map_to_source(unigram));
+                }
+            }
+            self.writer.write_word(&self.text[start..end], self.map_to_source(start..end));
+        });
+    }
+}
+
+/// Digits, `#`, `*`, `©` and `®` have the emoji property too, but are ordinary characters in most texts.
+fn is_emoji(character: char) -> bool {
+    character >= '\u{2190}' && character.is_emoji_char()
+}
+
+/// Returns the end of the word that begins at `start`. It includes inner apostrophes and the separators of a number.
+fn find_word_end(text: &str, start: usize) -> usize {
+    let is_end = |&(offset, character): &(usize, char)| {
+        let (before, after) = (&text[..start + offset], &text[start + offset + character.len_utf8()..]);
+        !match character {
+            _ if is_letter_or_number(character) => true,
+            '\'' | '‘' | '’' | '·' | '׳' | '״' => after.starts_with(is_letter_or_number),
+            '.' | ',' => is_number_separator(before.as_bytes(), character, after.as_bytes()),
+            '\0'..='\x7f' | '\u{200b}' => false,
+            _ => is_mark(character) || is_invisible(character),
+        }
+    };
+    text[start..].char_indices().find(is_end).map_or(text.len(), |(offset, _)| start + offset)
+}
+
+/// Returns whether `separator` is inside one number such as 1,000.50, unlike those of 10.0.0.1 and 12345,67890.
+fn is_number_separator(before: &[u8], separator: char, after: &[u8]) -> bool {
+    let digits_before = before.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+    let digits_after = after.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let has_other_dot = matches!(before[..before.len() - digits_before], [.., b'0'..=b'9', b'.'])
+        || matches!(after[digits_after..], [b'.', b'0'..=b'9', ..]);
+    digits_before > 0 && digits_after > 0 && if separator == ',' { digits_after <= 3 } else { !has_other_dot }
+}
