@@ -43,7 +43,7 @@ pub struct CacheStatistics {
 }
 
 pub(crate) struct CacheState {
-    max_capacity_bytes: u64,
+    max_capacity_bytes: AtomicU64,
     capacity_bytes: AtomicU64,
     pub used_bytes: AtomicU64,
     pub loaded_bytes: AtomicU64,
@@ -100,7 +100,7 @@ impl BlockCache {
 
     fn create(max_capacity_bytes: u64, is_single_threaded: bool) -> Self {
         Self(Arc::new(CacheState {
-            max_capacity_bytes,
+            max_capacity_bytes: max_capacity_bytes.into(),
             capacity_bytes: max_capacity_bytes.into(),
             used_bytes: 0.into(),
             loaded_bytes: 0.into(),
@@ -113,8 +113,14 @@ impl BlockCache {
 
     /// Changes the capacity, up to its maximum, and evicts what exceeds it.
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.0.capacity_bytes.store(capacity_bytes.min(self.0.max_capacity_bytes), Relaxed);
+        self.0.capacity_bytes.store(capacity_bytes.min(self.0.max_capacity_bytes.load(Relaxed)), Relaxed);
         self.0.evict_excess();
+    }
+
+    /// Changes the capacity and its maximum.
+    pub fn set_max_capacity(&self, max_capacity_bytes: u64) {
+        self.0.max_capacity_bytes.store(max_capacity_bytes, Relaxed);
+        self.set_capacity(max_capacity_bytes);
     }
 
     /// Returns the current counters.

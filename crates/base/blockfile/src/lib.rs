@@ -25,7 +25,7 @@ pub use file::BlockFile;
 pub use format::{BLOCK_BYTES, SECTION_ALIGNMENT};
 pub use pins::ReadScope;
 pub use prefetch::{prefetch, prefetch_lines, prefetch_slice};
-pub use reader::BlockReader;
+pub use reader::{BlockReader, locate_parts};
 pub use residency::Priority;
 pub use section::Section;
 pub use writer::BlockFileWriter;

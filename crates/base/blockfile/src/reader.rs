@@ -1,6 +1,7 @@
 //! Opening a file, and reads that verify a copy.
 
 use std::fmt::Display;
+use std::ops::Range;
 
 use raftsearch_runtime::File;
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,7 +47,7 @@ impl BlockReader {
     }
 
     /// Returns the byte range in the file of the section called `name`.
-    pub fn find_section(&self, name: &str) -> Result<std::ops::Range<usize>, Corruption> {
+    pub fn find_section(&self, name: &str) -> Result<Range<usize>, Corruption> {
         let SectionEntry { offset, length, .. } =
             (self.tail.directory.sections.iter().find(|entry| entry.name == name))
                 .ok_or_else(|| self.create_error(format_args!("section `{name}` is missing")))?;
@@ -125,10 +126,35 @@ fn read_bytes(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<(), Str
 
 fn read_tail(file: &dyn File) -> Result<Tail, String> {
     let length = file.get_length().map_err(|error| format!("cannot read the file's length: {error}"))?;
+    decode_tail(length, |buffer, offset| read_bytes(file, buffer, offset))
+}
+
+/// Returns the name and the byte range of each non-empty section of the file with this `content`, and of its checksums and
+/// its directory. Returns nothing if it is no intact block file. Fault tests use it to aim their damage.
+pub fn locate_parts(content: &[u8]) -> Vec<(String, Range<usize>)> {
+    let copy_bytes = |buffer: &mut [u8], offset: u64| {
+        buffer.copy_from_slice(&content[offset as usize..][..buffer.len()]);
+        Ok(())
+    };
+    let Ok(Tail { length, directory_offset, directory, checksums }) = decode_tail(content.len() as u64, copy_bytes)
+    else {
+        return Vec::new();
+    };
+    let sections = directory.sections.into_iter().map(|entry| (entry.name, entry.offset, entry.length));
+    let tail = [
+        ("checksums".to_owned(), directory.data_length, size_of_val(&*checksums) as u64),
+        ("directory".to_owned(), directory_offset, length - directory_offset),
+    ];
+    let parts = sections.chain(tail).map(|(name, offset, length)| (name, offset as usize..(offset + length) as usize));
+    parts.filter(|(_, range)| !range.is_empty()).collect()
+}
+
+/// `read_at` fills a buffer from an offset of a file of `length` bytes.
+fn decode_tail(length: u64, read_at: impl Fn(&mut [u8], u64) -> Result<(), String>) -> Result<Tail, String> {
     let trailer_offset =
         length.checked_sub(size_of::<Trailer>() as u64).ok_or("the file is shorter than its trailer")?;
     let mut trailer: Trailer = bytemuck::Zeroable::zeroed();
-    read_bytes(file, bytemuck::bytes_of_mut(&mut trailer), trailer_offset)?;
+    read_at(bytemuck::bytes_of_mut(&mut trailer), trailer_offset)?;
     if trailer.magic != MAGIC {
         return Err("the file does not end with a block file's magic number".into());
     }
@@ -140,7 +166,7 @@ fn read_tail(file: &dyn File) -> Result<Tail, String> {
     }
     let directory_offset = trailer_offset - trailer.directory_length;
     let mut bytes = vec![0; trailer.directory_length as usize];
-    read_bytes(file, &mut bytes, directory_offset)?;
+    read_at(&mut bytes, directory_offset)?;
     if xxh3_64(&bytes) != trailer.directory_checksum {
         return Err("the checksum of the directory differs".into());
     }
@@ -155,7 +181,7 @@ fn read_tail(file: &dyn File) -> Result<Tail, String> {
         return Err("the file's length does not match its directory".into());
     }
     let mut checksums = vec![0u64; block_count as usize];
-    read_bytes(file, bytemuck::cast_slice_mut(&mut checksums), data_length)?;
+    read_at(bytemuck::cast_slice_mut(&mut checksums), data_length)?;
     if compute_content_hash(&checksums, sections) != content_hash {
         return Err("the block checksums do not match the content hash".into());
     }

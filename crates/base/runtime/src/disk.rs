@@ -41,6 +41,14 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
+    /// Like [`File::read_exact_at`], but returns false if the device cannot read these bytes. It tries three times,
+    /// because a caller then gives up data.
+    fn read_unless_damaged(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let is_media_error = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG));
+        let mut attempts = (0..3).map(|_| self.read_exact_at(buffer, offset));
+        attempts.find(|result| !result.as_ref().is_err_and(is_media_error)).transpose().map(|read| read.is_some())
+    }
+
     /// Writes all of `data` at `offset`.
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
 

@@ -50,13 +50,17 @@ impl IdentityFiles {
             file_identity: disk.get_file_identity(&paths[0])?,
         };
         disk.sync_directory(directory)?;
-        let mut newest = None;
+        let (mut newest, mut unreadable_indexes) = (None, Vec::new());
         for (index, path) in paths.iter().enumerate() {
             let file = &files.files[index];
             // A killed process may have left the newest generation in the page cache alone.
             file.sync()?;
             let mut content = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
-            file.read_exact_at(&mut content, 0)?;
+            if !file.read_unless_damaged(&mut content, 0)? {
+                tracing::error!(path = %path.display(), "the disk cannot read a block of an identity file");
+                unreadable_indexes.push(index);
+                continue;
+            }
             let Some((version, generation, value)) = verify_content(&content) else { continue };
             let known_version = u8::try_from(version).ok().and_then(|number| FormatVersion::try_from(number).ok());
             let version =
@@ -65,6 +69,13 @@ impl IdentityFiles {
                 newest = Some(Identity::decode(version, value).map_err(io::Error::other)?);
                 (files.generation, files.next_index) = (generation, 1 - index);
             }
+        }
+        match unreadable_indexes[..] {
+            // The next save then writes to other blocks.
+            [index] => files.files[index].set_length(0)?,
+            // Most likely the whole disk is unreachable, and its data intact.
+            [_, _] => return Err(io::Error::other("the disk cannot read either identity file").into()),
+            _ => {}
         }
         Ok((files, newest))
     }

@@ -1,10 +1,9 @@
 //! Reading the segments when the log is opened.
 
-use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use raftsearch_runtime::Disk;
+use raftsearch_runtime::{Disk, File};
 
 use crate::format::{
     self, BATCH_HEADER_BYTES, BatchHeader, FORMAT_VERSION, RECORD_HEADER_BYTES, SECTOR_BYTES, SegmentHeader,
@@ -35,7 +34,7 @@ impl ReplayedSegment {
         let file_length = file.get_length()?;
         let mut sector = [0; SECTOR_BYTES];
         if file_length >= SECTOR_BYTES as u64 {
-            file.read_exact_at(&mut sector, 0)?;
+            read_bytes(&*file, &path, &mut sector, 0)?;
         }
         let header = match SegmentHeader::decode(&sector) {
             Some((_, version)) if version != FORMAT_VERSION => {
@@ -66,7 +65,7 @@ impl ReplayedSegment {
         let mut buffer = vec![0; self.file_length.min(SCAN_BYTES as u64) as usize];
         for offset in (self.end_offset..self.file_length).step_by(SCAN_BYTES) {
             let chunk = &mut buffer[..(self.file_length - offset).min(SCAN_BYTES as u64) as usize];
-            self.segment.file.read_exact_at(chunk, offset)?;
+            read_bytes(&*self.segment.file, &self.segment.path, chunk, offset)?;
             let mut headers =
                 chunk.chunks(SECTOR_BYTES).filter_map(|sector| BatchHeader::decode(self.segment.header.salt, sector));
             if headers.any(|header| header.first_sequence > self.next_sequence) {
@@ -77,18 +76,18 @@ impl ReplayedSegment {
     }
 
     /// Reads the batch at `end_offset`, and returns whether it is valid.
-    fn read_batch(&mut self, records: &mut Vec<Record>) -> io::Result<bool> {
+    fn read_batch(&mut self, records: &mut Vec<Record>) -> Result<bool, WalError> {
         let body_offset = self.end_offset + BATCH_HEADER_BYTES as u64;
         let Some(remaining_length) = self.file_length.checked_sub(body_offset) else { return Ok(false) };
         let mut encoded_header = [0; BATCH_HEADER_BYTES];
-        self.segment.file.read_exact_at(&mut encoded_header, self.end_offset)?;
+        read_bytes(&*self.segment.file, &self.segment.path, &mut encoded_header, self.end_offset)?;
         let Some(header) = BatchHeader::decode(self.segment.header.salt, &encoded_header)
             .filter(|header| header.first_sequence == self.next_sequence && header.body_length <= remaining_length)
         else {
             return Ok(false);
         };
         let mut body = vec![0; header.body_length as usize];
-        self.segment.file.read_exact_at(&mut body, body_offset)?;
+        read_bytes(&*self.segment.file, &self.segment.path, &mut body, body_offset)?;
         let Some(batch) = self.decode_body(&header, body.into(), body_offset) else { return Ok(false) };
         self.next_sequence += batch.len() as u64;
         self.end_offset = (body_offset + header.body_length).next_multiple_of(SECTOR_BYTES as u64);
@@ -114,5 +113,13 @@ impl ReplayedSegment {
 
     fn create_corruption(&self, reason: &'static str) -> WalError {
         WalError::Corruption { path: self.segment.path.clone(), offset: self.end_offset, reason }
+    }
+}
+
+/// An unreadable block is damage, which no restart would cure.
+fn read_bytes(file: &dyn File, path: &Path, buffer: &mut [u8], offset: u64) -> Result<(), WalError> {
+    match file.read_unless_damaged(buffer, offset)? {
+        true => Ok(()),
+        false => Err(WalError::Corruption { path: path.to_owned(), offset, reason: "the disk cannot read a block" }),
     }
 }

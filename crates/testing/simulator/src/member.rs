@@ -123,6 +123,11 @@ impl Member {
         self.process.borrow().as_ref().filter(|_| self.host.is_running())?.node.get().cloned()
     }
 
+    /// Makes the running process read every block from the disk from now on.
+    pub fn disable_block_cache(&self) {
+        self.process.borrow().iter().for_each(|process| process.block_cache.set_max_capacity(0));
+    }
+
     /// Returns the number of segments that the process can never evict.
     pub(crate) fn count_pinned_files(&self) -> usize {
         self.process.borrow().as_ref().map_or(0, |process| process.block_cache.count_pinned_files())

@@ -9,6 +9,7 @@ use raftsearch_runtime::Pool;
 use crate::member::Member;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
 /// One job preloads at most this much, so that builds get their turn.
 const PRELOAD_JOB_BYTES: usize = 128 << 20;
 
@@ -33,7 +34,13 @@ pub(super) async fn maintain_block_cache(member: &Member) -> Infallible {
 async fn monitor_block_cache(member: &Member) -> Infallible {
     let (runtime, cache) = (&member.runtime, &member.config.tuning.index.block_cache);
     loop {
-        let statistics = cache.get_statistics();
+        let (statistics, capacity_bytes) = (cache.get_statistics(), runtime.memory.get_cache_bytes());
+        if statistics.used_bytes <= capacity_bytes {
+            cache.set_capacity(capacity_bytes);
+        } else {
+            let cache = cache.clone();
+            runtime.run_blocking(Pool::Disk, move || cache.set_capacity(capacity_bytes)).await;
+        }
         gauge!("raftsearch_block_cache_capacity_bytes").set(statistics.capacity_bytes as f64);
         gauge!("raftsearch_block_cache_used_bytes").set(statistics.used_bytes as f64);
         counter!("raftsearch_block_cache_loaded_bytes_total").absolute(statistics.loaded_bytes);
@@ -45,6 +52,6 @@ async fn monitor_block_cache(member: &Member) -> Infallible {
                 replica.reader.get_view().check_reads().unwrap_or_else(|error| replica.report_error(&error));
             }
         }
-        runtime.sleep(MAINTENANCE_INTERVAL).await;
+        runtime.sleep(MONITOR_INTERVAL).await;
     }
 }

@@ -8,7 +8,7 @@ use raft::eraftpb::{Message, MessageType};
 use raftsearch_model::LogIndex;
 use raftsearch_recovery::Log;
 use raftsearch_runtime::Pool;
-use raftsearch_wal::RecordLocation;
+use raftsearch_wal::{RecordLocation, WalError};
 
 use super::{Context, Group};
 use crate::driver::{Command, WalRead};
@@ -188,8 +188,9 @@ impl Group {
             for (index, location) in (first_index..).zip(locations) {
                 match read_entry(&wal, group, index, location) {
                     Ok(entry) => entries.push(entry),
+                    Err(error) if matches!(error.downcast_ref(), Some(WalError::Released { .. })) => break,
                     Err(error) => {
-                        tracing::debug!(%group, index, "an entry cannot be read from the WAL: {error:#}");
+                        tracing::warn!(%group, index, "an entry cannot be read from the WAL: {error:#}");
                         break;
                     }
                 }

@@ -50,8 +50,8 @@ pub(super) fn read_chunk(disk: &dyn Disk, path: &Path, offset: u64, max_bytes: u
     let file = disk.open_file(path)?;
     let file_length = file.get_length()?;
     let mut data = vec![0; file_length.saturating_sub(offset).min(max_bytes.into()) as usize];
-    if !data.is_empty() {
-        file.read_exact_at(&mut data, offset)?;
+    if !data.is_empty() && !file.read_unless_damaged(&mut data, offset)? {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a block after offset {offset} is unreadable")));
     }
     Ok(Chunk { file_length, data: Bytes::from(data) })
 }

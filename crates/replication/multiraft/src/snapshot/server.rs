@@ -1,5 +1,6 @@
 //! The sending side of snapshot transfers.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use raftsearch_runtime::Pool;
@@ -67,7 +68,7 @@ impl Server {
             }
             Err(error) => {
                 tracing::warn!(%group, file, "cannot read a file of a checkpoint: {error}");
-                if error.kind() == std::io::ErrorKind::NotFound {
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) {
                     self.report_corruption_if_leased(&handle, replica, &file).await;
                 }
                 None

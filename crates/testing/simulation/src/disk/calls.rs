@@ -112,11 +112,11 @@ impl OpenFile {
 
 impl File for OpenFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.file.lock().unreadable_offset.is_some_and(|bad| (offset..offset + buffer.len() as u64).contains(&bad)) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         self.process.call_disk(Read, &self.path, |_| {
             let file = self.file.lock();
-            if file.unreadable_offset.is_some_and(|bad| (offset..offset + buffer.len() as u64).contains(&bad)) {
-                return Err(io::Error::from_raw_os_error(EIO));
-            }
             let rest = file.content.bytes.get(offset as usize..).unwrap_or_default();
             buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
             Ok(())

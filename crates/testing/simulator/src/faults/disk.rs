@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use raftsearch_blockfile::locate_parts;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{DiskOperation, Generator, Host};
 use rand::Rng;
@@ -96,6 +97,37 @@ impl FaultInjector<'_> {
         }
         if self.cluster.sample_event(0.7) {
             self.stop_member(member, Host::kill).await;
+        }
+        true
+    }
+
+    /// Damages every replica file, or every file, of a running node: it flips bits in one section or in all of them, or
+    /// makes a byte unreadable.
+    pub(super) fn damage_files_in_use(&self, member: &Member) -> bool {
+        if !member.host.is_running() || !self.mark_damaged(member) {
+            return false;
+        }
+        let (disk, generator) = (member.host.get_disk(), &mut *self.cluster.get_generator());
+        let directory = choose(generator, &["/node/data/groups", "/node/data/groups", "/node/data"]);
+        let (part_count, is_unreadable) = choose(generator, &[(1, false), (1, false), (usize::MAX, false), (1, true)]);
+        tracing::info!(node = member.id, directory, part_count, is_unreadable, "damaging files in use");
+        for (path, _) in
+            disk.list_files().into_iter().filter(|(path, length)| *length > 0 && path.starts_with(directory))
+        {
+            let content = disk.read_file(&path).expect("the file was just listed");
+            let mut parts: Vec<_> = locate_parts(&content).into_iter().map(|(_, range)| range).collect();
+            if parts.is_empty() {
+                parts.push(0..content.len());
+            }
+            let parts: Vec<_> = parts.choose_multiple(generator, part_count).collect();
+            for part in parts.repeat(4) {
+                let (offset, bit) = (generator.random_range(part.clone()), generator.random_range(0..8));
+                match is_unreadable {
+                    true => disk.set_unreadable_offset(&path, offset as u64),
+                    false => disk.modify_file(&path, |bytes| bytes[offset] ^= 1 << bit),
+                }
+                .expect("the file was just listed");
+            }
         }
         true
     }

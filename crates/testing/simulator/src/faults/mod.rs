@@ -45,6 +45,7 @@ pub(crate) enum Fault {
     FullDisk,
     IoError,
     Corruption,
+    DamageInUse,
     Wipe,
     Rollback,
     Join,
@@ -54,7 +55,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::Kill,
         Self::PowerLoss,
         Self::ClusterPowerLoss,
@@ -75,6 +76,7 @@ impl Fault {
         Self::FullDisk,
         Self::IoError,
         Self::Corruption,
+        Self::DamageInUse,
         Self::Wipe,
         Self::Rollback,
         Self::Join,
@@ -92,6 +94,7 @@ impl Fault {
                 | Self::PartialPartition
                 | Self::UnreliableNetwork
                 | Self::Corruption
+                | Self::DamageInUse
         )
     }
 }
@@ -193,6 +196,7 @@ impl<'a> FaultInjector<'a> {
             Fault::SlowDisk => self.slow_disk(member).await,
             Fault::FullDisk => self.fill_disks(member).await,
             Fault::IoError => self.fail_disk(member).await,
+            Fault::DamageInUse => is_injected = self.damage_files_in_use(member),
             Fault::Corruption => is_injected = self.corrupt_files(member).await,
             Fault::Wipe => is_injected = self.wipe_disk(member).await,
             Fault::Join => is_injected = self.join_node(),

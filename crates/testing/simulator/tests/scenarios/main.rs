@@ -4,6 +4,7 @@
 
 mod access;
 mod bulk;
+mod damage;
 mod durability;
 mod harness;
 mod health;

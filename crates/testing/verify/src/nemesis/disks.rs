@@ -94,13 +94,18 @@ impl Nemesis<'_> {
         self.wait_until_responsive(node, "/ready")
     }
 
-    pub(super) fn corrupt_running_node(&mut self) -> Result<()> {
+    pub(super) fn corrupt_running_node(&mut self, fault: Fault) -> Result<()> {
         let (node, mut generator) = self.choose_target();
         self.write_segments(node)?;
         // The digests read every block, after which a node may take it as verified.
         self.wait_until_healthy()?;
-        let description = files::corrupt_documents(&self.nodes.get_data_directory(node), &mut generator)?;
-        self.record_fault(Fault::CorruptWhileRunning, (node, description));
+        let damage_files = match fault {
+            Fault::CorruptSections => files::corrupt_sections,
+            Fault::TruncateFiles => files::truncate_files,
+            _ => files::corrupt_documents,
+        };
+        let description = damage_files(&self.nodes.get_data_directory(node), &mut generator)?;
+        self.record_fault(fault, (node, description));
         Ok(())
     }
 

@@ -51,6 +51,10 @@ pub enum Fault {
     CorruptSegments,
     /// Stored documents change in the segment files of one node, while it runs.
     CorruptWhileRunning,
+    /// Bits flip in every section of every replica file of one node, while it runs.
+    CorruptSections,
+    /// The replica files of one node are cut off while it runs, so that reads fail.
+    TruncateFiles,
     /// A bit of one of a node's identity files is flipped.
     CorruptIdentity,
     /// A new node joins.
@@ -138,7 +142,9 @@ impl Nemesis<'_> {
         match fault {
             Fault::Join if self.members.len() as u64 <= self.founder_count => self.join_node(),
             Fault::Join | Fault::Drain => self.drain_node(),
-            Fault::CorruptWhileRunning => self.corrupt_running_node(),
+            Fault::CorruptWhileRunning | Fault::CorruptSections | Fault::TruncateFiles => {
+                self.corrupt_running_node(fault)
+            }
             Fault::Wipe | Fault::RestoreCopy | Fault::RestoreSnapshot => self.lose_writes(fault),
             _ => self.corrupt_stopped_node(fault),
         }

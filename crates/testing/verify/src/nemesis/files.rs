@@ -6,12 +6,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use raftsearch_blockfile::locate_parts;
 use rand::Rng;
 
 use crate::generator::Generator;
 
 const SECTOR_BYTES: u64 = 512;
 const BATCH_HEADER_BYTES: u64 = 24;
+const FLIPS_PER_SECTION: usize = 4;
 /// Precedes a value in the stored metadata of every checked document.
 const METADATA_MARKER: &[u8] = br#""status":""#;
 
@@ -122,23 +124,54 @@ pub fn corrupt_files(directory: &Path, prefix: &str, count: usize, generator: &m
     Ok(descriptions.join(", "))
 }
 
-/// Changes the metadata of some documents in the segments of a running node. Returns a description.
-pub fn corrupt_documents(directory: &Path, generator: &mut Generator) -> Result<String> {
+/// Calls `damage` with each file of the replicas of a running node and its content. Returns the sum of the results.
+fn damage_replica_files(directory: &Path, mut damage: impl FnMut(&File, &[u8]) -> io::Result<usize>) -> Result<usize> {
     let mut count = 0;
     for entry in fs::read_dir(directory.join("data/groups"))? {
         // The node deletes files and directories meanwhile.
-        let paths = fs::read_dir(entry?.path()).into_iter().flatten().flatten().map(|entry| entry.path());
-        for path in paths.filter(|path| path.extension().is_some_and(|suffix| suffix == "segment")) {
+        for path in fs::read_dir(entry?.path()).into_iter().flatten().flatten().map(|entry| entry.path()) {
             let (Ok(file), Ok(content)) = (open_for_damage(&path), fs::read(&path)) else { continue };
-            for (start, window) in (0..).zip(content.windows(METADATA_MARKER.len() + 1)) {
-                if window.starts_with(METADATA_MARKER) && generator.0.random_bool(0.1) {
-                    file.write_all_at(b"X", start + METADATA_MARKER.len() as u64)?;
-                    count += 1;
-                }
-            }
+            count += damage(&file, &content)?;
         }
     }
+    Ok(count)
+}
+
+/// Changes the metadata of some documents in the files of a running node. Returns a description.
+pub fn corrupt_documents(directory: &Path, generator: &mut Generator) -> Result<String> {
+    let count = damage_replica_files(directory, |file, content| {
+        let mut count = 0;
+        for (start, window) in (0..).zip(content.windows(METADATA_MARKER.len() + 1)) {
+            if window.starts_with(METADATA_MARKER) && generator.0.random_bool(0.1) {
+                file.write_all_at(b"X", start + METADATA_MARKER.len() as u64)?;
+                count += 1;
+            }
+        }
+        Ok(count)
+    })?;
     Ok(format!("{count} documents"))
+}
+
+/// Flips bits in every section of every replica file of a running node. Returns a description.
+pub fn corrupt_sections(directory: &Path, generator: &mut Generator) -> Result<String> {
+    let count = damage_replica_files(directory, |file, content| {
+        let parts = locate_parts(content);
+        for (_, range) in parts.iter().flat_map(|part| [part; FLIPS_PER_SECTION]) {
+            let offset = generator.0.random_range(range.clone());
+            file.write_all_at(&[content[offset] ^ 1 << generator.0.random_range(0..8)], offset as u64)?;
+        }
+        Ok(parts.len())
+    })?;
+    Ok(format!("{count} sections"))
+}
+
+/// Cuts off every complete replica file of a running node, so that reads of the rest fail. Returns a description.
+pub fn truncate_files(directory: &Path, generator: &mut Generator) -> Result<String> {
+    let count = damage_replica_files(directory, |file, content| match locate_parts(content).is_empty() {
+        true => Ok(0),
+        false => file.set_len(generator.0.random_range(0..content.len() as u64)).map(|()| 1),
+    })?;
+    Ok(format!("{count} files"))
 }
 
 fn flip_bit(path: &Path, length: u64, generator: &mut Generator) -> Result<String> {

@@ -74,11 +74,13 @@ impl<'a> Nemesis<'a> {
         let binary = arguments.node_binary.clone().map_or_else(std::env::current_exe, Ok)?;
         // The previous release would refuse an unknown flag, but ignores the variable.
         let hold = ("RAFTSEARCH_HOLD_CLUSTER_VERSION".to_owned(), (u8::from(FormatVersion::LATEST) - 1).to_string());
+        // Without a cache, every request reads the damaged files.
+        let no_cache = (seed % 4 >= 2).then(|| ("RAFTSEARCH_MAX_CACHE_MIB".to_owned(), "0".to_owned()));
         let mut nodes = LocalCluster::create(ClusterConfig {
             first_ports: arguments.first_port.map(|port| (port, port.saturating_add(PEER_PORT_OFFSET))),
             // With the short delay, the replicas of a node that is down move while other faults are active.
             node_arguments: vec![format!("--replacement-delay={}", generator.choose(&[2, 600]))],
-            environment: arguments.upgrade_from.iter().map(|_| hold.clone()).collect(),
+            environment: arguments.upgrade_from.iter().map(|_| hold.clone()).chain(no_cache).collect(),
             timeout: Duration::from_secs(arguments.recovery_timeout),
             ..ClusterConfig::new(binary, directory, founder_count as usize)
         })?;

@@ -1,0 +1,49 @@
+//! Blocks that the disk cannot read.
+
+use raftsearch_model::Consistency;
+use raftsearch_simulator::Member;
+
+use crate::harness::{create_put, create_search, list_ids, run_scenario};
+
+const SNAPSHOT_COUNTER: &str = "raftsearch_raft_snapshots_installed_total";
+
+/// Makes the first block unreadable in each file whose path contains one of `substrings`.
+fn make_unreadable(member: &Member, substrings: &[&str]) {
+    let mut files = member.host.get_disk().list_files();
+    files.retain(|(path, _)| substrings.iter().any(|substring| path.to_string_lossy().contains(substring)));
+    assert!(!files.is_empty(), "node {} has no file of {substrings:?}", member.id);
+    files.iter().for_each(|(path, _)| member.host.get_disk().set_unreadable_offset(path, 100).unwrap());
+}
+
+#[test]
+fn unreadable_segment_of_a_running_leader_is_repaired_from_peers() {
+    run_scenario(0..4, (1, 3), async |harness| {
+        let [leader, ..] = harness.list_roles().await;
+        harness.commit(&leader, (0..20).map(|id| create_put(id, "open"))).await;
+        harness.assert_tickets(0..20).await;
+        let snapshot_count = harness.get_counter(SNAPSHOT_COUNTER);
+        make_unreadable(&leader, &[".segment", ".building"]);
+        leader.disable_block_cache();
+        let hits = harness.find_hits(&leader, create_search(Consistency::Linearizable)).await;
+        assert_eq!(list_ids(&hits), Vec::from_iter(0..20));
+        harness.sleep_millis(2000).await;
+        assert_eq!(harness.get_counter(SNAPSHOT_COUNTER), snapshot_count + 1);
+        harness.commit(&leader, (10..30).map(|id| create_put(id, "closed"))).await;
+        harness.assert_tickets(0..30).await;
+    });
+}
+
+#[test]
+fn unreadable_block_in_any_file_does_not_prevent_a_start() {
+    for substring in [".segment", ".wal", "identity-a", "identity-b"] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            let [leader, follower, _] = harness.list_roles().await;
+            harness.commit(&leader, (0..100).map(|id| create_put(id, "open"))).await;
+            harness.cluster.purge_collection(&leader).await.unwrap();
+            follower.host.kill();
+            make_unreadable(&follower, &[substring]);
+            harness.commit(&leader, (100..110).map(|id| create_put(id, "open"))).await;
+            harness.assert_tickets(0..110).await;
+        });
+    }
+}
