@@ -96,6 +96,10 @@ impl BlockReader {
         Ok(())
     }
 
+    pub(crate) fn get_checksums(&self) -> &[u64] {
+        &self.tail.checksums
+    }
+
     /// Returns the number of bytes that the block checksums cover.
     pub(crate) fn get_data_length(&self) -> usize {
         self.tail.directory.data_length as usize

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytemuck::{Pod, Zeroable};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::format::BLOCK_BYTES;
 use crate::pins::{Slot, is_pinned_by_this_thread};
 use crate::residency::{EXTENT_BLOCKS, Priority, Residency, iterate_masks};
-use crate::{Corruption, prefetch};
+use crate::{Corruption, ReadScope, prefetch};
 
 /// A byte range of a [`crate::BlockFile`]. Cloning is cheap. Every read checks its bounds, so offsets and lengths may
 /// come from untrusted bytes. Reads belong in a [`crate::ReadScope`], and block while they load absent blocks.
@@ -116,6 +117,22 @@ impl Section {
         }
         // SAFETY: the range is in bounds. Its blocks are loaded and pinned, so nothing writes to them.
         Ok(unsafe { std::slice::from_raw_parts(self.start.add(offset), length) })
+    }
+
+    /// Returns a hash of `seed` and the bytes, which is equal for equal bytes at equal offsets of two files. It reads at
+    /// most two blocks, because the checksums stand for the others.
+    pub fn compute_hash(&self, seed: u64) -> Result<u64, Corruption> {
+        let _scope = ReadScope::enter();
+        let blocks = self.file_offset.div_ceil(BLOCK_BYTES)..(self.file_offset + self.length) / BLOCK_BYTES;
+        let parts = match &self.storage {
+            Storage::File(file) if !blocks.is_empty() => {
+                let [start, end] = [blocks.start, blocks.end].map(|block| block * BLOCK_BYTES - self.file_offset);
+                let checksums = bytemuck::cast_slice(&file.reader.get_checksums()[blocks]);
+                [self.read(0, start)?, checksums, self.read(end, self.length - end)?]
+            }
+            _ => [self.read_all()?, &[], &[]],
+        };
+        Ok(parts.into_iter().fold(seed, |hash, part| xxh3_64_with_seed(part, hash)))
     }
 
     /// Returns all bytes.

@@ -13,6 +13,8 @@ pub const HEALTH_SERVICE: ServiceId = 25;
 pub const REVOCATION_SERVICE: ServiceId = 26;
 /// Reports a node's versions and prepares its disk for a higher one. Version 1 lacks it.
 pub const UPGRADE_SERVICE: ServiceId = 19;
+/// Receives the hashes by which replicas detect divergence. Version 1 lacks it.
+pub const COMPARISON_SERVICE: ServiceId = 23;
 
 /// Returns the service that answers a [`crate::Request`] encoded at `version`.
 pub fn get_coordinator_service(version: FormatVersion) -> ServiceId {

@@ -17,6 +17,7 @@ mod idempotency;
 mod operation;
 mod output;
 mod recent_writes;
+mod running_hash;
 mod state_machine;
 
 pub use command::{

@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, View};
+use raftsearch_index::{Backlog, Evidence, Index, IndexOptions, IndexReader, View};
 use raftsearch_model::{Change, FormatVersion, LogIndex, Operation, Token, decode_extended, encode_extended};
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, Pool, Runtime};
@@ -21,6 +21,7 @@ use crate::idempotency::{Chunk, FILE_PREFIX, IdempotencyTable, TableManifest, co
 use crate::operation::apply_operation;
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
+use crate::running_hash::RunningHash;
 
 /// The read side of a replica, which any thread may use without blocking the writer.
 pub struct ShardReader {
@@ -28,6 +29,8 @@ pub struct ShardReader {
     index: IndexReader,
     is_dropped: AtomicBool,
     recent_writes: Mutex<RecentWrites>,
+    /// It covers the entries since the switch to version 2.
+    running_hash: Mutex<RunningHash>,
 }
 
 impl ShardReader {
@@ -47,6 +50,13 @@ impl ShardReader {
         self.recent_writes.lock().may_have_write(position, |hash| key_hashes.contains(&hash))
     }
 
+    /// Returns the evidence of the applied entries and of the current segments. It may block.
+    pub fn list_evidence(&self) -> raftsearch_index::Result<Vec<Evidence>> {
+        let mut evidence = self.get_view().list_segment_evidence()?;
+        evidence.extend(self.running_hash.lock().iterate_evidence());
+        Ok(evidence)
+    }
+
     /// Returns the shard's identity and settings.
     pub fn get_descriptor(&self) -> &ShardDescriptor {
         &self.descriptor
@@ -64,7 +74,9 @@ struct Manifest {
 
 /// What version 2 adds after the [`Manifest`]. A checkpoint of version 1 yields the default value.
 #[derive(Default, Serialize, Deserialize)]
-struct ManifestExtension {}
+struct ManifestExtension {
+    running_hash: RunningHash,
+}
 
 /// The state of one replica of a shard.
 pub struct ShardStateMachine {
@@ -92,7 +104,7 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, ManifestExtension {}) = match checkpoint {
+        let (format_version, manifest, ManifestExtension { running_hash }) = match checkpoint {
             Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
             None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
         };
@@ -103,6 +115,7 @@ impl ShardStateMachine {
             index: index.get_reader(),
             is_dropped: manifest.is_dropped.into(),
             recent_writes: Mutex::default(),
+            running_hash: Mutex::new(running_hash),
         };
         Ok(Self {
             format_version,
@@ -234,6 +247,9 @@ impl StateMachine for ShardStateMachine {
             }
         };
         self.index.finish_entry(log_index);
+        if self.format_version >= FormatVersion::V2 {
+            self.reader.running_hash.lock().record_entry(log_index, data, &output);
+        }
         Ok(output)
     }
 
@@ -248,7 +264,8 @@ impl StateMachine for ShardStateMachine {
         let (runtime, directory) = (self.runtime.clone(), self.directory.clone());
         let index_job = self.index.begin_checkpoint();
         let chunks = self.idempotency.get_full_chunks().clone();
-        let (format_version, extension) = (self.format_version, ManifestExtension {});
+        let format_version = self.format_version;
+        let extension = ManifestExtension { running_hash: self.reader.running_hash.lock().clone() };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
             attempts: self.attempts.clone(),

@@ -6,9 +6,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::hashing::HashedTenant;
 use crate::memtable::get_posting_key;
 use crate::source::{Snapshot, Source};
-use crate::{Result, View};
+use crate::{Evidence, Result, View};
 
 impl View {
+    /// Returns the evidence of each segment's build. It may block.
+    pub fn list_segment_evidence(&self) -> Result<Vec<Evidence>> {
+        self.snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| Ok(segment.load_evidence()?)).collect()
+    }
+
     /// Returns a hash of every live document: its key, version, text and metadata, its vector as the vector index holds
     /// it, and its length and postings as the keyword index holds them.
     ///

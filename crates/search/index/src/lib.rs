@@ -48,5 +48,6 @@ pub use search::{
     Bm25, Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, SearchPlan, SortQuery,
     Statistics, Summary, TenantQuery, VectorQuery,
 };
+pub use segment::evidence::Evidence;
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
 pub use writer::{Backlog, BuildLimiter, Checkpoint, CheckpointJob, Index, IndexOptions};

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
-use raftsearch_node::{BlockCache, Node, NodeConfig, StopReason};
+use raftsearch_node::{BlockCache, Node, NodeConfig, StopReason, Tuning};
 use raftsearch_runtime::Runtime;
 use raftsearch_simulation::{Exit, Host};
 
@@ -106,9 +106,15 @@ impl Member {
 
     /// Starts a process, always with the same configuration.
     pub fn start(&self) {
+        self.start_with(|_| {});
+    }
+
+    /// Starts one process with the tuning that `adjust` has changed.
+    pub fn start_with(&self, adjust: impl FnOnce(&mut Tuning)) {
         tracing::info!(node = self.id, "starting a process");
         let (runtime, node) = (self.host.start(), Arc::<OnceLock<Node>>::default());
         let mut config = self.config.clone();
+        adjust(&mut config.tuning);
         let block_cache =
             BlockCache::create_for_simulation(config.tuning.index.block_cache.get_statistics().capacity_bytes);
         config.tuning.index.block_cache = block_cache.clone();

@@ -2,6 +2,7 @@
 //! keeps anything that a crash could lose.
 
 mod cache;
+mod comparison;
 mod controller;
 mod formats;
 mod maintenance;
@@ -31,6 +32,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             formats::upgrade_shards(member),
             scrub::scrub_replicas(member),
             cache::maintain_block_cache(member),
+            comparison::compare_replicas(member),
             crate::revocation::keep_key_lease(member),
             async {
                 readiness::wait_until_rejoined(member).await;

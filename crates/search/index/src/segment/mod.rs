@@ -5,6 +5,7 @@
 
 pub(crate) mod compression;
 pub(crate) mod dictionary;
+pub(crate) mod evidence;
 pub(crate) mod format;
 mod id_order;
 pub(crate) mod list;
@@ -25,6 +26,7 @@ use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
+use evidence::Evidence;
 use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
 use id_order::IdOrders;
 use list::PostingList;
@@ -49,6 +51,7 @@ pub(crate) struct Segment {
     keys: Section,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
+    evidence: OnceLock<Result<Evidence, Corruption>>,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the blocks.
     pub file: SegmentFile,
@@ -87,6 +90,7 @@ impl Segment {
             keys: blocks.get_section(section::KEYS)?,
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
+            evidence: OnceLock::new(),
             blocks,
             file,
         })

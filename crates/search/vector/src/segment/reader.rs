@@ -103,6 +103,15 @@ impl SegmentVectors {
         self.read_stored_vector(row).map(filter_present)
     }
 
+    /// Returns a hash of `seed` and the vectors as they were written, without their codes and lists. See
+    /// [`Section::compute_hash`].
+    pub fn hash_vectors(&self, seed: u64) -> Result<u64, Corruption> {
+        (0..self.row_count).step_by(GROUP_ROWS).try_fold(seed, |hash, row| {
+            let length = GROUP_ROWS.min((self.row_count - row) as usize) * self.space.dimensions * size_of::<f32>();
+            self.section.slice(self.get_vector_offset(row), length)?.compute_hash(hash)
+        })
+    }
+
     #[inline(always)]
     pub(crate) fn check_rows(&self, rows: &Range<u32>) -> Result<(), Corruption> {
         if rows.start < self.row_count && rows.end <= self.row_count {
@@ -124,13 +133,17 @@ impl SegmentVectors {
     /// Returns the vector of `row` or the marker of its absence.
     #[inline(always)]
     pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
+        self.section.read_slice(self.get_vector_offset(row), self.space.dimensions)
+    }
+
+    #[inline(always)]
+    fn get_vector_offset(&self, row: u32) -> usize {
         let row_in_group = row as usize % GROUP_ROWS;
         let group_start = row as usize - row_in_group;
         let group_row_count = GROUP_ROWS.min(self.row_count as usize - group_start);
-        let offset = group_start * get_row_bytes(&self.space)
+        group_start * get_row_bytes(&self.space)
             + group_row_count * self.space.padded_dimensions
-            + row_in_group * self.space.dimensions * size_of::<f32>();
-        self.section.read_slice(offset, self.space.dimensions)
+            + row_in_group * self.space.dimensions * size_of::<f32>()
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-//! Blocks that the disk cannot read.
+//! Blocks that the disk cannot read, and replicas that diverge.
 
 use raftsearch_model::Consistency;
 use raftsearch_simulator::Member;

@@ -1,0 +1,138 @@
+//! Finds replicas that have diverged, and has those repaired that a majority contradicts.
+//!
+//! Each node sends the evidence of its replicas to their groups' other members whenever it changes, and judges only its
+//! own replicas. Evidence says what an input has led to, so it stays true however late it arrives.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use raftsearch_index::Evidence;
+use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_multiraft::{GroupId, ReplicaHandle, ReplicaId};
+use raftsearch_protocol::services::COMPARISON_SERVICE;
+use raftsearch_runtime::Pool;
+use raftsearch_transport::Lane;
+
+use crate::member::Member;
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// Unchanged evidence is sent again after this many rounds, because messages get lost and peers restart.
+const REPEAT_ROUNDS: u64 = 8;
+
+/// The last evidence of each replica.
+type Reports = BTreeMap<(GroupId, ReplicaId), Vec<Evidence>>;
+
+/// In ascending order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Consistent,
+    /// Another voter differs, and neither side has a majority.
+    Disputed,
+    Outvoted,
+}
+
+pub(super) async fn compare_replicas(member: &Member) -> Infallible {
+    let (runtime, transport) = (&member.runtime, member.multiraft.get_transport());
+    let inbox = Arc::new(Mutex::new(Reports::new()));
+    let receiving_inbox = inbox.clone();
+    transport.register_service(COMPARISON_SERVICE, move |request| match postcard::from_bytes(&request.payload) {
+        Ok(mut reports) => receiving_inbox.lock().append(&mut reports),
+        Err(error) => tracing::warn!(node = request.sender, "the hashes of a peer's replicas are malformed: {error}"),
+    });
+    let (mut reports, mut round) = (Reports::new(), 0);
+    let mut disputed_groups = Vec::new();
+    loop {
+        runtime.sleep(ROUND_INTERVAL).await;
+        if member.catalog.get_cluster_version() < FormatVersion::V2 {
+            continue;
+        }
+        round += 1;
+        let local_reports = collect_evidence(member).await;
+        let mut previous_reports = std::mem::take(&mut reports);
+        previous_reports.append(&mut inbox.lock());
+        let previous_disputes = std::mem::take(&mut disputed_groups);
+        let mut messages = BTreeMap::<NodeId, Reports>::new();
+        for (handle, evidence) in local_reports {
+            let (group, configuration) = (handle.get_group(), handle.get_configuration());
+            let keys = configuration.iter_members().map(|peer| (group, peer.replica));
+            reports.extend(keys.filter_map(|key| previous_reports.remove_entry(&key)));
+            let key = (group, handle.get_replica_id());
+            let is_changed = reports.insert(key, evidence.clone()).as_ref() != Some(&evidence);
+            if is_changed || round % REPEAT_ROUNDS == 0 {
+                for peer in configuration.iter_members().filter(|peer| peer.node != member.config.id) {
+                    messages.entry(peer.node).or_default().insert(key, evidence.clone());
+                }
+            }
+            let votes = configuration.voters.iter().filter_map(|voter| reports.get(&(group, voter.replica)));
+            match judge_evidence(&evidence, &Vec::from_iter(votes), configuration.voters.len()) {
+                Verdict::Consistent => {}
+                Verdict::Disputed => disputed_groups.push(group),
+                Verdict::Outvoted => {
+                    tracing::error!(%group, "the replica differs from a majority of its group, and will be rebuilt");
+                    metrics::counter!("raftsearch_diverged_replicas_total").increment(1);
+                    handle.report_corruption();
+                }
+            }
+        }
+        for group in disputed_groups.iter().filter(|group| !previous_disputes.contains(group)) {
+            tracing::error!(%group, "the replica differs from another, and no majority shows which one is right");
+        }
+        metrics::gauge!("raftsearch_disputed_replicas").set(disputed_groups.len() as f64);
+        for (node, message) in messages {
+            let payload = postcard::to_stdvec(&message).expect("hashes serialize");
+            // A later round repeats it.
+            transport.send(node, Lane::Request, COMPARISON_SERVICE, &payload).ok();
+        }
+    }
+}
+
+async fn collect_evidence(member: &Member) -> Vec<(Arc<ReplicaHandle>, Vec<Evidence>)> {
+    let replicas = member.catalog.list_local_replicas().into_iter();
+    let intact_replicas = replicas.filter(|replica| !replica.handle.is_damaged() && !replica.handle.is_closed());
+    let reports = intact_replicas.filter_map(|replica| {
+        let evidence = replica.reader.list_evidence().inspect_err(|error| replica.report_error(error)).ok()?;
+        Some((replica.handle, evidence))
+    });
+    member.runtime.run_blocking(Pool::Disk, move || reports.collect()).await
+}
+
+/// `votes` has the evidence of those of a group's `voter_count` voters that have sent any, the judged one included.
+fn judge_evidence(evidence: &[Evidence], votes: &[&Vec<Evidence>], voter_count: usize) -> Verdict {
+    if votes.iter().all(|vote| *vote == evidence) {
+        return Verdict::Consistent;
+    }
+    let has_majority = |item: &Evidence| 2 * votes.iter().filter(|vote| vote.contains(item)).count() > voter_count;
+    let mut verdict = Verdict::Consistent;
+    for own in evidence {
+        let is_conflicting = |other: &&Evidence| other.input_hash == own.input_hash && *other != own;
+        for other in votes.iter().copied().flatten().filter(is_conflicting).filter(|_| !has_majority(own)) {
+            verdict = verdict.max(if has_majority(other) { Verdict::Outvoted } else { Verdict::Disputed });
+        }
+    }
+    verdict
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_that_agrees_outvotes_a_replica() {
+        let [own, second, third, unrelated] = [(1, 1), (1, 2), (1, 3), (2, 2)]
+            .map(|(input_hash, output_hash)| vec![Evidence { input_hash, output_hash }]);
+        let cases = [
+            (vec![&own, &second, &second], 3, Verdict::Outvoted),
+            (vec![&own, &second, &second], 5, Verdict::Disputed),
+            (vec![&own, &second, &third], 3, Verdict::Disputed),
+            (vec![&own, &second], 2, Verdict::Disputed),
+            (vec![&own, &own, &second], 3, Verdict::Consistent),
+            (vec![&own, &unrelated, &unrelated], 3, Verdict::Consistent),
+        ];
+        for (votes, voter_count, expected) in cases {
+            assert_eq!(judge_evidence(&own, &votes, voter_count), expected, "{votes:?} of {voter_count}");
+        }
+    }
+}
