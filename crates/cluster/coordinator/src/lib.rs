@@ -23,7 +23,7 @@ mod write;
 
 use std::sync::Arc;
 
-use raftsearch_admission::{Hedge, NodeHealth, SearchExecutor, StepProgress, Throttle};
+use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
@@ -105,14 +105,5 @@ impl Coordinator {
     /// Returns whether `node` is alive and has no recent late or failed call.
     fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
         self.cluster.is_node_alive(node) && !self.health.is_penalized(node, now)
-    }
-
-    fn decide_hedge(&self, node: NodeId, sent_at: Instant, step: &StepProgress, now: Instant) -> Hedge {
-        let hedge = match self.cluster.is_node_alive(node) {
-            true => self.health.decide_hedge(node, sent_at, step, now, || self.cluster.probe_node(node)),
-            false => Hedge::Now,
-        };
-        self.search_metrics.hedges.increment(matches!(hedge, Hedge::Now).into());
-        hedge
     }
 }

@@ -5,14 +5,13 @@
 
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
-use raftsearch_admission::{Hedge, StepProgress};
 use raftsearch_model::limits::create_response_size_error;
 use raftsearch_model::{Document, LogIndex, NodeId, Result, ShardId};
-use raftsearch_runtime::{BoxFuture, Instant};
+use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use super::Search;
+use super::calls::{Call, CallState, HedgedCalls};
 use super::fusion::PageEntry;
 use super::tally::{Tally, Verdict};
 use crate::CallError;
@@ -64,18 +63,14 @@ pub(super) struct PageContents {
 /// Indexes into [`PageContents::shards`].
 type ShardIndexes = SmallVec<[u32; 12]>;
 
+/// What one call asks for.
 #[derive(Default)]
-struct Call {
-    node: NodeId,
+struct Assignment {
     /// The shards whose documents come from the searched views. Those of one part are adjacent.
     pinned: ShardIndexes,
     checked: ShardIndexes,
     /// The checked shards whose documents come by id.
     by_id: ShardIndexes,
-    sent_at: Instant,
-    /// When the call counts as late, or `None` once it has answered or its work went to other replicas.
-    late_at: Option<Instant>,
-    has_answered: bool,
 }
 
 /// The calls about one page.
@@ -83,11 +78,9 @@ struct Fetching<'s, 'a> {
     search: &'s Search<'a>,
     page: &'s [PageEntry],
     contents: PageContents,
-    /// The calls from `sent_count` on are still being put together.
-    calls: Vec<Call>,
-    sent_count: usize,
-    progress: StepProgress,
-    responses: FuturesUnordered<BoxFuture<'a, (usize, Result<Response, CallError>)>>,
+    calls: HedgedCalls<'a, Assignment>,
+    /// The calls that are not sent yet.
+    planned: Vec<(NodeId, Assignment)>,
 }
 
 impl Search<'_> {
@@ -99,25 +92,21 @@ impl Search<'_> {
             search: self,
             page,
             contents: PageContents { documents: vec![None; page.len()], shards, lost_parts: Vec::new() },
-            calls: Vec::new(),
-            sent_count: 0,
-            progress: StepProgress::new(now),
-            responses: FuturesUnordered::new(),
+            calls: HedgedCalls::new(self.coordinator, now, self.deadline),
+            planned: Vec::new(),
         };
         fetching.plan_first_calls(now);
         while fetching.must_wait() {
             fetching.send_planned_calls();
-            let late_at = fetching.calls.iter().filter_map(|call| call.late_at).min();
-            let wake_at = late_at.unwrap_or_else(|| runtime.now() + LIVENESS_INTERVAL).min(step_deadline);
-            match runtime.timeout_at(wake_at, fetching.responses.next()).await {
-                Ok(Some((call_index, response))) => fetching.handle_response(call_index, response)?,
-                Ok(None) => break,
-                Err(_) if runtime.now() >= step_deadline => {
+            let wake_at = fetching.calls.get_next_late_time().unwrap_or_else(|| runtime.now() + LIVENESS_INTERVAL);
+            match fetching.calls.wait_for_response(wake_at.min(step_deadline)).await {
+                Some(((call_index, response), now)) => fetching.handle_response(call_index, response, now)?,
+                None if runtime.now() >= step_deadline => {
                     let missing = fetching.contents.shards.iter().filter(|hits| !hits.has_documents);
                     fetching.contents.lost_parts.extend(missing.map(|hits| hits.part_index));
                     break;
                 }
-                Err(_) => fetching.handle_late_calls(runtime.now()),
+                None => _ = fetching.calls.hedge_late_calls(runtime.now()),
             }
             fetching.plan_further_calls();
         }
@@ -130,11 +119,12 @@ impl Fetching<'_, '_> {
         let PageContents { shards, lost_parts, .. } = &self.contents;
         let is_stale = |hits: &ShardHits| matches!(hits.tally.verdict, Verdict::Stale(_));
         let will_repeat = !lost_parts.is_empty() || (self.search.repeat_count == 0 && shards.iter().any(is_stale));
-        let may_answer = |call: &Call| {
-            call.late_at.is_some() || (!call.has_answered && self.search.coordinator.cluster.is_node_alive(call.node))
+        let may_answer = |call: &Call<Assignment>| {
+            call.is_active()
+                || (call.state == CallState::Hedged && self.search.coordinator.cluster.is_node_alive(call.node))
         };
         !will_repeat
-            && (self.sent_count < self.calls.len() || self.calls.iter().any(may_answer))
+            && (!self.planned.is_empty() || self.calls.sent.iter().any(may_answer))
             && shards.iter().any(|hits| !hits.has_documents || hits.tally.verdict == Verdict::Open)
     }
 
@@ -159,7 +149,7 @@ impl Fetching<'_, '_> {
             let mut voters: SmallVec<[_; 4]> =
                 replicas.iter().copied().filter(|node| !hits.asked_voters.contains(node)).collect();
             voters.sort_by_key(|&node| {
-                let is_new_call = node != coordinator.node_id && self.calls.iter().all(|call| call.node != node);
+                let is_new_call = node != coordinator.node_id && self.planned.iter().all(|&(other, _)| other != node);
                 (!coordinator.is_responsive(node, now), is_new_call)
             });
             for &node in voters.iter().take(missing_count) {
@@ -178,11 +168,11 @@ impl Fetching<'_, '_> {
         let Search { coordinator, routes, parts, .. } = self.search;
         for shard_index in 0..self.contents.shards.len() {
             let hits = &self.contents.shards[shard_index];
-            let is_awaited = |is_asked: fn(&Call, &u32) -> bool| {
-                let mut calls = self.calls.iter().enumerate();
-                calls.any(|(index, call)| {
-                    (index >= self.sent_count || call.late_at.is_some()) && is_asked(call, &(shard_index as u32))
-                })
+            let is_awaited = |is_asked: fn(&Assignment, &u32) -> bool| {
+                let active = self.calls.sent.iter().filter(|call| call.is_active()).map(|call| &call.work);
+                active
+                    .chain(self.planned.iter().map(|(_, work)| work))
+                    .any(|work| is_asked(work, &(shard_index as u32)))
             };
             let needs_source = !hits.has_documents
                 && !is_awaited(|call, index| call.pinned.contains(index) || call.by_id.contains(index));
@@ -207,11 +197,10 @@ impl Fetching<'_, '_> {
         }
     }
 
-    fn plan_call(&mut self, node: NodeId) -> &mut Call {
-        let planned = (self.sent_count..self.calls.len()).find(|&index| self.calls[index].node == node);
-        match planned {
-            Some(index) => &mut self.calls[index],
-            None => self.calls.push_mut(Call { node, ..Call::default() }),
+    fn plan_call(&mut self, node: NodeId) -> &mut Assignment {
+        match self.planned.iter().position(|&(other, _)| other == node) {
+            Some(index) => &mut self.planned[index].1,
+            None => &mut self.planned.push_mut((node, Assignment::default())).1,
         }
     }
 
@@ -239,27 +228,22 @@ impl Fetching<'_, '_> {
     }
 
     fn send_planned_calls(&mut self) {
-        let Search { coordinator, deadline, repeat_count, .. } = *self.search;
-        let first_index = std::mem::replace(&mut self.sent_count, self.calls.len());
-        if first_index == self.calls.len() {
+        let Search { coordinator, repeat_count, .. } = *self.search;
+        if self.planned.is_empty() {
             return;
         }
         let now = coordinator.runtime.now();
         let late_at = now + coordinator.health.get_hedge_delay() * (1 << repeat_count.min(MAX_DOUBLINGS));
         // A local request runs as soon as it is polled, so it goes last.
-        self.calls[first_index..].sort_by_key(|call| call.node == coordinator.node_id);
-        for call_index in first_index..self.calls.len() {
-            let call = &mut self.calls[call_index];
-            call.pinned.sort_by_key(|&index| self.contents.shards[index as usize].part_index);
-            (call.sent_at, call.late_at) = (now, Some(late_at));
-            let (node, request) = (call.node, Request::Confirm(self.build_request(&self.calls[call_index])));
-            self.progress.record_call();
-            self.responses
-                .push(Box::pin(async move { (call_index, coordinator.cluster.call(node, request, deadline).await) }));
+        self.planned.sort_by_key(|&(node, _)| node == coordinator.node_id);
+        for (node, mut work) in std::mem::take(&mut self.planned) {
+            work.pinned.sort_by_key(|&index| self.contents.shards[index as usize].part_index);
+            let request = Request::Confirm(self.build_request(&work));
+            self.calls.send_request(node, request, work, now, late_at);
         }
     }
 
-    fn build_request(&self, call: &Call) -> ConfirmCall {
+    fn build_request(&self, call: &Assignment) -> ConfirmCall {
         let Search { routes, request, parts, .. } = self.search;
         let get_hits = |index: &u32| &self.contents.shards[*index as usize];
         let is_same_part = |left: &u32, right: &u32| get_hits(left).part_index == get_hits(right).part_index;
@@ -289,30 +273,29 @@ impl Fetching<'_, '_> {
         }
     }
 
-    fn handle_response(&mut self, call_index: usize, response: Result<Response, CallError>) -> Result<()> {
+    fn handle_response(
+        &mut self,
+        call_index: usize,
+        response: Result<Response, CallError>,
+        now: Instant,
+    ) -> Result<()> {
         let coordinator = self.search.coordinator;
-        let now = coordinator.runtime.now();
-        let call = &mut self.calls[call_index];
-        (call.late_at, call.has_answered) = (None, true);
-        self.progress.record_response(now);
+        let Call { node, ref work, .. } = self.calls.sent[call_index];
         let reply = match response {
             Ok(Response::Confirm(reply)) => reply,
             Ok(Response::TooLarge) => return Err(create_response_size_error()),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             _ => {
-                coordinator.health.penalize(call.node, now);
+                coordinator.health.penalize(node, now);
                 return Ok(());
             }
         };
-        if call.node != coordinator.node_id {
-            coordinator.health.record_response(call.node, call.sent_at, now);
-        }
         let PageContents { documents, shards, .. } = &mut self.contents;
-        for (&index, vote) in call.checked.iter().zip(reply.votes) {
-            shards[index as usize].tally.add_vote(call.node, vote);
+        for (&index, vote) in work.checked.iter().zip(reply.votes) {
+            shards[index as usize].tally.add_vote(node, vote);
         }
         let mut received = reply.documents.into_iter();
-        for &index in call.pinned.iter().chain(&call.by_id) {
+        for &index in work.pinned.iter().chain(&work.by_id) {
             let hits = &mut shards[index as usize];
             for &entry_index in &hits.entry_indexes {
                 if let Some(document) = received.next().flatten() {
@@ -322,14 +305,5 @@ impl Fetching<'_, '_> {
             hits.has_documents = hits.entry_indexes.iter().all(|&entry_index| documents[entry_index].is_some());
         }
         Ok(())
-    }
-
-    fn handle_late_calls(&mut self, now: Instant) {
-        for call in self.calls.iter_mut().filter(|call| call.late_at.is_some_and(|late_at| late_at <= now)) {
-            call.late_at = match self.search.coordinator.decide_hedge(call.node, call.sent_at, &self.progress, now) {
-                Hedge::Now => None,
-                Hedge::NotBefore(instant) => Some(instant),
-            };
-        }
     }
 }

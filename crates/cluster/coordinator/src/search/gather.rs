@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
-use raftsearch_admission::{Cause, Hedge, StepProgress};
+use raftsearch_admission::Cause;
 use raftsearch_index::Query;
 use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Result, ShardId};
-use raftsearch_runtime::{BoxFuture, Instant};
+use raftsearch_runtime::Instant;
 
+use super::calls::{Call, CallState, HedgedCalls};
 use super::{Part, Search};
 use crate::CallError;
 use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
@@ -21,29 +21,16 @@ const MAX_DOUBLINGS: u32 = 4;
 /// The retries after which a partial search leaves out a shard whose replicas all refuse.
 const PARTIAL_RETRY_COUNT: u32 = 2;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CallState {
-    /// The call is expected to answer before this instant.
-    Active(Instant),
-    /// The call's shards went to other replicas, but its response is still welcome.
-    Hedged,
-    Finished,
-}
-
-struct Call {
-    node: NodeId,
+/// What one call searches.
+struct Assignment {
     shards: Arc<[ShardId]>,
     query: Arc<Query>,
-    sent_at: Instant,
-    state: CallState,
 }
 
 /// The requests of one gathering step.
 struct Gathering<'s, 'a> {
     search: &'s mut Search<'a>,
-    calls: Vec<Call>,
-    progress: StepProgress,
-    responses: FuturesUnordered<BoxFuture<'a, (usize, Result<Response, CallError>)>>,
+    calls: HedgedCalls<'a, Assignment>,
     /// Whether some shard may be neither in a part nor in an active call.
     has_unassigned_shards: bool,
     /// When the shards whose replicas have all failed are tried again.
@@ -61,10 +48,8 @@ impl Search<'_> {
         let mut step_deadline = self.compute_step_deadline();
         let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
         let mut gathering = Gathering {
+            calls: HedgedCalls::new(self.coordinator, runtime.now(), self.deadline),
             search: self,
-            calls: Vec::new(),
-            progress: StepProgress::new(runtime.now()),
-            responses: FuturesUnordered::new(),
             has_unassigned_shards: true,
             retry_at: None,
             retry_count: 0,
@@ -92,16 +77,10 @@ impl Search<'_> {
                 gathering.assign_missing_shards(now)?;
                 continue;
             }
-            let wake_at = gathering.get_next_timer().map_or(step_deadline, |timer| timer.min(step_deadline));
-            let response = async {
-                match gathering.responses.next().await {
-                    Some(response) => response,
-                    None => std::future::pending().await,
-                }
-            };
-            match runtime.timeout_at(wake_at, response).await {
-                Ok((call_index, response)) => gathering.handle_response(call_index, response)?,
-                Err(_) => gathering.handle_timers(runtime.now()),
+            let timers = gathering.calls.get_next_late_time().into_iter().chain(gathering.retry_at);
+            match gathering.calls.wait_for_response(timers.fold(step_deadline, Instant::min)).await {
+                Some(((call_index, response), now)) => gathering.handle_response(call_index, response, now)?,
+                None => gathering.handle_timers(runtime.now()),
             }
         }
         Ok(())
@@ -158,12 +137,7 @@ impl Gathering<'_, '_> {
             pin,
             query: query.clone(),
         };
-        let call_index = self.calls.len();
-        self.progress.record_call();
-        self.calls.push(Call { node, shards, query, sent_at, state: CallState::Active(late_at) });
-        self.responses.push(Box::pin(async move {
-            (call_index, coordinator.cluster.call(node, Request::Search(call), deadline).await)
-        }));
+        self.calls.send_request(node, Request::Search(call), Assignment { shards, query }, sent_at, late_at);
     }
 
     fn scale_by_retries(&self, duration: Duration) -> Duration {
@@ -171,10 +145,10 @@ impl Gathering<'_, '_> {
     }
 
     /// Returns the shards that are in no part, are not abandoned, and are in no call that `is_awaited`.
-    fn list_missing_shards(&self, is_awaited: impl Fn(&Call) -> bool) -> Vec<ShardId> {
+    fn list_missing_shards(&self, is_awaited: impl Fn(&Call<Assignment>) -> bool) -> Vec<ShardId> {
         let mut is_missing = vec![true; self.search.routes.shards.len()];
         let covered = self.search.parts.iter().flat_map(|part| part.shards.iter());
-        let awaited = self.calls.iter().filter(|call| is_awaited(call)).flat_map(|call| call.shards.iter());
+        let awaited = self.calls.sent.iter().filter(|call| is_awaited(call)).flat_map(|call| call.work.shards.iter());
         for &shard in covered.chain(awaited).chain(&self.search.abandoned_shards) {
             is_missing[shard as usize] = false;
         }
@@ -182,13 +156,13 @@ impl Gathering<'_, '_> {
     }
 
     fn is_hedged(&self, shard: ShardId, is_match: impl Fn(NodeId) -> bool) -> bool {
-        let mut calls = self.calls.iter().filter(|call| call.state == CallState::Hedged && is_match(call.node));
-        calls.any(|call| call.shards.binary_search(&shard).is_ok())
+        let mut calls = self.calls.sent.iter().filter(|call| call.state == CallState::Hedged && is_match(call.node));
+        calls.any(|call| call.work.shards.binary_search(&shard).is_ok())
     }
 
     fn assign_missing_shards(&mut self, now: Instant) -> Result<()> {
         let Search { coordinator, routes, ref failures, .. } = *self.search;
-        let shards = self.list_missing_shards(|call| matches!(call.state, CallState::Active(_)));
+        let shards = self.list_missing_shards(Call::is_active);
         let (assignments, mut exhausted_shards) = routes.assign_shards(&shards, |shard, node| {
             let failures = failures.get(&shard);
             let has_failed = failures.is_some_and(|failures| failures.nodes.contains(&node));
@@ -221,46 +195,25 @@ impl Gathering<'_, '_> {
         self.search.abandon_shards(shards)
     }
 
-    fn get_next_timer(&self) -> Option<Instant> {
-        let late_times = self.calls.iter().filter_map(|call| match call.state {
-            CallState::Active(late_at) => Some(late_at),
-            _ => None,
-        });
-        late_times.chain(self.retry_at).min()
-    }
-
     fn handle_timers(&mut self, now: Instant) {
-        let coordinator = self.search.coordinator;
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry_count += 1;
             self.search.failures.values_mut().for_each(|failures| failures.nodes.clear());
             self.has_unassigned_shards = true;
         }
-        for call in &mut self.calls {
-            if !matches!(call.state, CallState::Active(late_at) if late_at <= now) {
-                continue;
-            }
-            match coordinator.decide_hedge(call.node, call.sent_at, &self.progress, now) {
-                Hedge::Now => {
-                    call.state = CallState::Hedged;
-                    self.has_hedged = true;
-                    self.has_unassigned_shards = true;
-                }
-                Hedge::NotBefore(instant) => call.state = CallState::Active(instant),
-            }
+        if self.calls.hedge_late_calls(now) {
+            (self.has_hedged, self.has_unassigned_shards) = (true, true);
         }
     }
 
-    fn handle_response(&mut self, call_index: usize, response: Result<Response, CallError>) -> Result<()> {
+    fn handle_response(
+        &mut self,
+        call_index: usize,
+        response: Result<Response, CallError>,
+        now: Instant,
+    ) -> Result<()> {
         let coordinator = self.search.coordinator;
-        let now = coordinator.runtime.now();
-        let call = &mut self.calls[call_index];
-        call.state = CallState::Finished;
-        self.progress.record_response(now);
-        let node = call.node;
-        if response.is_ok() && node != coordinator.node_id {
-            coordinator.health.record_response(node, call.sent_at, now);
-        }
+        let Call { node, ref work, .. } = self.calls.sent[call_index];
         match response {
             Ok(Response::Search(reply)) => self.accept_reply(call_index, reply, now),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
@@ -276,7 +229,7 @@ impl Gathering<'_, '_> {
                         format!("node {node} has too many waiting searches"),
                     ));
                 }
-                for &shard in call.shards.iter() {
+                for &shard in work.shards.iter() {
                     self.search.record_failure(shard, node, Omission::Unavailable);
                 }
                 self.has_unassigned_shards = true;
@@ -287,7 +240,7 @@ impl Gathering<'_, '_> {
 
     /// Turns `reply` into a part, unless it overlaps a part that it cannot replace.
     fn accept_reply(&mut self, call_index: usize, reply: SearchReply, now: Instant) {
-        let Call { node, ref shards, ref query, .. } = self.calls[call_index];
+        let Call { node, work: Assignment { ref shards, ref query }, .. } = self.calls.sent[call_index];
         let mut shards = shards.clone();
         if !reply.omissions.is_empty() {
             for &(shard, omission) in &reply.omissions {
