@@ -1,6 +1,7 @@
 //! The second stage: tight bounds from byte rows, and the threshold that follows from them.
 
 use raftsearch_blockfile::prefetch;
+use raftsearch_runtime::should_stop;
 
 use super::query::QueryForms;
 use super::row_mask::iterate_set_bits;
@@ -172,6 +173,9 @@ impl<'a> ByteStage<'a> {
     }
 
     fn bound_batch(&mut self) {
+        if should_stop(self.batch.first().map_or(0, |row| self.batch.len() * (20 + row.byte_row.len() / 8))) {
+            return self.batch.clear();
+        }
         let (instruction_set, threshold) = (self.instruction_set, self.threshold);
         let (batch, forms) = (&self.batch[..], &self.forms);
         let mut bounds = [(0.0, 0.0); MASK_BITS];

@@ -7,6 +7,7 @@
 //! pass, once a sample shows that this is cheaper.
 
 use raftsearch_model::Metric;
+use raftsearch_runtime::should_stop;
 
 use super::block_run::BlockRun;
 use super::byte_stage::ByteStage;
@@ -92,7 +93,7 @@ impl<'a> CodeStage<'a> {
         }
         for pass in &mut passes {
             let mut count = self.promising_count;
-            while pass.candidates.len() > 2 * count {
+            while pass.candidates.len() > 2 * count && !should_stop(pass.candidates.len()) {
                 self.prune_candidates(pass, count, byte_stage)?;
                 count *= 3;
             }
@@ -119,6 +120,9 @@ impl<'a> CodeStage<'a> {
         let (mut scanned_blocks, mut pruned_blocks) = (0, 0);
         let mut threshold = self.compute_threshold(pass.width);
         for run_index in first_run..self.runs.len() {
+            if should_stop(self.runs[run_index].blocks.len() * block_lines * 4) {
+                break;
+            }
             // The kernel prefetches contiguous codes, so only their start is prefetched here.
             while let Some(run) = self.runs.get(next_prefetched_run)
                 && (prefetched_lines < PREFETCH_LINES || next_prefetched_run <= run_index + 1)
@@ -264,8 +268,10 @@ impl<'a> CodeStage<'a> {
     ) -> Result<(), SourceCorruption> {
         self.selected.clear();
         self.space.instruction_set.select_candidates(&pass.candidates, minimum, f32::INFINITY, &mut self.selected);
-        for &position in self.selected.get_positions() {
-            self.runs[position as usize / GROUP_ROWS].push_row(position % GROUP_ROWS as u32, byte_stage)?;
+        for positions in self.selected.get_positions().chunks(GROUP_ROWS).take_while(|_| !should_stop(0)) {
+            for &position in positions {
+                self.runs[position as usize / GROUP_ROWS].push_row(position % GROUP_ROWS as u32, byte_stage)?;
+            }
         }
         Ok(())
     }

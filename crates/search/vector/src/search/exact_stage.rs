@@ -1,6 +1,7 @@
 //! The last stage: exact scores of vectors.
 
 use raftsearch_blockfile::ReadScope;
+use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, RowFilter, VectorHit, prefetch_slice};
@@ -58,6 +59,9 @@ impl<'a> ExactStage<'a> {
     /// Returns the best `limit` hits and all that tie with the last of them.
     pub fn take_hits(&mut self) -> Result<Vec<VectorHit>, SourceCorruption> {
         self.score_batch()?;
+        if should_stop(self.hits.len() * 20) {
+            return Ok(Vec::new());
+        }
         let mut hits = std::mem::take(&mut self.hits);
         hits.sort_unstable_by_key(get_rank_key);
         if let Some(last) = hits.get(self.limit - 1).copied() {
@@ -68,6 +72,10 @@ impl<'a> ExactStage<'a> {
 
     /// An exact search may read more vectors than fit into memory, so only one batch of them is pinned.
     fn score_batch(&mut self) -> Result<(), SourceCorruption> {
+        if should_stop(self.batch.len() * (20 + self.query.len())) {
+            self.batch.clear();
+            return Ok(());
+        }
         ReadScope::run_step(|| self.read_and_score_batch())
     }
 

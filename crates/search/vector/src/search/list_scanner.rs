@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use raftsearch_blockfile::prefetch;
+use raftsearch_runtime::should_stop;
 
 use super::byte_stage::ByteStage;
 use super::list_query::ListQuery;
@@ -76,6 +77,9 @@ impl<'a> ListScanner<'a> {
         let (mut later_probes, mut prefetched_bytes) = (self.probes[first_probe..].iter(), 0);
         self.selected.clear();
         for (index, probe) in self.probes.iter().enumerate().skip(first_probe) {
+            if should_stop(size_of_val(probe.blocks) / 8) {
+                return;
+            }
             while prefetched_bytes < 2 * LIST_PREFETCH_BYTES
                 && let Some(later_probe) = later_probes.next()
             {
@@ -155,7 +159,7 @@ fn visit_rows<E>(
     mut visit: impl FnMut(usize, &Probe<'_>, u32) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut offsets = [&0; ROW_BATCH_LENGTH];
-    for (batch_index, positions) in positions.chunks(ROW_BATCH_LENGTH).enumerate() {
+    for (batch_index, positions) in positions.chunks(ROW_BATCH_LENGTH).take_while(|_| !should_stop(200)).enumerate() {
         for (offset, &position) in offsets.iter_mut().zip(positions) {
             *offset = &probes[position as usize / MAX_LIST_ROWS].rows[position as usize % MAX_LIST_ROWS];
             prefetch(*offset);

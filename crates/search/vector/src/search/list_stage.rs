@@ -3,6 +3,8 @@
 //! Lists are scanned by descending priority, in rounds. The first rounds only collect candidates and refine the best
 //! few to raise the threshold. [`super::probe_depth`] decides when to stop.
 
+use raftsearch_runtime::should_stop;
+
 use super::byte_stage::ByteStage;
 use super::list_query::SIGN_MARGINS;
 use super::list_scanner::{ListScanner, MAX_LIST_COUNT, Probe};
@@ -122,7 +124,9 @@ impl<'a> ListStage<'a> {
         self.instruction_set.vectorize(
             #[inline(always)]
             || {
-                for (range, query_index) in &*ranges {
+                for (range, query_index) in
+                    ranges.iter().take_while(|(range, _)| !should_stop(range.lists.list_count * 10))
+                {
                     queries[*query_index].score_centroids(
                         self.instruction_set,
                         &range.lists,
@@ -137,7 +141,7 @@ impl<'a> ListStage<'a> {
     /// Scans lists up to `extra_depth` beyond the required depth, and refines all candidates.
     fn run_rounds(&mut self, extra_depth: f32, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
         let (mut depth, mut required_depth, mut depths) = (START_DEPTH, f32::INFINITY, Vec::new());
-        while self.lists.cutoff > f32::NEG_INFINITY {
+        while self.lists.cutoff > f32::NEG_INFINITY && !should_stop(self.lists.priorities.len()) {
             let next_depth = required_depth.clamp(depth + MIN_DEPTH_STEP, depth + MAX_DEPTH_STEP);
             let count = (compute_share(next_depth) * (self.lists.priorities.len() + 1) as f32) as usize;
             self.run_round(count, (depth + next_depth) / 2.0, byte_stage)?;
@@ -163,6 +167,10 @@ impl<'a> ListStage<'a> {
         let (mut audit_stage, mut depths, row_count) = (byte_stage.clone(), Vec::new(), self.scanner.row_count);
         self.run_round(usize::MAX, f32::INFINITY, &mut audit_stage)?;
         self.refine_candidates(&mut audit_stage)?;
+        // Later searches share `audit`.
+        if should_stop(0) {
+            return Ok(());
+        }
         let promised_count = (PROMISED_RANKS * self.limit).div_ceil(self.window).min(self.limit);
         audit_stage.list_depths(audit_stage.find_lower_bound(promised_count), &mut depths);
         let missed_count = depths.iter().filter(|depth| depth.is_infinite()).count().min(promised_count);
@@ -234,7 +242,7 @@ impl<'a> ListStage<'a> {
     /// Passes all candidates to `byte_stage`, the best first, except those that its rising threshold removes.
     fn refine_candidates(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
         let mut count = self.promising_count;
-        while self.scanner.get_candidate_count() > 0 {
+        while self.scanner.get_candidate_count() > 0 && !should_stop(self.scanner.get_candidate_count()) {
             count = count.saturating_mul(4);
             self.scanner.prune_candidates(count, byte_stage)?;
         }

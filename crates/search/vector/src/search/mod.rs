@@ -26,6 +26,7 @@ use listed_range::ListedRange;
 use query::QueryForms;
 use raftsearch_blockfile::prefetch;
 use raftsearch_model::Metric;
+use raftsearch_runtime::should_stop;
 use row_mask::{RowMask, iterate_set_bits, visit_set_bits};
 pub use source::SourceCorruption;
 use source::{Source, Storage};
@@ -75,6 +76,8 @@ pub struct SearchCounters {
 }
 
 /// Finds the best rows of any number of sources under one threshold. All sources belong to the search's space.
+///
+/// Once [`should_stop`] is true, its methods return early, with arbitrary hits.
 pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
@@ -197,7 +200,9 @@ impl<'a> VectorSearch<'a> {
                 )?;
             }
         }
-        for (word_index, &word) in mask.iter().enumerate().skip(first_word).filter(|&(_, &word)| word != 0) {
+        for (word_index, &word) in
+            mask.iter().enumerate().skip(first_word).filter(|&(_, &word)| word != 0 && !should_stop(0))
+        {
             for row in iterate_set_bits(word).map(|bit| (word_index * 64 + bit) as u32) {
                 match &mut self.byte_stage {
                     Some(byte_stage) if memtable.is_bounded() => {
@@ -225,7 +230,7 @@ impl<'a> VectorSearch<'a> {
         if let Some(byte_stage) = &mut self.byte_stage {
             self.list_stage.scan_lists(byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
-            for RowReference { source_index, row, .. } in byte_stage.finish() {
+            for RowReference { source_index, row, .. } in byte_stage.finish().take_while(|_| !should_stop(0)) {
                 self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
             }
         }
@@ -301,7 +306,7 @@ impl<'a> VectorSearch<'a> {
         mask: RowMask<'_>,
     ) -> Result<(), SourceCorruption> {
         let mut start = rows.start;
-        while start < rows.end {
+        while start < rows.end && !should_stop(200) {
             let end = rows.end.min((start | (GROUP_ROWS as u32 - 1)).saturating_add(1));
             self.add_run(source, start..end, kind, form_index, mask)?;
             start = end;

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use raftsearch_runtime::should_stop;
+
 use crate::kernels::BLOCK_ROWS;
 use crate::segment::GROUP_ROWS;
 
@@ -45,7 +47,7 @@ impl RowMask<'_> {
     pub fn visit_rows<E>(&self, rows: &Range<u32>, mut visit: impl FnMut(u32) -> Result<(), E>) -> Result<(), E> {
         let word_range =
             (rows.start - self.first_row) as usize / 64..((rows.end - self.first_row) as usize).div_ceil(64);
-        for chunk_start in word_range.clone().step_by(64) {
+        for chunk_start in word_range.clone().step_by(64).take_while(|_| !should_stop(64)) {
             let chunk = chunk_start..word_range.end.min(chunk_start + 64);
             // Finding the occupied words first saves one unpredictable branch for each word.
             let mut occupied_words = u64::MAX >> (64 - chunk.len());
