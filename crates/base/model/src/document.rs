@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{LogIndex, ShardId};
+use crate::json_tree::{DuplicateKeys, parse_object};
+use crate::{JsonTree, LogIndex, Scalar, ShardId};
 
 /// A document's identity.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -97,7 +98,7 @@ impl Metadata {
         if self.0.is_empty() { "{}" } else { &self.0 }
     }
 
-    /// Decodes the object.
+    /// Decodes the object, with integers beyond 64 bits rounded. [`Metadata::to_tree`] keeps them.
     pub fn to_object(&self) -> Map<String, Value> {
         serde_json::from_str(self.as_json()).expect("metadata holds a JSON object")
     }
@@ -109,15 +110,15 @@ impl Metadata {
 
     /// Like [`Metadata::merge_patch`], for stored text that may not be a JSON object.
     pub fn try_merge_patch(&self, patch: &Metadata) -> serde_json::Result<Self> {
-        let mut object: Map<String, Value> = serde_json::from_str(self.as_json())?;
-        for (key, value) in patch.to_object() {
-            if value.is_null() {
+        let mut object = parse_object(self.as_json(), DuplicateKeys::KeepLast)?;
+        for (key, value) in patch.to_tree() {
+            if value == JsonTree::Scalar(Scalar::Null) {
                 object.remove(&key);
             } else {
                 object.insert(key, value);
             }
         }
-        Ok(Self::from_object(&object))
+        Ok(Self::from_tree(&object))
     }
 }
 

@@ -2,7 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A condition on a document's metadata.
+use crate::relative_time::is_relative_time;
+
+/// The key that stands for the document's id in a filter or a sort order.
+pub const ID_KEY: &str = "$id";
+
+/// A condition on a document's metadata and id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
     /// Every filter matches. An empty list matches every document.
@@ -18,6 +23,37 @@ pub enum Filter {
         /// The test of the value.
         predicate: Predicate,
     },
+    /// The document's id satisfies the predicate. Ids compare bytewise.
+    Id(Predicate),
+    /// The value of `key` is a list, and one of its elements alone satisfies `filter`.
+    ElementMatch {
+        /// The metadata key.
+        key: String,
+        /// Its keys are `key`, which is the element, and paths that start with `key`.
+        filter: Box<Filter>,
+    },
+}
+
+impl Filter {
+    /// Returns the name of a part of the filter that nodes of format version 1 cannot evaluate.
+    pub fn find_version2_feature(&self) -> Option<&'static str> {
+        match self {
+            Self::And(filters) | Self::Or(filters) => filters.iter().find_map(Self::find_version2_feature),
+            Self::Not(filter) => filter.find_version2_feature(),
+            Self::Id(_) => Some("`$id`"),
+            Self::ElementMatch { .. } => Some("`$elemMatch`"),
+            Self::Condition { predicate: Predicate::Prefix(_), .. } => Some("`$prefix`"),
+            Self::Condition { predicate, .. } => predicate.get_operands().iter().find_map(|operand| match operand {
+                Scalar::Integer(integer) if !(i64::MIN.into()..=u64::MAX.into()).contains(integer) => {
+                    Some("an integer beyond 64 bits")
+                }
+                Scalar::String(text) if !matches!(predicate, Predicate::In(_)) && is_relative_time(text) => {
+                    Some("a relative time")
+                }
+                _ => None,
+            }),
+        }
+    }
 }
 
 /// A test of one metadata value. Values of different types never compare.
@@ -35,6 +71,21 @@ pub enum Predicate {
     Less(Scalar),
     /// The value is less than or equal to this.
     LessOrEqual(Scalar),
+    /// The value is a string that starts with these bytes.
+    Prefix(String),
+}
+
+impl Predicate {
+    /// Returns the scalars that the value is compared with.
+    pub fn get_operands(&self) -> &[Scalar] {
+        match self {
+            Self::Exists | Self::Prefix(_) => &[],
+            Self::In(operands) => operands,
+            Self::Greater(bound) | Self::GreaterOrEqual(bound) | Self::Less(bound) | Self::LessOrEqual(bound) => {
+                std::slice::from_ref(bound)
+            }
+        }
+    }
 }
 
 /// An operand of a [`Predicate`]. Integers and floats are one type and compare exactly.
@@ -44,10 +95,17 @@ pub enum Scalar {
     Null,
     /// A Boolean.
     Boolean(bool),
-    /// An integer in the range of `i64` or `u64`.
+    /// An integer.
     Integer(i128),
     /// A finite float.
     Float(f64),
-    /// A string. Strings compare bytewise.
+    /// A string. A [`crate::Timestamp`] compares with timestamps as an instant, and other strings compare bytewise.
     String(String),
+}
+
+impl Scalar {
+    /// Returns the text of a string.
+    pub fn as_str(&self) -> Option<&str> {
+        if let Self::String(text) = self { Some(text) } else { None }
+    }
 }

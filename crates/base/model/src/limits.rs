@@ -24,6 +24,10 @@ pub const MAX_METADATA_BYTES: usize = 1 << 20;
 pub const MAX_FILTER_BYTES: usize = 1 << 20;
 /// The conditions of a filter. An `$in` list is one condition.
 pub const MAX_FILTER_CONDITIONS: usize = 1024;
+/// The `$elemMatch` conditions of a filter, each of which parses the metadata of its candidates.
+pub const MAX_ELEMENT_MATCHES: usize = 64;
+/// The size of a filter's keys, counted once for each condition and with the path of any enclosing `$elemMatch`.
+pub const MAX_FILTER_KEY_BYTES: usize = 4 << 20;
 /// The nesting depth of objects and arrays in metadata and filters.
 pub const MAX_NESTING_DEPTH: usize = 64;
 /// The size of a document id.

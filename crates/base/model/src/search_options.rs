@@ -95,13 +95,38 @@ pub enum Direction {
     Descending,
 }
 
-/// One level of a sort order. Documents without a value come last in both directions.
+/// One level of a sort order. Documents without a value, or with null, come last in both directions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SortField {
-    /// The dotted path of a metadata key.
+    /// The dotted path of a metadata key, or one of the names of [`SortSource`].
     pub key: String,
     /// The direction.
     pub direction: Direction,
+}
+
+/// Where the values of a [`SortField`] come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SortSource {
+    /// A metadata key.
+    Metadata,
+    /// `id` or `_id`: the metadata key of that name, and the id among the documents that lack it.
+    MetadataOrId,
+    /// `$id`: the document's id.
+    Id,
+    /// `_score`: the hit's score.
+    Score,
+}
+
+impl SortField {
+    /// Returns what `key` names.
+    pub fn get_source(&self) -> SortSource {
+        match self.key.as_str() {
+            "id" | "_id" => SortSource::MetadataOrId,
+            crate::ID_KEY => SortSource::Id,
+            "_score" => SortSource::Score,
+            _ => SortSource::Metadata,
+        }
+    }
 }
 
 /// A document's position in a sort order. Positions compare in that order.

@@ -1,7 +1,7 @@
 //! Checks the optional parts of a search.
 
 use crate::limits::*;
-use crate::{Error, FieldWeights, FusionWeights, Result, SearchRequest};
+use crate::{Direction, Error, FieldWeights, FusionWeights, ID_KEY, Result, SearchRequest, SortField, SortSource};
 
 pub(crate) fn check_field_weights(weights: &FieldWeights) -> Result<()> {
     check_limit("the field count of `field_weights`", weights.len(), MAX_TEXT_FIELDS)?;
@@ -58,6 +58,10 @@ fn check_combinations(request: &SearchRequest) -> Result<()> {
         "`min_vector_score` is given, but `vector` and `similar_to` are missing"
     } else if request.search_after.is_some() && !request.is_sorted() {
         "`search_after` is given, but `sort` is missing; a search by relevance pages with `offset`"
+    } else if request.is_hybrid() && request.sorts_by_score() {
+        "`sort` has `_score`, which a hybrid search takes only as [{\"_score\": \"desc\"}] and without `search_after`"
+    } else if request.facets.iter().any(|facet| facet.key == ID_KEY) {
+        "`facets` has the key \"$id\", but only metadata keys are counted"
     } else if request.text.is_none() && !request.has_vector_ranking() && !request.has_unranked_purpose() {
         "`text` and `vector` are both missing, but a search needs one of them, or `similar_to`, `filter`, `sort`, \
          `facets` or `track_total_hits`"
@@ -68,6 +72,24 @@ fn check_combinations(request: &SearchRequest) -> Result<()> {
 }
 
 impl SearchRequest {
+    /// Returns whether a field of `sort` is `_score`.
+    pub fn sorts_by_score(&self) -> bool {
+        self.sort.iter().flatten().any(|field| field.get_source() == SortSource::Score)
+    }
+
+    /// Removes a `sort` that names the order which a search with a vector has anyway.
+    pub(crate) fn remove_default_sort(mut self) -> Self {
+        let is_default = |fields: &mut Vec<SortField>| {
+            let fields: Vec<_> = fields.iter().map(|field| (field.get_source(), field.direction)).collect();
+            let default_fields = [(SortSource::Score, Direction::Descending), (SortSource::Id, Direction::Ascending)];
+            !fields.is_empty() && default_fields.starts_with(&fields)
+        };
+        if self.has_vector_ranking() && self.search_after.is_none() {
+            self.sort.take_if(is_default);
+        }
+        self
+    }
+
     fn has_unranked_purpose(&self) -> bool {
         self.filter.is_some() || self.sort.is_some() || self.has_aggregations()
     }

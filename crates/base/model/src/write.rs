@@ -66,12 +66,3 @@ pub struct WriteResult {
     /// What the write did.
     pub effect: WriteEffect,
 }
-
-/// The result of deleting the documents that match a query.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Deletion {
-    /// The documents that this request deleted.
-    pub deleted_count: u64,
-    /// A token of each shard, which also covers the deletions of earlier attempts.
-    pub tokens: Vec<Token>,
-}

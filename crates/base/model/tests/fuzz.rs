@@ -23,9 +23,9 @@ fn check_token_text(text: &str) {
 fn count_nodes(filter: &Filter) -> usize {
     1 + match filter {
         Filter::And(filters) | Filter::Or(filters) => filters.iter().map(count_nodes).sum(),
-        Filter::Not(filter) => count_nodes(filter),
+        Filter::Not(filter) | Filter::ElementMatch { filter, .. } => count_nodes(filter),
         Filter::Condition { predicate: Predicate::In(operands), .. } => operands.len(),
-        Filter::Condition { .. } => 0,
+        Filter::Condition { .. } | Filter::Id(_) => 0,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The spellings of timestamps. Segments depend on them, so changing one needs a new format version.
 
 use raftsearch_model::Timestamp;
+use raftsearch_model::json::decode_filter;
 
 fn normalize_timestamp(text: &str) -> Option<String> {
     Timestamp::parse(text).map(|timestamp| timestamp.to_string())
@@ -67,5 +68,30 @@ fn invalid_and_ambiguous_spellings_are_not_timestamps() {
         "now-30d",
     ] {
         assert_eq!(normalize_timestamp(text), None, "{text}");
+    }
+}
+
+#[test]
+fn relative_times_and_months_resolve_to_the_ends_of_their_periods() {
+    let now_ms = (Timestamp::parse("2024-03-31T10:20:30.5Z").unwrap().get_instant() / 1_000_000) as u64;
+    for (operator, bound, expected) in [
+        ("$lt", "now", "2024-03-31T10:20:30.5Z"),
+        ("$lt", "NOW - 30d", "2024-03-01T10:20:30.5Z"),
+        ("$gt", "now-1M", "2024-02-29T10:20:30.5Z"),
+        ("$gt", "now-1y-1M+2h-5m+1s", "2023-02-28T12:15:31.5Z"),
+        ("$gte", "now-3M/M", "2023-12-01T00:00:00Z"),
+        ("$lt", "now/w", "2024-03-25T00:00:00Z"),
+        ("$lte", "now+1w/d", "2024-04-07T23:59:59.999999999Z"),
+        ("$gt", "now/y", "2024-12-31T23:59:59.999999999Z"),
+        ("$lte", "2024-02", "2024-02-29T23:59:59.999999999Z"),
+        ("$eq", "now", "now"),
+        ("$lt", "nowhere", "nowhere"),
+    ] {
+        let parse_filter = |operand| decode_filter(&format!(r#"{{"at": {{"{operator}": "{operand}"}}}}"#)).unwrap();
+        let mut filter = parse_filter(bound);
+        for unix_time_ms in [now_ms, 0] {
+            filter.resolve_times(unix_time_ms).unwrap();
+            assert_eq!(filter, parse_filter(expected));
+        }
     }
 }

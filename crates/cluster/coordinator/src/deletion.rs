@@ -5,22 +5,29 @@
 
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
-    Change, Consistency, Deletion, Error, ErrorCode, Operation, Result, SearchRequest, Token, WriteEffect,
+    Change, Consistency, Deletion, DeletionPreview, DeletionRequest, Error, ErrorCode, Filter, NegationProbe,
+    Operation, Result, SearchRequest, Token, WriteEffect,
 };
 use raftsearch_runtime::Instant;
+use raftsearch_textquery::{Role, TextQuery};
 
 use crate::{CollectionRoutes, Coordinator};
 
+/// The ids that a dry run returns.
+const SAMPLE_ID_COUNT: usize = 10;
+
 impl Coordinator {
-    /// Deletes every document that matches the tenant, text and filter of `selection` throughout the call. A document
+    /// Deletes every document that matches the tenant, text and filter of the selection throughout the call. A document
     /// is deleted only at a version that matches. After an error, repeating the call continues the deletion.
     pub async fn delete_by_query(
         &self,
         routes: &CollectionRoutes,
-        selection: &SearchRequest,
+        DeletionRequest { selection, is_dry_run }: &DeletionRequest,
         deadline: Instant,
     ) -> Result<Deletion> {
+        let version = self.get_cluster_version();
         let mut request = SearchRequest {
+            filter: selection.filter.as_ref().map(|filter| self.resolve_filter(filter, version)).transpose()?,
             limit: MAX_RESULT_WINDOW,
             sort: Some(Vec::new()),
             consistency: Consistency::Linearizable,
@@ -28,6 +35,9 @@ impl Coordinator {
             include_fields: Some(Vec::new()),
             ..selection.clone()
         };
+        check_text(routes, &request)?;
+        let mut probes = request.filter.as_ref().map_or(Ok(Vec::new()), Filter::plan_negation_probes)?;
+        let mut preview = is_dry_run.then(DeletionPreview::default);
         let mut deleted_count = 0;
         let mut has_written = false;
         loop {
@@ -37,8 +47,17 @@ impl Coordinator {
             let Some(last_cursor) = response.hits.last_mut().map(|hit| hit.cursor.take()) else {
                 let positions = response.positions.into_iter().flatten();
                 let tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
-                return Ok(Deletion { deleted_count, tokens });
+                return Ok(Deletion { deleted_count, preview, tokens });
             };
+            // A deletion that finds nothing is not probed, so that repeating a finished one succeeds.
+            self.check_negations(routes, &request.tenant, std::mem::take(&mut probes), deadline).await?;
+            if let Some(DeletionPreview { matched_count, sample_ids }) = &mut preview {
+                *matched_count += response.hits.len() as u64;
+                let ids = response.hits.into_iter().map(|hit| hit.document.key.id);
+                sample_ids.extend(ids.take(SAMPLE_ID_COUNT - sample_ids.len()));
+                request.search_after = last_cursor;
+                continue;
+            }
             let deletes = response.hits.into_iter().map(|hit| {
                 Ok(Operation { key: hit.document.key, change: Change::Delete, if_version: Some(hit.document.version) })
             });
@@ -56,6 +75,43 @@ impl Coordinator {
             }
         }
     }
+
+    async fn check_negations(
+        &self,
+        routes: &CollectionRoutes,
+        tenant: &str,
+        probes: Vec<NegationProbe>,
+        deadline: Instant,
+    ) -> Result<()> {
+        for NegationProbe { filter, error } in probes {
+            let request = SearchRequest {
+                tenant: tenant.into(),
+                filter: Some(filter),
+                limit: 0,
+                track_total_hits: true,
+                consistency: Consistency::Linearizable,
+                ..SearchRequest::default()
+            };
+            if self.search(routes, &request, deadline).await?.total_hits == Some(0) {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a text that requires no word, unless it only narrows a filter.
+fn check_text(routes: &CollectionRoutes, request: &SearchRequest) -> Result<()> {
+    let Some(text) = &request.text else { return Ok(()) };
+    let query = TextQuery::parse(routes.analyzer, text, &request.text_options, &routes.settings.field_weights)?;
+    let reason = if query.clauses.is_empty() {
+        "has no searchable word"
+    } else if request.filter.is_none() && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
+        "only excludes words; to delete all other documents, add the `filter` {}"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid_request(format!("`text` is \"{text:.64}\", which {reason}")))
 }
 
 /// Any other code would claim that nothing was applied.

@@ -83,6 +83,7 @@ fn create_extension() -> Extension {
 
 fn create_requests() -> Vec<Request> {
     let query = Query {
+        version: raftsearch_model::FormatVersion::V1,
         tenant: "acme".into(),
         keyword: Some(KeywordQuery {
             terms: vec!["print".into(), "jam".into()],

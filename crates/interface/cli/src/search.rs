@@ -63,8 +63,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         print_line(format_args!("{total} documents match"))?;
     }
     for facet in response.facets.iter().filter(|facet| !facet.counts.is_empty()) {
-        let rows =
-            facet.counts.iter().map(|(value, count)| [json::format_scalar(value).to_string(), count.to_string()]);
+        let rows = facet.counts.iter().map(|(value, count)| {
+            [raftsearch_client::model::JsonTree::Scalar(value.clone()).to_string(), count.to_string()]
+        });
         print_line(format_args!("\n{}", format_table([&facet.key, "COUNT"], rows)))?;
     }
     if !response.unreachable_shards.is_empty() {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use raftsearch_columns::{CompiledFilter, ParsedRow};
 use raftsearch_model::{
     Action, ApiKey, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
 };
+use raftsearch_node::Node;
 
 /// The actions that may read the state of nodes and collections.
 pub(crate) const INSPECTION: &[Action] = &[Action::Monitor, Action::Admin];
@@ -89,10 +89,12 @@ impl Caller {
         Ok(request)
     }
 
-    /// Returns whether `document` matches the key's filter.
-    pub fn may_read(&self, document: &Document) -> bool {
-        self.get_filter()
-            .is_none_or(|filter| ParsedRow::new(&document.content.metadata).matches(&CompiledFilter::new(filter)))
+    /// Returns a function that tells whether a document matches the key's filter.
+    pub fn compile_read_test(&self, node: &Node) -> Result<impl Fn(&Document) -> bool + use<>> {
+        let filter = self.get_filter().map(|filter| node.compile_filter(filter)).transpose()?;
+        Ok(move |document: &Document| {
+            filter.as_ref().is_none_or(|filter| filter.matches(&document.key.id, &document.content.metadata))
+        })
     }
 
     /// Makes the idempotency key of a tenant's bulk request private to its API key, because it spans a whole shard.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, Section, prefetch};
+use raftsearch_runtime::should_stop;
 use smallvec::SmallVec;
 
 use crate::filter::ValueSet;
@@ -13,6 +14,9 @@ use crate::scan::{mark_bitmap, mark_rows};
 const MIN_BITMAP_RANGE_ROWS: usize = 256;
 /// The values that are searched in a dictionary together.
 const SEARCH_BATCH_POINTS: usize = 64;
+/// The time to search a dictionary for one value, and to read and test one value.
+const SEARCH_COST_NS: usize = 500;
+const VALUE_COST_NS: usize = 200;
 
 /// Ascending, disjoint, non-empty ranges of ordinals.
 pub(crate) type OrdinalRanges = SmallVec<[Range<u32>; 4]>;
@@ -125,16 +129,18 @@ impl<'a> Column<'a> {
     /// Returns the ordinals whose values are in `values`.
     pub(crate) fn find_ordinals(&self, values: &ValueSet) -> Result<OrdinalRanges, Corruption> {
         let mut ranges = OrdinalRanges::new();
-        let mut push_range = |range: Range<u32>| match ranges.last_mut() {
-            _ if range.is_empty() => {}
-            Some(last) if last.end == range.start => last.end = range.end,
-            _ => ranges.push(range),
-        };
+        let mut push_range = |range| append_range(&mut ranges, range);
         let value_count = self.descriptor.value_count;
         match values {
-            ValueSet::Range { start, end } => push_range(self.find_lower_bound(start)?..self.find_lower_bound(end)?),
+            ValueSet::Ranges(ranges) => {
+                for range in ranges.iter().take_while(|_| !should_stop(SEARCH_COST_NS)) {
+                    push_range(self.find_lower_bound(&range.start)?..self.find_lower_bound(&range.end)?);
+                }
+            }
             ValueSet::Points(points) if points.len() < value_count as usize => {
-                for points in points.chunks(SEARCH_BATCH_POINTS) {
+                for points in
+                    points.chunks(SEARCH_BATCH_POINTS).take_while(|points| !should_stop(points.len() * SEARCH_COST_NS))
+                {
                     for (point, ordinal) in points.iter().zip(self.find_last_not_greater(points)?) {
                         if self.read_value(ordinal)? == point {
                             push_range(ordinal..ordinal + 1);
@@ -143,7 +149,7 @@ impl<'a> Column<'a> {
                 }
             }
             ValueSet::Points(_) => {
-                for ordinal in 1..=value_count {
+                for ordinal in (1..=value_count).take_while(|_| !should_stop(VALUE_COST_NS)) {
                     if values.contains(self.read_value(ordinal)?) {
                         push_range(ordinal..ordinal + 1);
                     }
@@ -178,21 +184,62 @@ impl<'a> Column<'a> {
         find_partition_point(1..self.descriptor.value_count + 1, |ordinal| Ok(self.read_value(ordinal)? < value))
     }
 
-    /// Sets bit `i` of the zeroed `mask` if row `rows.start + i` has one of `values`. `mask` has just enough words.
+    /// Sets bit `i` of `mask` if row `rows.start + i` has one of `values`. `mask` has just enough words.
     pub(crate) fn mark_rows(&self, values: &ValueSet, rows: &Range<u32>, mask: &mut [u64]) -> Result<(), Corruption> {
         let search_count = if let ValueSet::Points(points) = values { points.len() } else { 1 };
         let value_count = self.descriptor.value_count as usize;
         // Reading the values of a few rows is cheaper than searching a large dictionary.
         if rows.len() * 2 < value_count.min(search_count * value_count.max(1).ilog2() as usize) {
-            let entries = self.read_entries(rows)?;
-            for index in 0..entries.ordinals.len() {
-                let ordinal = entries.ordinals.get(index);
-                let bit = entries.rows.map_or(index, |entry_rows| (entry_rows[index] - rows.start) as usize);
-                mask[bit / 64] |= u64::from(ordinal != 0 && values.contains(self.read_value(ordinal)?)) << (bit % 64);
-            }
-            return Ok(());
+            return self.mark_each_entry(rows, mask, |ordinal| Ok(values.contains(self.read_value(ordinal)?)));
         }
-        let ranges = self.find_ordinals(values)?;
+        self.mark_ordinals(self.find_ordinals(values)?, rows, mask)
+    }
+
+    /// Like [`Column::mark_rows`], for those of `values` that satisfy `test`.
+    pub(crate) fn mark_tested_rows(
+        &self,
+        values: &ValueSet,
+        test: impl Fn(&[u8]) -> bool,
+        rows: &Range<u32>,
+        mask: &mut [u64],
+    ) -> Result<(), Corruption> {
+        for range in self.find_ordinals(values)? {
+            if range.len() * 2 > rows.len() {
+                let is_selected = |ordinal| Ok(range.contains(&ordinal) && test(self.read_value(ordinal)?));
+                self.mark_each_entry(rows, mask, is_selected)?;
+                continue;
+            }
+            let mut selected = OrdinalRanges::new();
+            for ordinal in range.take_while(|_| !should_stop(VALUE_COST_NS)) {
+                append_range(&mut selected, ordinal..ordinal + u32::from(test(self.read_value(ordinal)?)));
+            }
+            self.mark_ordinals(selected, rows, mask)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether no row has two values.
+    pub(crate) fn is_dense(&self) -> bool {
+        self.descriptor.sparse_entry_count == 0
+    }
+
+    fn mark_each_entry(
+        &self,
+        rows: &Range<u32>,
+        mask: &mut [u64],
+        is_selected: impl Fn(u32) -> Result<bool, Corruption>,
+    ) -> Result<(), Corruption> {
+        let entries = self.read_entries(rows)?;
+        for index in (0..entries.ordinals.len()).take_while(|_| !should_stop(VALUE_COST_NS)) {
+            let ordinal = entries.ordinals.get(index);
+            let bit = entries.rows.map_or(index, |entry_rows| (entry_rows[index] - rows.start) as usize);
+            mask[bit / 64] |= u64::from(ordinal != 0 && is_selected(ordinal)?) << (bit % 64);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn mark_ordinals(&self, ranges: OrdinalRanges, rows: &Range<u32>, mask: &mut [u64]) -> Result<(), Corruption> {
         if self.uses_bitmaps(rows) {
             for ordinal in ranges.into_iter().flatten() {
                 let offset = self.layout.get_bitmap_offset(ordinal) + rows.start as usize / 64 * size_of::<u64>();
@@ -236,6 +283,15 @@ impl<'a> Column<'a> {
             2 => Ordinals::U16(self.section.read_slice(offset, indexes.len())?),
             _ => Ordinals::U32(self.section.read_slice(offset, indexes.len())?),
         })
+    }
+}
+
+#[inline]
+fn append_range(ranges: &mut OrdinalRanges, range: Range<u32>) {
+    match ranges.last_mut() {
+        _ if range.is_empty() => {}
+        Some(last) if last.end == range.start => last.end = range.end,
+        _ => ranges.push(range),
     }
 }
 

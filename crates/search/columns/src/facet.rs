@@ -6,11 +6,15 @@ use std::ops::Range;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::Scalar;
 use raftsearch_model::limits::{MAX_FACET_BYTES, MAX_FACET_VALUES};
+use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::value::{ColumnKey, Tag, decode_scalar};
 use crate::{ColumnsReader, ParsedRow};
+
+/// The time to count one value.
+const VALUE_COST_NS: usize = 200;
 
 /// A metadata key whose values are counted.
 #[derive(Clone, Copy, Debug)]
@@ -35,11 +39,14 @@ pub struct FacetCounts {
 impl FacetCounts {
     /// Counts the values of `key` in `row`.
     pub fn add_parsed_row(&mut self, key: FacetKey, row: &ParsedRow) {
+        if should_stop(row.get_heap_bytes()) {
+            return;
+        }
         let mut values: SmallVec<[&[u8]; 4]> =
             row.iterate_entries().filter(|&(column, _)| column == key.0).map(|(_, value)| value).collect();
         values.sort_unstable();
         values.dedup();
-        values.into_iter().for_each(|value| self.add_value(value, 1));
+        values.into_iter().take_while(|_| !should_stop(VALUE_COST_NS)).for_each(|value| self.add_value(value, 1));
     }
 
     /// Counts the values of `key` in each row `rows.start + i` for which bit `i` of `mask` is set.
@@ -51,12 +58,13 @@ impl FacetCounts {
         mask: &[u64],
     ) -> Result<(), Corruption> {
         reader.check_rows(&rows)?;
-        let Some(column) = reader.find_column(key.0)? else { return Ok(()) };
+        let Some(column) = reader.find_column(key.0)?.filter(|_| !should_stop(rows.len())) else { return Ok(()) };
         let mut ordinals = Vec::new();
         column.read_entries(&rows)?.visit_selected(rows.start, mask, |ordinal| ordinals.push(ordinal));
         if ordinals.len() < column.get_value_count() as usize {
             return ordinals
                 .into_iter()
+                .take_while(|_| !should_stop(VALUE_COST_NS))
                 .try_for_each(|ordinal| column.read_value(ordinal).map(|value| self.add_value(value, 1)));
         }
         let mut counts = vec![0; column.get_value_count() as usize + 1];
@@ -64,7 +72,9 @@ impl FacetCounts {
             let count = counts.get_mut(ordinal as usize);
             *count.ok_or_else(|| Corruption::new(format!("ordinal {ordinal} exceeds its dictionary")))? += 1;
         }
-        for (ordinal, count) in (0..).zip(counts).filter(|&(_, count)| count > 0) {
+        for (ordinal, count) in
+            (0..).zip(counts).filter(|&(_, count)| count > 0).take_while(|_| !should_stop(VALUE_COST_NS))
+        {
             self.add_value(column.read_value(ordinal)?, count);
         }
         Ok(())

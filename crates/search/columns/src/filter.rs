@@ -1,16 +1,19 @@
 //! Compiles a filter into ranges of encoded values.
 
-use raftsearch_model::{Filter, Predicate, Scalar};
+use std::ops::{Range, RangeInclusive};
+
+use raftsearch_model::{Filter, FormatVersion, Predicate, Scalar, Timestamp};
 
 use crate::row::compute_signature;
-use crate::value::{ColumnKey, Tag, encode_float, encode_instant, encode_integer, encode_value, parse_timestamp};
+use crate::value::{ColumnKey, Tag, encode_instant, encode_scalar, encode_text, encode_to_vec};
+use crate::version1;
 
-/// A filter in the form that rows and columns evaluate. Compile it once per search.
+/// A filter in the form that rows and columns evaluate. Compile it once per search, through [`crate::DocumentFilter`].
 #[derive(Clone, Debug)]
 pub struct CompiledFilter {
     pub(crate) root: Node,
     /// Bits that the signature of every matching row has.
-    pub(crate) required_signature: u64,
+    required_signature: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -23,6 +26,27 @@ pub(crate) enum Node {
         column: ColumnKey,
         values: ValueSet,
     },
+    /// The instant of some timestamp of `column` is in `values`.
+    Instants {
+        column: ColumnKey,
+        instant_columns: [ColumnKey; 2],
+        values: ValueSet,
+    },
+    /// Some string of `column` that is no timestamp is in `values`.
+    Strings {
+        column: ColumnKey,
+        values: ValueSet,
+    },
+}
+
+impl Node {
+    pub(crate) fn from_instants(column: ColumnKey, values: ValueSet) -> Self {
+        Self::Instants { column, instant_columns: column.to_instant_columns(), values }
+    }
+
+    pub(crate) fn from_presence(column: ColumnKey) -> Self {
+        Self::Condition { column, values: (Vec::new()..vec![u8::MAX]).into() }
+    }
 }
 
 /// A set of encoded values.
@@ -30,23 +54,70 @@ pub(crate) enum Node {
 pub(crate) enum ValueSet {
     /// These values, which are sorted and distinct.
     Points(Vec<Vec<u8>>),
-    /// The values from `start` up to but excluding `end`.
-    Range { start: Vec<u8>, end: Vec<u8> },
+    /// The values in these ranges, which are sorted and disjoint.
+    Ranges(Vec<Range<Vec<u8>>>),
+}
+
+impl From<Range<Vec<u8>>> for ValueSet {
+    fn from(range: Range<Vec<u8>>) -> Self {
+        Self::Ranges(Vec::from([range]))
+    }
 }
 
 impl ValueSet {
+    pub(crate) fn from_points(points: impl Iterator<Item = Vec<u8>>) -> Self {
+        let mut points: Vec<_> = points.collect();
+        points.sort_unstable();
+        points.dedup();
+        Self::Points(points)
+    }
+
+    /// Returns the strings with `tag` that start with `prefix`. No byte of UTF-8 is 0xff.
+    pub(crate) fn build_prefix_range(tag: Tag, prefix: &str) -> Range<Vec<u8>> {
+        encode_text(tag, prefix)..[&encode_text(tag, prefix)[..], &[u8::MAX]].concat()
+    }
+
+    /// Returns the values with the tag of `bound` that satisfy the comparison `predicate` against `bound`.
+    pub(crate) fn from_comparison(predicate: &Predicate, bound: Vec<u8>) -> Self {
+        let tag = bound[0];
+        match predicate {
+            Predicate::Greater(_) => find_successor(bound)..vec![tag + 1],
+            Predicate::GreaterOrEqual(_) => bound..vec![tag + 1],
+            Predicate::LessOrEqual(_) => vec![tag]..find_successor(bound),
+            _ => vec![tag]..bound,
+        }
+        .into()
+    }
+
+    /// Returns the instants of `periods`. Two periods are disjoint, or one contains the other.
+    fn from_periods(mut periods: Vec<RangeInclusive<i128>>) -> Self {
+        periods.sort_unstable_by_key(|period| (*period.start(), -period.end()));
+        periods.dedup_by(|later, earlier| later.end() <= earlier.end());
+        let encode = |&instant| encode_to_vec(|output| encode_instant(instant, output));
+        Self::Ranges(
+            periods.iter().map(|period| encode(period.start())..find_successor(encode(period.end()))).collect(),
+        )
+    }
+
     pub(crate) fn contains(&self, value: &[u8]) -> bool {
         match self {
             Self::Points(points) => points.binary_search_by(|point| point.as_slice().cmp(value)).is_ok(),
-            Self::Range { start, end } => start.as_slice() <= value && value < end.as_slice(),
+            Self::Ranges(ranges) => {
+                let index = ranges.partition_point(|range| range.end.as_slice() <= value);
+                ranges.get(index).is_some_and(|range| range.start.as_slice() <= value)
+            }
         }
     }
 }
 
+/// Returns the smallest byte string that is greater than `value`.
+fn find_successor(mut value: Vec<u8>) -> Vec<u8> {
+    value.push(0);
+    value
+}
+
 impl CompiledFilter {
-    /// Compiles `filter`.
-    pub fn new(filter: &Filter) -> Self {
-        let root = compile_node(filter);
+    pub(crate) fn new(root: Node) -> Self {
         Self { required_signature: compute_required_signature(&root), root }
     }
 
@@ -62,74 +133,72 @@ impl CompiledFilter {
     }
 }
 
-fn compile_node(filter: &Filter) -> Node {
-    match filter {
-        Filter::And(filters) | Filter::Or(filters) if filters.len() == 1 => compile_node(&filters[0]),
-        Filter::And(filters) => Node::And(filters.iter().map(compile_node).collect()),
-        Filter::Or(filters) => Node::Or(filters.iter().map(compile_node).collect()),
-        Filter::Not(filter) => Node::Not(Box::new(compile_node(filter))),
-        Filter::Condition { key, predicate } => compile_condition(ColumnKey::ROOT.join_path(key), predicate),
-    }
-}
-
-fn compile_condition(column: ColumnKey, predicate: &Predicate) -> Node {
-    let operand = match predicate {
-        Predicate::Exists => {
-            return Node::Condition { column, values: ValueSet::Range { start: Vec::new(), end: vec![u8::MAX] } };
+pub(crate) fn compile_condition(key: &str, predicate: &Predicate, version: FormatVersion) -> Node {
+    let column = ColumnKey::ROOT.join_path(key);
+    match predicate {
+        Predicate::Exists => Node::from_presence(column),
+        Predicate::Prefix(prefix) => {
+            let ranges = [Tag::Rfc3339Text, Tag::String].map(|tag| ValueSet::build_prefix_range(tag, prefix));
+            Node::Condition { column, values: ValueSet::Ranges(ranges.into()) }
         }
-        Predicate::In(operands) => {
-            let mut points: Vec<_> = operands.iter().map(encode_scalar).collect();
-            points.sort_unstable();
-            points.dedup();
-            return Node::Condition { column, values: ValueSet::Points(points) };
-        }
+        Predicate::In(operands) if version == FormatVersion::V1 => version1::compile_equality(column, operands),
+        Predicate::In(operands) => compile_equality(column, operands),
         Predicate::Greater(operand)
         | Predicate::GreaterOrEqual(operand)
         | Predicate::Less(operand)
-        | Predicate::LessOrEqual(operand) => operand,
-    };
-    let compare = |column, bound| Node::Condition { column, values: build_range(predicate, bound) };
-    let Scalar::String(text) = operand else { return compare(column, encode_scalar(operand)) };
-    let encode_text = |tag| encode_to_vec(|output| encode_value(tag, text.as_bytes(), output));
-    // Two timestamps compare as instants. Any other two strings compare bytewise.
-    let timestamps = match parse_timestamp(text) {
-        Some(instant) => compare(column.to_instant_column(), encode_to_vec(|output| encode_instant(instant, output))),
-        None => compare(column, encode_text(Tag::TimestampText)),
-    };
-    Node::Or(vec![timestamps, compare(column, encode_text(Tag::String))])
-}
-
-/// Returns the values with the tag of `bound` that satisfy the comparison `predicate` against `bound`.
-fn build_range(predicate: &Predicate, mut bound: Vec<u8>) -> ValueSet {
-    let tag = bound[0];
-    if matches!(predicate, Predicate::Greater(_) | Predicate::LessOrEqual(_)) {
-        // The smallest byte string that is greater than `bound`.
-        bound.push(0);
-    }
-    if matches!(predicate, Predicate::Greater(_) | Predicate::GreaterOrEqual(_)) {
-        ValueSet::Range { start: bound, end: vec![tag + 1] }
-    } else {
-        ValueSet::Range { start: vec![tag], end: bound }
+        | Predicate::LessOrEqual(operand) => match version {
+            FormatVersion::V1 => version1::compile_comparison(column, predicate, operand),
+            _ => compile_comparison(column, predicate, operand),
+        },
     }
 }
 
-fn encode_scalar(scalar: &Scalar) -> Vec<u8> {
-    encode_to_vec(|output| match scalar {
-        Scalar::Null => encode_value(Tag::Null, &[], output),
-        Scalar::Boolean(value) => encode_value(Tag::Boolean, &[(*value).into()], output),
-        Scalar::Integer(value) => encode_integer(*value, output),
-        Scalar::Float(value) => encode_float(*value, output),
-        Scalar::String(text) => {
-            let tag = if parse_timestamp(text).is_some() { Tag::TimestampText } else { Tag::String };
-            encode_value(tag, text.as_bytes(), output);
+fn compile_equality(column: ColumnKey, operands: &[Scalar]) -> Node {
+    let mut periods = Vec::new();
+    let other_operands = operands.iter().filter(|operand| {
+        let timestamp = operand.as_str().and_then(Timestamp::parse);
+        periods.extend(timestamp.map(Timestamp::get_period));
+        timestamp.is_none()
+    });
+    let condition = Node::Condition { column, values: ValueSet::from_points(other_operands.map(encode_scalar)) };
+    let instants = (!periods.is_empty()).then(|| Node::from_instants(column, ValueSet::from_periods(periods)));
+    let absence = operands.contains(&Scalar::Null).then(|| Node::Not(Box::new(Node::from_presence(column))));
+    if instants.is_none() && absence.is_none() {
+        return condition;
+    }
+    Node::Or([condition].into_iter().chain(instants).chain(absence).collect())
+}
+
+fn compile_comparison(column: ColumnKey, predicate: &Predicate, operand: &Scalar) -> Node {
+    let compare = |bound| ValueSet::from_comparison(predicate, bound);
+    match (predicate, operand.as_str().map(Timestamp::parse)) {
+        (Predicate::GreaterOrEqual(Scalar::Null) | Predicate::LessOrEqual(Scalar::Null), _) => {
+            compile_equality(column, &[Scalar::Null])
         }
-    })
+        (_, Some(Some(timestamp))) => {
+            let (start, end) = timestamp.get_period().into_inner();
+            let bound =
+                if matches!(predicate, Predicate::Greater(_) | Predicate::LessOrEqual(_)) { end } else { start };
+            Node::from_instants(column, compare(encode_to_vec(|output| encode_instant(bound, output))))
+        }
+        (_, Some(None)) => Node::Strings { column, values: compare(encode_scalar(operand)) },
+        (_, None) => Node::Condition { column, values: compare(encode_scalar(operand)) },
+    }
 }
 
-fn encode_to_vec(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
-    let mut output = Vec::with_capacity(16);
-    encode(&mut output);
-    output
+/// Returns a node that a row satisfies if one element of one of its lists satisfies `filter`.
+pub(crate) fn compile_necessary_condition(filter: &Filter) -> Node {
+    match filter {
+        Filter::And(filters) => Node::And(filters.iter().map(compile_necessary_condition).collect()),
+        Filter::Or(filters) => Node::Or(filters.iter().map(compile_necessary_condition).collect()),
+        Filter::Condition { key, predicate } if !predicate.get_operands().contains(&Scalar::Null) => {
+            compile_condition(key, predicate, FormatVersion::V2)
+        }
+        Filter::ElementMatch { key, filter } => {
+            Node::And(vec![Node::from_presence(ColumnKey::ROOT.join_path(key)), compile_necessary_condition(filter)])
+        }
+        _ => Node::And(Vec::new()),
+    }
 }
 
 fn compute_required_signature(node: &Node) -> u64 {

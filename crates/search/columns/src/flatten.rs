@@ -2,22 +2,30 @@
 
 use std::fmt;
 
-use raftsearch_model::Metadata;
+use raftsearch_model::{FormatVersion, Timestamp, WideIntegers};
 use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
-use crate::value::{ColumnKey, Tag, encode_float, encode_instant, encode_integer, encode_value, parse_timestamp};
+use crate::value::{ColumnKey, Tag, choose_text_tag, encode_float, encode_instant, encode_integer, encode_value};
 
-/// Calls `emit(column, value)` for each value of `metadata`. `buffer` is scratch space.
-pub(crate) fn flatten_metadata(metadata: &Metadata, buffer: &mut Vec<u8>, emit: impl FnMut(ColumnKey, &[u8])) {
-    let mut output = Output { buffer, emit };
-    let mut deserializer = serde_json::Deserializer::from_str(metadata.as_json());
+/// Calls `emit(column, value)` for each value of `json`, which is at the path `root`. `buffer` is scratch space.
+pub(crate) fn flatten_json(
+    root: ColumnKey,
+    json: &str,
+    version: FormatVersion,
+    buffer: &mut Vec<u8>,
+    emit: impl FnMut(ColumnKey, &[u8]),
+) {
+    let mut output = Output { buffer, emit, version, integers: WideIntegers::new(json) };
+    let mut deserializer = serde_json::Deserializer::from_str(json);
     // `Metadata` holds valid JSON. If it did not, every replica would keep the same values before the error.
-    let _ = ValueVisitor { column: ColumnKey::ROOT, output: &mut output }.deserialize(&mut deserializer);
+    let _ = ValueVisitor { column: root, output: &mut output }.deserialize(&mut deserializer);
 }
 
 struct Output<'a, F> {
     buffer: &'a mut Vec<u8>,
     emit: F,
+    version: FormatVersion,
+    integers: WideIntegers<'a>,
 }
 
 impl<F: FnMut(ColumnKey, &[u8])> Output<'_, F> {
@@ -74,17 +82,21 @@ impl<'de, F: FnMut(ColumnKey, &[u8])> Visitor<'de> for ValueVisitor<'_, '_, F> {
     }
 
     fn visit_f64<E>(self, value: f64) -> Result<(), E> {
-        self.output.emit_value(self.column, |buffer| encode_float(value, buffer));
+        match self.output.integers.find_literal(value).and_then(|literal| literal.parse().ok()) {
+            Some(integer) => self.output.emit_value(self.column, |buffer| encode_integer(integer, buffer)),
+            None => self.output.emit_value(self.column, |buffer| encode_float(value, buffer)),
+        }
         Ok(())
     }
 
     fn visit_str<E>(self, value: &str) -> Result<(), E> {
-        match parse_timestamp(value) {
-            Some(instant) => {
-                self.output.emit_tagged(self.column, Tag::TimestampText, value.as_bytes());
-                self.output.emit_value(self.column.to_instant_column(), |buffer| encode_instant(instant, buffer));
-            }
-            None => self.output.emit_tagged(self.column, Tag::String, value.as_bytes()),
+        let timestamp = Timestamp::parse(value);
+        self.output.emit_tagged(self.column, choose_text_tag(timestamp), value.as_bytes());
+        if let Some(timestamp) = timestamp
+            && (timestamp.is_rfc3339() || self.output.version != FormatVersion::V1)
+        {
+            let column = self.column.to_instant_column(timestamp.is_rfc3339());
+            self.output.emit_value(column, |buffer| encode_instant(timestamp.get_instant(), buffer));
         }
         Ok(())
     }

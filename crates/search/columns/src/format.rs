@@ -9,10 +9,11 @@
 //! one ordinal per row, where 0 means that the row has no value. A sparse column has `(row, ordinal)` entries in
 //! ascending order, and any number of them per row. Offsets and ordinals have the smallest width that fits.
 //! A long dense column with few values also has a bitmap of the rows of each value, so a filter reads one bit per row.
+//!
+//! Version 2 has the layout and the columns of version 1, and also the instants of timestamps that are not in RFC 3339.
 
 use bytemuck::{Pod, Zeroable};
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The alignment of a column and of its rows, ordinals and bitmaps.
 pub(crate) const ALIGNMENT: usize = 8;
 /// The limits of a column that has value bitmaps.

@@ -8,10 +8,12 @@
 //! Invariants:
 //!
 //! - Both forms give the same answer for every filter, because they share the encoding and the ranges.
-//! - The bytes of a section depend only on its rows, and its size is linear in the size of their metadata.
+//! - The bytes of a section depend only on its rows and its version, and its size is linear in the size of their metadata.
+//! - Sections of both versions give the same answers. Version 2 only adds columns that make some of them faster.
 //! - No section, however damaged, causes a panic.
 
 mod column;
+mod document_filter;
 mod facet;
 mod filter;
 mod flatten;
@@ -20,13 +22,16 @@ mod reader;
 mod row;
 mod scan;
 mod sort;
+mod timestamps;
 mod value;
+mod version1;
 mod writer;
 
 pub use column::find_partition_point;
+pub use document_filter::{DocumentFilter, ElementFilter, IdFilter};
 pub use facet::{FacetCounts, FacetKey};
 pub use filter::CompiledFilter;
 pub use reader::ColumnsReader;
 pub use row::ParsedRow;
-pub use sort::SortOrder;
+pub use sort::{SortInputs, SortOrder};
 pub use writer::ColumnsWriter;

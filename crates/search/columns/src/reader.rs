@@ -3,13 +3,18 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, Section};
+use raftsearch_model::FormatVersion;
+use raftsearch_runtime::should_stop;
 use smallvec::{SmallVec, smallvec};
 
 use crate::CompiledFilter;
 use crate::column::{Column, find_partition_point};
 use crate::filter::Node;
-use crate::format::{ColumnDescriptor, FORMAT_VERSION, Header};
+use crate::format::{ColumnDescriptor, Header};
 use crate::value::ColumnKey;
+
+/// The time to find a column and search its dictionary.
+const CONDITION_COST_NS: usize = 200;
 
 /// The metadata columns of one segment.
 #[derive(Clone, Debug)]
@@ -17,18 +22,18 @@ pub struct ColumnsReader {
     section: Section,
     row_count: u32,
     column_count: u32,
+    pub(crate) version: FormatVersion,
 }
 
 impl ColumnsReader {
     /// Opens a section that [`crate::ColumnsWriter`] wrote. Reads only its header.
     pub fn open(section: Section) -> Result<Self, Corruption> {
         let Header { version, row_count, column_count } = section.read_value(0)?;
-        if version != FORMAT_VERSION {
-            return Err(section.create_error(format_args!("columns have format {version}, not {FORMAT_VERSION}")));
-        }
+        let version = (u8::try_from(version).ok().and_then(|number| FormatVersion::try_from(number).ok()))
+            .ok_or_else(|| section.create_error(format_args!("columns have the unknown format {version}")))?;
         let column_count = u32::try_from(column_count)
             .map_err(|_| section.create_error(format_args!("the column count {column_count} is too large")))?;
-        Ok(Self { section, row_count, column_count })
+        Ok(Self { section, row_count, column_count, version })
     }
 
     /// Returns the number of rows.
@@ -50,11 +55,16 @@ impl ColumnsReader {
 
     fn prefetch_node(&self, node: &Node, rows: &Range<u32>, remaining_conditions: &mut usize) {
         match node {
-            Node::Condition { column, values } => {
+            Node::Condition { column, values } | Node::Strings { column, values } => {
                 *remaining_conditions -= 1;
                 if let Ok(Some(column)) = self.find_column(*column) {
                     column.prefetch(values, rows);
                 }
+            }
+            Node::Instants { instant_columns, values, .. } => {
+                *remaining_conditions -= 1;
+                let columns = instant_columns.iter().filter_map(|&column| self.find_column(column).ok()?);
+                columns.for_each(|column| column.prefetch(values, rows));
             }
             Node::Not(node) => self.prefetch_node(node, rows, remaining_conditions),
             Node::And(nodes) | Node::Or(nodes) => {
@@ -97,6 +107,11 @@ impl ColumnsReader {
     fn evaluate_node(&self, node: &Node, rows: &Range<u32>, mask: &mut [u64]) -> Result<(), Corruption> {
         mask.fill(0);
         match node {
+            _ if should_stop(rows.len() / 4 + CONDITION_COST_NS) => {}
+            Node::Instants { column, instant_columns, values } => {
+                self.mark_instants(*column, instant_columns, values, rows, mask)?;
+            }
+            Node::Strings { column, values } => self.mark_strings(*column, values, rows, mask)?,
             Node::Condition { column, values } => {
                 let Some(column) = self.find_column(*column)? else { return Ok(()) };
                 column.mark_rows(values, rows, mask)?;

@@ -2,14 +2,15 @@
 
 use std::iter::from_fn;
 
-use raftsearch_model::Metadata;
+use raftsearch_model::{FormatVersion, Metadata};
+use raftsearch_runtime::should_stop;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::CompiledFilter;
 use crate::filter::Node;
-use crate::flatten::flatten_metadata;
-use crate::value::ColumnKey;
+use crate::flatten::flatten_json;
+use crate::value::{ColumnKey, convert_to_instant};
 
 /// A length byte of this value is followed by the length as a `u32`.
 const LONG_LENGTH: u8 = u8::MAX;
@@ -26,9 +27,14 @@ pub struct ParsedRow {
 impl ParsedRow {
     /// Parses `metadata`.
     pub fn new(metadata: &Metadata) -> Self {
+        Self::from_json(ColumnKey::ROOT, metadata.as_json())
+    }
+
+    /// Parses metadata that has only the value `json`, at the path `root`.
+    pub(crate) fn from_json(root: ColumnKey, json: &str) -> Self {
         let mut signature = 0;
         let mut entries = SmallVec::<[u8; 256]>::new();
-        flatten_metadata(metadata, &mut Vec::with_capacity(64), |column, value| {
+        flatten_json(root, json, FormatVersion::V2, &mut Vec::with_capacity(64), |column, value| {
             signature |= compute_signature(column, value);
             entries.extend_from_slice(&column.0.to_le_bytes());
             if value.len() < usize::from(LONG_LENGTH) {
@@ -63,9 +69,16 @@ impl ParsedRow {
             Node::And(nodes) => nodes.iter().all(|node| self.matches_node(node)),
             Node::Or(nodes) => nodes.iter().any(|node| self.matches_node(node)),
             Node::Not(node) => !self.matches_node(node),
+            _ if should_stop(self.entries.len()) => false,
             Node::Condition { column, values } => {
                 self.iterate_entries().any(|(key, value)| key == *column && values.contains(value))
             }
+            Node::Instants { instant_columns, values, .. } => {
+                self.iterate_entries().any(|(key, value)| instant_columns.contains(&key) && values.contains(value))
+            }
+            Node::Strings { column, values } => self
+                .iterate_entries()
+                .any(|(key, value)| key == *column && values.contains(value) && convert_to_instant(value).is_none()),
         }
     }
 

@@ -1,9 +1,10 @@
 //! Column keys, and an encoding of values whose bytewise order is the order of the values.
 
-use raftsearch_model::Scalar;
-use time::OffsetDateTime;
-use time::format_description::well_known::Rfc3339;
+use raftsearch_model::{Scalar, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Adjacent floats below 2^127 are at most 2^74 apart.
+const MAX_REMAINDER_BYTES: usize = 10;
 
 /// The hash of a dotted path. Storing hashes keeps the size linear even if many keys share a long path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,9 +19,15 @@ impl ColumnKey {
         Self(path.as_bytes().split(|&byte| byte == b'.').fold(self.0, |seed, name| xxh3_64_with_seed(name, seed)))
     }
 
-    /// Returns the column that holds the instants of this column's timestamps. No path has a component `.`.
-    pub(crate) fn to_instant_column(self) -> Self {
-        Self(xxh3_64_with_seed(b".", self.0))
+    /// Returns the column that holds the instants of this column's RFC 3339 timestamps, or that of its other
+    /// timestamps, which a section of version 1 lacks. No path has a component with a `.`.
+    pub(crate) fn to_instant_column(self, is_rfc3339: bool) -> Self {
+        Self(xxh3_64_with_seed(if is_rfc3339 { b"." } else { b".." }, self.0))
+    }
+
+    /// Returns both instant columns, that of RFC 3339 first.
+    pub(crate) fn to_instant_columns(self) -> [Self; 2] {
+        [true, false].map(|is_rfc3339| self.to_instant_column(is_rfc3339))
     }
 }
 
@@ -36,8 +43,8 @@ pub(crate) enum Tag {
     /// The instant of a timestamp. It occurs only in an instant column.
     Instant,
     /// The text of an RFC 3339 timestamp.
-    TimestampText,
-    /// Any other string.
+    Rfc3339Text,
+    /// Any other string, including the text of a timestamp in another spelling.
     String,
 }
 
@@ -57,45 +64,84 @@ pub(crate) fn encode_float(number: f64, output: &mut Vec<u8>) {
     encode_number(number, 0, output);
 }
 
-/// Appends an integer of at most 64 bits as the largest float that does not exceed it, and the remainder.
+/// Appends an integer as the largest float that does not exceed it, and the remainder.
+#[inline]
 pub(crate) fn encode_integer(number: i128, output: &mut Vec<u8>) {
     let nearest = number as f64;
-    let floor = if nearest as i128 > number { nearest.next_down() } else { nearest };
-    encode_number(floor, number.wrapping_sub(floor as i128) as u16, output);
+    let floor = if nearest as i128 > number || nearest == i128::MAX as f64 { nearest.next_down() } else { nearest };
+    encode_number(floor, number.abs_diff(floor as i128), output);
 }
 
-fn encode_number(floor: f64, remainder: u16, output: &mut Vec<u8>) {
+/// Returns the bytes of the remainder that follows `floor`. They hold the distance to the next float.
+fn get_remainder_width(floor: f64) -> usize {
+    if (i64::MIN as f64..u64::MAX as f64).contains(&floor) { 2 } else { MAX_REMAINDER_BYTES }
+}
+
+fn encode_number(floor: f64, remainder: u128, output: &mut Vec<u8>) {
     // Adding zero turns -0.0 into 0.0.
     let bits = (floor + 0.0).to_bits();
-    let ordered_bits = if bits >> 63 == 0 { bits | 1 << 63 } else { !bits };
-    let payload = u128::from(ordered_bits) << 64 | u128::from(remainder) << 48;
-    encode_trimmed(Tag::Number, &payload.to_be_bytes(), output);
+    let ordered_bytes = if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }.to_be_bytes();
+    if remainder == 0 {
+        return encode_trimmed(Tag::Number, &ordered_bytes, output);
+    }
+    let remainder_bytes = &remainder.to_be_bytes()[size_of::<u128>() - get_remainder_width(floor)..];
+    encode_trimmed(Tag::Number, &[&ordered_bytes, remainder_bytes].concat(), output);
 }
 
-/// Appends an instant.
-pub(crate) fn encode_instant(instant: OffsetDateTime, output: &mut Vec<u8>) {
+/// Appends an instant that is given in nanoseconds since the Unix epoch.
+pub(crate) fn encode_instant(instant: i128, output: &mut Vec<u8>) {
+    const NANOSECONDS_PER_SECOND: u128 = 1_000_000_000;
     // The years 0 to 9999 lie within 2^39 seconds of the epoch.
-    let seconds = (instant.unix_timestamp() + (1 << 39)) as u128;
-    encode_trimmed(Tag::Instant, &(seconds << 88 | u128::from(instant.nanosecond()) << 56).to_be_bytes(), output);
+    let shifted = (NANOSECONDS_PER_SECOND << 39).wrapping_add_signed(instant);
+    let (seconds, nanoseconds) = (shifted / NANOSECONDS_PER_SECOND, shifted % NANOSECONDS_PER_SECOND);
+    encode_trimmed(Tag::Instant, &(seconds << 88 | nanoseconds << 56).to_be_bytes(), output);
 }
 
-/// Returns the instant that `text` names if it is an RFC 3339 timestamp.
-pub(crate) fn parse_timestamp(text: &str) -> Option<OffsetDateTime> {
-    matches!(text.as_bytes().get(10), Some(b'T' | b't' | b' ')).then(|| OffsetDateTime::parse(text, &Rfc3339).ok())?
+/// Returns the encoded instant of `value` if it is a timestamp under [`Tag::String`].
+pub(crate) fn convert_to_instant(value: &[u8]) -> Option<Vec<u8>> {
+    let timestamp = Timestamp::parse(str::from_utf8(value.strip_prefix(&[Tag::String as u8])?).ok()?)?;
+    Some(encode_to_vec(|output| encode_instant(timestamp.get_instant(), output)))
 }
 
-/// Returns the scalar that `value` encodes. A whole number that fits 64 bits is an integer.
+pub(crate) fn encode_scalar(scalar: &Scalar) -> Vec<u8> {
+    encode_to_vec(|output| match scalar {
+        Scalar::Null => encode_value(Tag::Null, &[], output),
+        Scalar::Boolean(value) => encode_value(Tag::Boolean, &[(*value).into()], output),
+        Scalar::Integer(value) => encode_integer(*value, output),
+        Scalar::Float(value) => encode_float(*value, output),
+        Scalar::String(text) => encode_value(choose_text_tag(Timestamp::parse(text)), text.as_bytes(), output),
+    })
+}
+
+/// Returns the tag of a string that parses as `timestamp`.
+pub(crate) fn choose_text_tag(timestamp: Option<Timestamp>) -> Tag {
+    if timestamp.is_some_and(Timestamp::is_rfc3339) { Tag::Rfc3339Text } else { Tag::String }
+}
+
+pub(crate) fn encode_text(tag: Tag, text: &str) -> Vec<u8> {
+    [&[tag as u8], text.as_bytes()].concat()
+}
+
+pub(crate) fn encode_to_vec(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut output = Vec::with_capacity(16);
+    encode(&mut output);
+    output
+}
+
+/// Returns the scalar that `value` encodes. A whole number that fits `i128` is an integer.
 pub(crate) fn decode_scalar(value: &[u8]) -> Option<Scalar> {
     let (&tag, payload) = value.split_first()?;
     if tag == Tag::Number as u8 {
-        let mut bytes = [0; 16];
+        let mut bytes = [0; size_of::<u64>() + MAX_REMAINDER_BYTES];
         bytes.get_mut(..payload.len())?.copy_from_slice(payload);
-        let payload = u128::from_be_bytes(bytes);
-        let (ordered_bits, remainder) = ((payload >> 64) as u64, (payload >> 48) as u16);
+        let (ordered_bytes, remainder_bytes) = bytes.split_first_chunk()?;
+        let ordered_bits = u64::from_be_bytes(*ordered_bytes);
         let floor = f64::from_bits(if ordered_bits >> 63 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 63 });
-        let is_integer = floor.fract() == 0.0 && (i64::MIN as f64..u64::MAX as f64).contains(&floor);
-        Some(if is_integer { Scalar::Integer(floor as i128 + i128::from(remainder)) } else { Scalar::Float(floor) })
-    } else if tag == Tag::String as u8 || tag == Tag::TimestampText as u8 {
+        let remainder_bytes = &remainder_bytes[..get_remainder_width(floor)];
+        let remainder = remainder_bytes.iter().fold(0, |remainder, &byte| remainder << 8 | i128::from(byte));
+        let is_integer = floor.fract() == 0.0 && (i128::MIN as f64..i128::MAX as f64).contains(&floor);
+        Some(if is_integer { Scalar::Integer((floor as i128).checked_add(remainder)?) } else { Scalar::Float(floor) })
+    } else if tag == Tag::String as u8 || tag == Tag::Rfc3339Text as u8 {
         Some(Scalar::String(String::from_utf8_lossy(payload).into_owned()))
     } else if tag == Tag::Boolean as u8 {
         Some(Scalar::Boolean(payload == [1]))

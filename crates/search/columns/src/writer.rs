@@ -4,16 +4,17 @@ use std::collections::HashMap;
 use std::io::{self, Write};
 
 use bytemuck::{bytes_of, cast_slice};
-use raftsearch_model::Metadata;
+use raftsearch_model::{FormatVersion, Metadata};
 
 use crate::ParsedRow;
-use crate::flatten::flatten_metadata;
-use crate::format::{ColumnDescriptor, FORMAT_VERSION, Header, compute_width};
+use crate::flatten::flatten_json;
+use crate::format::{ColumnDescriptor, Header, compute_width};
 use crate::value::ColumnKey;
 
 /// Collects the metadata of a segment's rows, in row order.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct ColumnsWriter {
+    version: FormatVersion,
     row_count: u32,
     columns: HashMap<ColumnKey, ColumnBuilder, foldhash::fast::FixedState>,
     buffer: Vec<u8>,
@@ -41,23 +42,18 @@ struct SortedColumn<'a> {
 }
 
 impl ColumnsWriter {
-    /// Creates a writer without rows.
-    pub fn new() -> Self {
-        Self::default()
+    /// Creates a writer of a section of `version`, without rows.
+    pub fn new(version: FormatVersion) -> Self {
+        Self { version, row_count: 0, columns: HashMap::default(), buffer: Vec::new() }
     }
 
-    /// Adds the next row.
-    pub fn push_row(&mut self, metadata: &Metadata) {
-        flatten_metadata(metadata, &mut self.buffer, |column, value| {
-            self.columns.entry(column).or_default().push_value(self.row_count, value);
-        });
-        self.row_count += 1;
-    }
-
-    /// Adds the next row without parsing JSON. The result is the same as that of [`ColumnsWriter::push_row`].
-    pub fn push_parsed_row(&mut self, row: &ParsedRow) {
-        for (column, value) in row.iterate_entries() {
-            self.columns.entry(column).or_default().push_value(self.row_count, value);
+    /// Adds the next row. `parsed` may save parsing `metadata` again, and does not change the result.
+    pub fn push_row(&mut self, metadata: &Metadata, parsed: Option<&ParsedRow>) {
+        let mut push_value =
+            |column, value: &[u8]| self.columns.entry(column).or_default().push_value(self.row_count, value);
+        match parsed.filter(|_| self.version != FormatVersion::V1) {
+            Some(parsed) => parsed.iterate_entries().for_each(|(column, value)| push_value(column, value)),
+            None => flatten_json(ColumnKey::ROOT, metadata.as_json(), self.version, &mut self.buffer, push_value),
         }
         self.row_count += 1;
     }
@@ -76,7 +72,7 @@ impl ColumnsWriter {
             offset = descriptor.compute_layout(row_count).end;
             descriptors.push(descriptor);
         }
-        let header = Header { version: FORMAT_VERSION, row_count, column_count: descriptors.len() as u64 };
+        let header = Header { version: self.version as u32, row_count, column_count: descriptors.len() as u64 };
         output.write_all(bytes_of(&header))?;
         output.write_all(cast_slice(&descriptors))?;
         for ((_, column), descriptor) in sorted_columns.iter().zip(&descriptors) {

@@ -5,11 +5,17 @@ use std::cmp::Ordering;
 use proptest::prelude::*;
 use proptest::sample::select;
 use raftsearch_blockfile::Section;
-use raftsearch_columns::{ColumnsReader, ColumnsWriter, CompiledFilter, FacetCounts, FacetKey, ParsedRow, SortOrder};
+use raftsearch_columns::{
+    ColumnsReader, ColumnsWriter, CompiledFilter, DocumentFilter, FacetCounts, FacetKey, ParsedRow, SortInputs,
+    SortOrder,
+};
+use raftsearch_model::FormatVersion::{self, V1, V2};
+use raftsearch_model::json::decode_metadata;
 use raftsearch_model::{Direction, Filter, Metadata, Predicate, Scalar, SortField};
+use raftsearch_oracle::{SortedDocument, compare_documents, matches_filter};
 use serde_json::{Value, json};
 
-/// Timestamps and their order as instants, which differs from their order as text.
+/// RFC 3339 timestamps and their order as instants, which differs from their order as text.
 const TIMESTAMPS: [(&str, u32); 5] = [
     ("1969-12-31T23:59:59Z", 0),
     ("2024-03-01T01:00:00+02:00", 1),
@@ -55,6 +61,12 @@ fn list_scalars() -> Vec<Value> {
         "opened",
         "é",
         "2024-03-01",
+        "2024-02-29",
+        "2024-02-29 23:00",
+        "2024/03/01 04:30:00 +0530",
+        "2024-02-29 23:59:59.999999999",
+        "Fri, 01 Mar 2024 00:00:00 GMT",
+        "2024-02-29 notes",
         "2024-02-30T00:00:00Z",
         "x".repeat(300),
     ]);
@@ -103,6 +115,7 @@ fn test_path(value: &Value, path: &[&str], test: &impl Fn(&Value) -> bool) -> bo
         }
 }
 
+/// Evaluates `filter` by the rules of version 1.
 fn evaluate_on_json(filter: &Filter, row: &Value) -> bool {
     match filter {
         Filter::And(filters) => filters.iter().all(|filter| evaluate_on_json(filter, row)),
@@ -119,8 +132,10 @@ fn evaluate_on_json(filter: &Filter, row: &Value) -> bool {
                 Predicate::GreaterOrEqual(operand) => compare(operand, true).is_some_and(Ordering::is_ge),
                 Predicate::Less(operand) => compare(operand, true).is_some_and(Ordering::is_lt),
                 Predicate::LessOrEqual(operand) => compare(operand, true).is_some_and(Ordering::is_le),
+                Predicate::Prefix(prefix) => value.as_str().is_some_and(|text| text.starts_with(prefix)),
             }
         }),
+        Filter::Id(_) | Filter::ElementMatch { .. } => unreachable!("columns do not evaluate {filter:?}"),
     }
 }
 
@@ -128,34 +143,49 @@ fn convert_metadata(row: &Value) -> Metadata {
     Metadata::from_object(row.as_object().unwrap())
 }
 
-fn write_section(rows: &[Value]) -> Vec<u8> {
-    let (mut writer, mut parsed_writer) = (ColumnsWriter::new(), ColumnsWriter::new());
-    for metadata in rows.iter().map(convert_metadata) {
-        writer.push_row(&metadata);
-        parsed_writer.push_parsed_row(&ParsedRow::new(&metadata));
-    }
-    let (mut bytes, mut parsed_bytes) = (Vec::new(), Vec::new());
-    writer.finish(&mut bytes).unwrap();
-    parsed_writer.finish(&mut parsed_bytes).unwrap();
+fn write_section(rows: &[Value], version: FormatVersion) -> Vec<u8> {
+    let [bytes, parsed_bytes] = [false, true].map(|is_parsed| {
+        let (mut writer, mut bytes) = (ColumnsWriter::new(version), Vec::new());
+        for metadata in rows.iter().map(convert_metadata) {
+            writer.push_row(&metadata, is_parsed.then(|| ParsedRow::new(&metadata)).as_ref());
+        }
+        writer.finish(&mut bytes).map(|()| bytes).unwrap()
+    });
     assert!(bytes == parsed_bytes);
     bytes
 }
 
+fn open_sections(rows: &[Value]) -> [ColumnsReader; 2] {
+    [V1, V2].map(|version| ColumnsReader::open(Section::from_bytes(write_section(rows, version))).unwrap())
+}
+
+fn compile_filter(filter: &Filter, rules: FormatVersion) -> CompiledFilter {
+    let DocumentFilter::Columns(compiled) = DocumentFilter::new(filter, rules) else { panic!("{filter:?}") };
+    compiled
+}
+
+/// Checks the rules of each version on the sections of each version.
 fn check_filters(rows: &[Value], filters: &[Filter]) {
-    let reader = ColumnsReader::open(Section::from_bytes(write_section(rows))).unwrap();
-    let parsed_rows: Vec<_> = rows.iter().map(|row| ParsedRow::new(&convert_metadata(row))).collect();
-    for filter in filters {
-        let compiled = CompiledFilter::new(filter);
-        let expected: Vec<_> = rows.iter().map(|row| evaluate_on_json(filter, row)).collect();
+    let readers = open_sections(rows);
+    let (parsed_rows, trees): (Vec<_>, Vec<_>) =
+        rows.iter().map(convert_metadata).map(|metadata| (ParsedRow::new(&metadata), metadata.to_tree())).unzip();
+    for (filter, rules) in filters.iter().flat_map(|filter| [(filter, V1), (filter, V2)]) {
+        let compiled = compile_filter(filter, rules);
+        let expected: Vec<_> = match rules {
+            V1 => rows.iter().map(|row| evaluate_on_json(filter, row)).collect(),
+            V2 => trees.iter().map(|tree| matches_filter(filter, "", tree)).collect(),
+        };
         assert_eq!(parsed_rows.iter().map(|row| row.matches(&compiled)).collect::<Vec<_>>(), expected, "{filter:?}");
         for range in [0..rows.len(), rows.len() / 3..rows.len() * 3 / 4] {
             let mut expected_mask = vec![0; range.len().div_ceil(64)];
             for (bit, &is_match) in expected[range.clone()].iter().enumerate() {
                 expected_mask[bit / 64] |= u64::from(is_match) << (bit % 64);
             }
-            let mut mask = vec![u64::MAX; expected_mask.len()];
-            reader.evaluate(&compiled, range.start as u32..range.end as u32, &mut mask).unwrap();
-            assert_eq!(mask, expected_mask, "{filter:?} on {range:?}");
+            for reader in &readers {
+                let mut mask = vec![u64::MAX; expected_mask.len()];
+                reader.evaluate(&compiled, range.start as u32..range.end as u32, &mut mask).unwrap();
+                assert_eq!(mask, expected_mask, "{filter:?} on {range:?}");
+            }
         }
     }
 }
@@ -179,12 +209,29 @@ fn every_pair_of_boundary_values_compares_exactly() {
 
 fn compute_sort_key(order: &SortOrder, row: &Value) -> Vec<u8> {
     let mut key = Vec::new();
-    order.compute_key(&ParsedRow::new(&convert_metadata(row)), &mut key);
+    order.compute_key(&ParsedRow::new(&convert_metadata(row)), SortInputs::default(), &mut key);
     key
 }
 
 #[test]
-fn sort_keys_order_types_and_then_values() {
+fn sort_keys_order_every_pair_of_boundary_values() {
+    let rows: Vec<_> = list_scalars().iter().map(|value| json!({"a": value})).chain([json!({})]).collect();
+    for direction in [Direction::Ascending, Direction::Descending] {
+        let fields = [SortField { key: "a".into(), direction }];
+        let order = SortOrder::new(&fields, V2);
+        let keys: Vec<_> =
+            rows.iter().map(|row| (compute_sort_key(&order, row), convert_metadata(row).to_tree())).collect();
+        for (left_key, left) in &keys {
+            for (right_key, right) in &keys {
+                let [first, second] = [left, right].map(|metadata| SortedDocument { id: "", score: 0.0, metadata });
+                assert_eq!(left_key.cmp(right_key), compare_documents(&fields, first, second), "{left:?}, {right:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn sort_keys_of_version_1_order_types_and_then_values() {
     let rank_type = |scalar: &Scalar| match scalar {
         Scalar::Null => 0,
         Scalar::Boolean(_) => 1,
@@ -192,7 +239,7 @@ fn sort_keys_order_types_and_then_values() {
         Scalar::String(text) => 4 - u8::from(TIMESTAMPS.iter().any(|entry| entry.0 == text)),
     };
     for direction in [Direction::Ascending, Direction::Descending] {
-        let order = SortOrder::new(&[SortField { key: "a".into(), direction }]);
+        let order = SortOrder::new(&[SortField { key: "a".into(), direction }], V1);
         let values = list_scalars().into_iter();
         let keys: Vec<_> = values
             .map(|value| (compute_sort_key(&order, &json!({"a": value})), convert_scalar(&value).unwrap()))
@@ -239,7 +286,7 @@ fn ordinals_of_every_width_are_evaluated() {
 #[test]
 fn sparse_keys_take_space_in_proportion_to_their_values() {
     let rows: Vec<_> = (0..5000).map(|number| json!({format!("key{number}"): number})).collect();
-    assert!(write_section(&rows).len() < 64 * rows.len());
+    assert!(write_section(&rows, V2).len() < 64 * rows.len());
     check_filters(&rows, &list_comparisons("key2500", &[json!(2500)]));
 }
 
@@ -276,7 +323,7 @@ fn long_columns_of_many_values_agree_with_json() {
 fn no_damaged_byte_causes_a_panic() {
     let rows: Vec<_> = (0..20).map(|number| json!({"a": number % 3, "b": [number, "x"]})).collect();
     let filter = Filter::Or(["a", "b"].iter().flat_map(|key| list_comparisons(key, &[json!(1)])).collect());
-    let (section, filter) = (write_section(&rows), CompiledFilter::new(&filter));
+    let (section, filter) = (write_section(&rows, V2), compile_filter(&filter, V2));
     let mut error_count = 0;
     for (offset, byte) in (0..section.len()).flat_map(|offset| [(offset, 0), (offset, 0x7f), (offset, 0xff)]) {
         let mut damaged = section.clone();
@@ -305,6 +352,7 @@ fn generate_filter() -> impl Strategy<Value = Filter> {
     let scalar = select(list_scalars().iter().filter_map(convert_scalar).collect::<Vec<_>>());
     let predicate = prop_oneof![
         1 => Just(Predicate::Exists),
+        1 => select(&["", "open", "2024-02", "é"][..]).prop_map(|prefix| Predicate::Prefix(prefix.into())),
         2 => prop::collection::vec(scalar.clone(), 0..30).prop_map(Predicate::In),
         5 => (scalar, 0..5usize).prop_map(|(operand, index)| list_predicates(&operand)[index].clone()),
     ];
@@ -321,16 +369,42 @@ fn generate_filter() -> impl Strategy<Value = Filter> {
 
 proptest! {
     #[test]
-    fn columns_give_the_sort_keys_and_facets_of_parsed_rows(mut rows in generate_rows(), is_descending: bool) {
+    fn integers_of_128_bits_stay_exact(
+        bits in prop_oneof![any::<i128>(), select(vec![i128::MIN, i128::MAX])],
+        shift in prop_oneof![Just(0), 0..70],
+        distance in -3000..3000_i128,
+    ) {
+        let number = (bits >> shift).saturating_add(distance % 3);
+        let json = format!(r#"{{"0":["\\",1.5e+300,"\"99999999999999999999999",18446744073709551615],"a":{number}}}"#);
+        let metadata = decode_metadata(&json).unwrap().merge_patch(&Metadata::default());
+        prop_assert_eq!(metadata.as_json(), json);
+        let (row, mut counts) = (ParsedRow::new(&metadata), FacetCounts::default());
+        counts.add_parsed_row(FacetKey::new("a"), &row);
+        prop_assert_eq!(counts.select_most_frequent(2).unwrap(), [(Scalar::Integer(number), 1)]);
+        let integers = [0, 1, -1, distance, distance << 60].map(|step| Scalar::Integer(number.saturating_add(step)));
+        for predicate in integers.iter().chain([&Scalar::Float(number as f64)]).flat_map(list_predicates) {
+            let filter = Filter::Condition { key: "a".into(), predicate };
+            let expected = matches_filter(&filter, "", &metadata.to_tree());
+            prop_assert_eq!(row.matches(&compile_filter(&filter, V2)), expected, "{:?}", filter);
+        }
+    }
+
+    #[test]
+    fn columns_give_the_sort_keys_and_facets_of_parsed_rows(
+        mut rows in generate_rows(),
+        is_descending: bool,
+        rules in select(&[V1, V2][..]),
+        section_index in 0..2_usize,
+    ) {
         rows.extend(["a", "b"].map(|suffix| json!({"a": "y".repeat(2000) + suffix})));
-        let reader = ColumnsReader::open(Section::from_bytes(write_section(&rows))).unwrap();
+        let reader = open_sections(&rows)[section_index].clone();
         let direction = if is_descending { Direction::Descending } else { Direction::Ascending };
-        let order = SortOrder::new(&["a", "a.b"].map(|key| SortField { key: key.into(), direction }));
+        let order = SortOrder::new(&["a", "a.b"].map(|key| SortField { key: key.into(), direction }), rules);
         let keys: Vec<_> = rows.iter().map(|row| compute_sort_key(&order, row)).collect();
         let (mut key, mut mask) = (Vec::new(), vec![0; rows.len().div_ceil(64)]);
         let (mut expected_counts, mut counts) = (FacetCounts::default(), FacetCounts::default());
         for row in (0..rows.len()).rev().step_by(2) {
-            order.read_key(&reader, row as u32, &mut key).unwrap();
+            order.read_key(&reader, row as u32, SortInputs::default(), &mut key).unwrap();
             prop_assert_eq!(&key, &keys[row]);
             if let Some(filter) = order.create_cutoff_filter(&key) {
                 let mut earlier_rows = (0..).zip(&keys).filter(|(_, other)| **other <= key);

@@ -167,10 +167,10 @@ impl<'a, 'b> Batch<'a, 'b> {
             || (TermCounter::default(), totals.clone()),
             |(counter, evaluations), document, is_visible| {
                 counter.count_terms(self, document);
-                let metadata = LazyCell::new(|| document.content.metadata.to_object());
+                let metadata = LazyCell::new(|| document.content.metadata.to_tree());
                 for index in self.select_cases(document, is_visible) {
                     let filter = self.cases[index].request.filter.as_ref();
-                    if filter.is_none_or(|filter| matches_filter(filter, &metadata)) {
+                    if filter.is_none_or(|filter| matches_filter(filter, &document.key.id, &metadata)) {
                         self.score_document(index, document, counter, &statistics[index], &mut evaluations[index]);
                     }
                 }

@@ -164,7 +164,7 @@ fn a_missed_neighbor_costs_recall_only_if_the_search_is_approximate() {
 #[test]
 fn filters_follow_the_type_and_list_rules() {
     let metadata = r#"{"big": 9007199254740993, "two": 2.0, "tags": ["x", 5], "empty": [], "user": {"plan": "pro"}}"#;
-    let metadata = decode_metadata(metadata).unwrap().to_object();
+    let metadata = decode_metadata(metadata).unwrap().to_tree();
     for (filter, expected) in [
         (r#"{"two": 2}"#, true),
         (r#"{"two": "2"}"#, false),
@@ -177,6 +177,6 @@ fn filters_follow_the_type_and_list_rules() {
         (r#"{"empty": {"$exists": true}}"#, true),
         (r#"{"$or": [{"two": 3}, {"user.plan": "pro"}]}"#, true),
     ] {
-        assert_eq!(matches_filter(&decode_filter(filter).unwrap(), &metadata), expected, "{filter}");
+        assert_eq!(matches_filter(&decode_filter(filter).unwrap(), "1", &metadata), expected, "{filter}");
     }
 }

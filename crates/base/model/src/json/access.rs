@@ -1,13 +1,13 @@
 //! The JSON forms of API keys.
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::filter::{decode_filter, format_filter};
+use super::filter::decode_filter;
+use super::filter_format::format_filter;
 use super::parse::decode;
-use crate::{Action, ApiKey, Grant, Result};
+use crate::{Action, ApiKey, Grant, JsonTree, Result};
 
 /// What a new API key allows.
 #[derive(Debug, Deserialize, ToSchema)]
@@ -48,7 +48,8 @@ pub struct KeyJson {
     actions: Vec<Action>,
     collections: Option<Vec<String>>,
     tenants: Option<Vec<String>>,
-    filter: Option<Value>,
+    #[schema(value_type = Option<Object>)]
+    filter: Option<JsonTree>,
     expires_at: Option<u64>,
 }
 

@@ -11,7 +11,7 @@ use super::parse::{decode, encode, parse_tenant, parse_timeout};
 use super::search::SearchRequestJson;
 use super::search_options::format_cursor;
 use crate::limits::{MAX_RESULT_WINDOW, check_limit};
-use crate::{Consistency, Deletion, Document, DocumentKey, Error, Result, SearchRequest, SearchResponse};
+use crate::{Consistency, Document, DocumentKey, Error, Result, SearchRequest, SearchResponse};
 
 /// The default deadline of a request that reads many documents.
 pub const DEFAULT_SCAN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -20,11 +20,16 @@ pub const DEFAULT_DELETION_TIMEOUT: Duration = Duration::from_secs(60);
 const DEFAULT_SCROLL_LIMIT: usize = 100;
 
 /// The fields of a search that select documents, which a count, a scroll and a deletion share.
-const SELECTION_FIELDS: [&str; 10] =
+pub(super) const SELECTION_FIELDS: [&str; 10] =
     ["tenant", "text", "filter", "syntax", "operator", "prefix", "fuzziness", "field_weights", "tokens", "timeout_ms"];
 
 /// Decodes a search body that may have only [`SELECTION_FIELDS`] and `other_fields`. It is linearizable by default.
-fn decode_selection(body: &[u8], other_fields: &[&str], limit: usize, timeout: Duration) -> Result<SearchRequest> {
+pub(super) fn decode_selection(
+    body: &[u8],
+    other_fields: &[&str],
+    limit: usize,
+    timeout: Duration,
+) -> Result<SearchRequest> {
     let fields: BTreeMap<String, Option<serde::de::IgnoredAny>> = decode(body)?;
     let allowed_fields = [&SELECTION_FIELDS, other_fields].concat();
     if let Some(field) = fields.keys().find(|field| !allowed_fields.contains(&field.as_str())) {
@@ -49,17 +54,6 @@ pub fn decode_scroll_request(body: &[u8]) -> Result<SearchRequest> {
         return Err(Error::invalid_request("`limit` is 0, but a scroll needs at least 1"));
     }
     Ok(SearchRequest { sort: Some(Vec::new()), ..request })
-}
-
-/// Decodes the body of a deletion by query.
-pub fn decode_deletion_request(body: &[u8]) -> Result<SearchRequest> {
-    let request = decode_selection(body, &[], 0, DEFAULT_DELETION_TIMEOUT)?;
-    if request.text.is_none() && request.filter.is_none() {
-        return Err(Error::invalid_request(
-            "`text` and `filter` are both missing; to delete every document, give the `filter` {}",
-        ));
-    }
-    Ok(request)
 }
 
 /// The answer to a count.
@@ -149,28 +143,6 @@ pub fn encode_multi_get_response(documents: &[Option<Document>]) -> Vec<u8> {
 pub fn decode_multi_get_response(body: &[u8]) -> Result<Vec<Option<Document>>> {
     let documents = decode::<MultiGetResponseJson>(body)?.documents.into_iter();
     documents.map(|document| document.map(DocumentJson::into_document).transpose()).collect()
-}
-
-/// The result of deleting many documents.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[schema(as = Deletion)]
-pub struct DeletionJson {
-    /// The documents that this request deleted.
-    pub deleted: u64,
-    /// A token of each shard. A search that carries them finds none of the documents.
-    pub tokens: Vec<String>,
-}
-
-impl From<Deletion> for DeletionJson {
-    fn from(deletion: Deletion) -> Self {
-        Self { deleted: deletion.deleted_count, tokens: deletion.tokens.iter().map(ToString::to_string).collect() }
-    }
-}
-
-/// Decodes the response to a deletion of many documents.
-pub fn decode_deletion(body: &[u8]) -> Result<Deletion> {
-    let DeletionJson { deleted, tokens } = decode(body)?;
-    Ok(Deletion { deleted_count: deleted, tokens: tokens.iter().map(|token| token.parse()).collect::<Result<_>>()? })
 }
 
 /// A tenant that has documents.

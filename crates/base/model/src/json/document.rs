@@ -10,6 +10,7 @@ use super::parse::{decode, encode, format_tenant};
 use super::text::{TextJson, TextSchema};
 use super::value::decode_bounded_object;
 use super::vector::VectorJson;
+use crate::json_tree::DuplicateKeys;
 use crate::limits::MAX_METADATA_BYTES;
 use crate::{Content, Document, DocumentKey, Metadata, Result};
 
@@ -85,7 +86,7 @@ impl<'a> DocumentJson<'a> {
 
 /// Decodes and normalizes the value of a `metadata` field.
 pub fn decode_metadata(json: &str) -> Result<Metadata> {
-    Ok(Metadata::from_object(&decode_bounded_object("metadata", json, MAX_METADATA_BYTES)?))
+    Ok(Metadata::from_tree(&decode_bounded_object("metadata", json, MAX_METADATA_BYTES, DuplicateKeys::KeepLast)?))
 }
 
 /// Encodes the body of a put or patch.

@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use super::filter::{decode_filter, format_filter};
+use super::filter::decode_filter;
+use super::filter_format::format_filter;
 use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
 use super::search_options::{
     FacetRequestJson, FusionJson, HighlightJson, SortFieldJson, format_cursor, format_fuzziness, parse_cursor,
@@ -34,7 +35,7 @@ pub struct SearchRequestJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
     vector: Option<VectorJson<'a>>,
-    /// A MongoDB-style condition on metadata, applied before ranking.
+    /// A MongoDB-style condition on the metadata and the id, applied before ranking.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     filter: Option<&'a RawValue>,
@@ -89,7 +90,7 @@ pub struct SearchRequestJson<'a> {
     /// The lowest score in the vector ranking.
     #[serde(skip_serializing_if = "Option::is_none")]
     min_vector_score: Option<f64>,
-    /// Orders the hits by metadata and then by id, instead of by score.
+    /// Orders the hits by metadata keys, `id` or `_score`, and then by id.
     #[serde(skip_serializing_if = "Option::is_none")]
     sort: Option<Vec<SortFieldJson>>,
     /// The `cursor` that the hits follow, from a search with the same `sort`.
@@ -185,7 +186,7 @@ fn choose_default_consistency(request: &SearchRequest, usual_default: Consistenc
 
 /// Decodes a search and fills in the defaults.
 pub fn decode_search_request(body: &[u8]) -> Result<SearchRequest> {
-    decode::<SearchRequestJson>(body)?.into_request(SearchRequest::default())
+    decode::<SearchRequestJson>(body)?.into_request(SearchRequest::default()).map(SearchRequest::remove_default_sort)
 }
 
 /// Returns the `tenant` of a search without decoding the rest, if it is the first field and has no escape.

@@ -6,10 +6,13 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use super::filter::{format_scalar, parse_scalar};
-use crate::{Cursor, Direction, Error, Facet, FacetRequest, Fusion, FusionWeights, Fuzziness, Result, SortField};
+use crate::json_tree::DuplicateKeys;
+use crate::{
+    Cursor, Direction, Error, Facet, FacetRequest, Fusion, FusionWeights, Fuzziness, JsonTree, Result, SortField,
+};
 
 const DEFAULT_RANK_CONSTANT: f64 = 60.0;
 const DEFAULT_FACET_LIMIT: usize = 10;
@@ -132,19 +135,26 @@ impl From<FacetRequestJson> for FacetRequest {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(as = FacetCount)]
 pub(super) struct FacetCountJson {
-    value: Value,
+    #[schema(value_type = Value)]
+    value: Box<RawValue>,
     count: u64,
 }
 
 pub(super) type FacetsJson = BTreeMap<String, Vec<FacetCountJson>>;
 
 pub(super) fn format_facets(facets: &[Facet]) -> FacetsJson {
-    let format_count = |(value, count): &(_, u64)| FacetCountJson { value: format_scalar(value), count: *count };
-    facets.iter().map(|facet| (facet.key.clone(), facet.counts.iter().map(format_count).collect())).collect()
+    let format_count = |(value, count)| FacetCountJson {
+        value: to_raw_value(&JsonTree::Scalar(value)).expect("a scalar encodes"),
+        count,
+    };
+    facets.iter().map(|facet| (facet.key.clone(), facet.counts.iter().cloned().map(format_count).collect())).collect()
 }
 
 pub(super) fn parse_facets(json: FacetsJson) -> Vec<Facet> {
-    let parse_count = |json: FacetCountJson| Some((parse_scalar(json.value).ok()?, json.count));
+    let parse_count = |json: FacetCountJson| match JsonTree::parse(json.value.get(), DuplicateKeys::KeepLast) {
+        Ok(JsonTree::Scalar(value)) => Some((value, json.count)),
+        _ => None,
+    };
     json.into_iter()
         .map(|(key, counts)| Facet { key, counts: counts.into_iter().filter_map(parse_count).collect() })
         .collect()

@@ -12,6 +12,7 @@ mod paging;
 mod presentation;
 mod query;
 mod ranking;
+mod rules;
 mod summary;
 mod tally;
 mod tenants;
@@ -106,7 +107,8 @@ impl Coordinator {
             Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
             None => request.vector.clone(),
         };
-        let mut search = self.begin_search(routes, request, QueryBuilder::new(routes, request, vector)?, deadline)?;
+        let mut search =
+            self.begin_search(routes, request, QueryBuilder::new(self, routes, request, vector)?, deadline)?;
         let mut response = search.find_hits().await?;
         response.hits = search.present_hits(response.hits).await?;
         Ok(search.describe_coverage(response))

@@ -2,10 +2,9 @@
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Content, HighlightOptions, Hit, Metadata, Result, Text};
+use raftsearch_model::{Content, HighlightOptions, Hit, JsonTree, Metadata, Result, Text};
 use raftsearch_runtime::Pool;
 use raftsearch_textquery::{Highlighter, TextQuery};
-use serde_json::Value;
 
 use super::Search;
 
@@ -58,24 +57,24 @@ fn retain_fields(content: &mut Content, paths: &[String]) {
     }
     if !paths.contains(&"metadata") {
         let paths = strip_component(&paths, "metadata");
-        let mut object = if paths.is_empty() { Default::default() } else { content.metadata.to_object() };
+        let mut object = if paths.is_empty() { Default::default() } else { content.metadata.to_tree() };
         object.retain(|key, value| retain_entry(key, value, &paths));
-        content.metadata = Metadata::from_object(&object);
+        content.metadata = Metadata::from_tree(&object);
     }
 }
 
 /// Reduces the `value` of `key` to what the dotted `paths` name, and returns whether anything is left.
-fn retain_entry(key: &str, value: &mut Value, paths: &[&str]) -> bool {
+fn retain_entry(key: &str, value: &mut JsonTree, paths: &[&str]) -> bool {
     paths.contains(&key) || retain_children(value, &strip_component(paths, key))
 }
 
-fn retain_children(value: &mut Value, paths: &[&str]) -> bool {
+fn retain_children(value: &mut JsonTree, paths: &[&str]) -> bool {
     match value {
-        Value::Object(object) if !paths.is_empty() => {
+        JsonTree::Object(object) if !paths.is_empty() => {
             object.retain(|key, value| retain_entry(key, value, paths));
             !object.is_empty()
         }
-        Value::Array(elements) if !paths.is_empty() => {
+        JsonTree::Array(elements) if !paths.is_empty() => {
             elements.retain_mut(|element| retain_children(element, paths));
             !elements.is_empty()
         }

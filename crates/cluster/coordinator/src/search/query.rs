@@ -7,7 +7,8 @@ use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{Result, SearchRequest, TextOptions};
 use raftsearch_textquery::TextQuery;
 
-use crate::CollectionRoutes;
+use super::rules::check_sort;
+use crate::{CollectionRoutes, Coordinator};
 
 /// A node returns this many standard deviations more candidates than its expected share of the window.
 const SHARE_DEVIATIONS: f64 = 3.5;
@@ -30,7 +31,14 @@ pub(super) struct QueryBuilder {
 
 impl QueryBuilder {
     /// `vector` is that of `request`, or that of the document that it names in `similar_to`.
-    pub fn new(routes: &CollectionRoutes, request: &SearchRequest, vector: Option<Vec<f32>>) -> Result<Self> {
+    pub fn new(
+        coordinator: &Coordinator,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        vector: Option<Vec<f32>>,
+    ) -> Result<Self> {
+        let version = coordinator.get_cluster_version();
+        check_sort(request, version)?;
         let page_end = request.offset + request.limit;
         let is_sorted = request.is_sorted();
         let window = match (request.has_vector_ranking(), request.has_aggregations()) {
@@ -65,10 +73,15 @@ impl QueryBuilder {
         });
         let query = Query {
             tenant: request.tenant.clone(),
-            keyword: terms.filter(|_| !is_sorted).map(|terms| KeywordQuery { terms, limit: window, statistics: None }),
+            keyword: terms.filter(|_| !is_sorted || request.sorts_by_score()).map(|terms| KeywordQuery {
+                terms,
+                limit: window,
+                statistics: None,
+            }),
             vector: vector.map(|vector| VectorQuery { vector, limit: window, window, exact: request.exact }),
-            filter: request.filter.clone(),
+            filter: request.filter.as_ref().map(|filter| coordinator.resolve_filter(filter, version)).transpose()?,
             extension: extension.map(Box::new),
+            version,
         };
         Ok(Self { text, ..Self::from_query(routes, query, window) })
     }

@@ -104,6 +104,9 @@ fn is_vector_exact(part: &Part, last_hit: Option<&Ranked>) -> bool {
 /// Such a document scored at most the part's cutoff under the provisional statistics. The cluster-wide statistics
 /// raise the score of a term that it may contain by at most the ratio of the two IDFs, times the ratio of the average lengths if it exceeds 1.
 fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit: Option<&Ranked>) -> bool {
+    if part.query.sorts_by_keyword_score() {
+        return get_provisional_statistics(part) == statistics;
+    }
     let candidates = &part.candidates.keyword;
     let is_truncated = part.query.keyword.as_ref().is_some_and(|query| candidates.len() >= query.limit);
     let Some(cutoff) = candidates.last().filter(|_| is_truncated).map(|found| &found.candidate) else {

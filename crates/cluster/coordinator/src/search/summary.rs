@@ -55,7 +55,10 @@ pub(super) fn count_facets(parts: &[Part], rankings: &Rankings, request: &Search
 /// Returns the requested page of the result set in the sort order.
 pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &SearchRequest) -> Vec<PageEntry> {
     let matches = iterate_summaries(parts).flat_map(|(part_index, summary)| {
-        summary.sorted.iter().map(move |(key, candidate)| (key, Ranked { part_index, candidate, score: 0.0 }))
+        summary
+            .sorted
+            .iter()
+            .map(move |(key, candidate)| (key, Ranked { part_index, candidate, score: candidate.score }))
     });
     let neighbors = iterate_neighbors(parts, rankings).map(|(hit, neighbor)| (&neighbor.sort_key, hit));
     let mut documents: Vec<_> =
@@ -67,11 +70,13 @@ pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &
 
     let vector_scores: HashMap<_, _> =
         rankings.vector.iter().map(|hit| (hit.candidate.id.as_str(), hit.score)).collect();
+    let has_scores = request.sorts_by_score();
     let page = documents.into_iter().skip(request.offset).take(request.limit);
     page.map(|((sort_key, id), hit)| PageEntry {
+        keyword_score: (has_scores && request.text.is_some()).then_some(hit.score),
         vector_score: vector_scores.get(id).copied(),
         cursor: Some(Cursor { sort_key: sort_key.to_vec(), id: id.to_owned() }),
-        ..PageEntry::new(parts, Ranked { score: 0.0, ..hit })
+        ..PageEntry::new(parts, Ranked { score: if has_scores { hit.score } else { 0.0 }, ..hit })
     })
     .collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    Deletion, Document, DocumentKey, Error, ExportPage, Filter, Result, SearchRequest, ShardId, Token,
+    Deletion, DeletionRequest, Document, DocumentKey, Error, ExportPage, Filter, Result, SearchRequest, ShardId, Token,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -67,14 +67,14 @@ impl Node {
         context.run_on_collection(collection, |_| false, export).await
     }
 
-    /// Deletes the documents that match the tenant, text and filter of `selection`.
-    pub async fn delete_by_query(&self, collection: &str, selection: SearchRequest) -> Result<Deletion> {
+    /// Deletes the documents that match the tenant, text and filter of `request`.
+    pub async fn delete_by_query(&self, collection: &str, request: DeletionRequest) -> Result<Deletion> {
+        let request @ DeletionRequest { selection, .. } = &request;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, selection.timeout).await?;
         let _permit = member.admission.admit_bulk_request()?;
-        let selection = &selection;
         let delete = |entry: Arc<CollectionEntry>| async move {
             entry.routes.settings.check_search(selection)?;
-            member.coordinator.delete_by_query(&entry.routes, selection, deadline).await
+            member.coordinator.delete_by_query(&entry.routes, request, deadline).await
         };
         context.run_on_collection(collection, |_| false, delete).await
     }
@@ -93,6 +93,7 @@ impl Node {
     /// Deletes all documents of `tenant`.
     pub async fn delete_tenant(&self, collection: &str, tenant: String, timeout: Duration) -> Result<Deletion> {
         let filter = Some(Filter::And(Vec::new()));
-        self.delete_by_query(collection, SearchRequest { tenant, filter, timeout, ..SearchRequest::default() }).await
+        let selection = SearchRequest { tenant, filter, timeout, ..SearchRequest::default() };
+        self.delete_by_query(collection, DeletionRequest { selection, is_dry_run: false }).await
     }
 }

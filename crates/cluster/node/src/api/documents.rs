@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteOptions, WriteResult,
+    Change, Document, DocumentKey, FormatVersion, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
+    WriteResult,
 };
 
 use super::{Access, Context, depends_on_collection};
@@ -25,7 +26,7 @@ impl Node {
         let _permit = context.admit_request(collection, &operation.key.tenant).await?;
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
-            entry.routes.settings.check_operation(operation)?;
+            context.check_operation(&entry, operation)?;
             member.coordinator.write(&entry.routes, operation.clone(), key, deadline).await
         };
         context.run_on_collection(collection, |_| false, write).await
@@ -42,8 +43,7 @@ impl Node {
         let _permit = member.admission.admit_bulk_request()?;
         let (operations, key) = (&operations, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
-            let check =
-                |operation: &Operation| entry.routes.settings.check_operation(operation).map(|()| operation.clone());
+            let check = |operation: &Operation| context.check_operation(&entry, operation).map(|()| operation.clone());
             Ok(member
                 .coordinator
                 .write_bulk(&entry.routes, operations.iter().map(check).collect(), key, deadline)
@@ -79,5 +79,17 @@ impl Node {
         let result = context.run_on_collection(collection, |_| false, search).await;
         permit.finish_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result
+    }
+}
+
+impl Context<'_> {
+    fn check_operation(&self, entry: &Entry, operation: &Operation) -> Result<()> {
+        let version = self.member.coordinator.get_cluster_version();
+        if let (FormatVersion::V1, Change::Put(content) | Change::Patch(content)) = (version, &operation.change)
+            && content.metadata.has_wide_integer()
+        {
+            version.check_feature(FormatVersion::V2, "an integer beyond 64 bits in `metadata`")?;
+        }
+        entry.routes.settings.check_operation(operation)
     }
 }

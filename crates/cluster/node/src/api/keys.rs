@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_columns::DocumentFilter;
 use raftsearch_metadata::{Command, Outcome};
-use raftsearch_model::{ApiKey, Result};
+use raftsearch_model::{ApiKey, Filter, Result};
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
@@ -17,6 +18,10 @@ impl Node {
         key.grant.check()?;
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.member.catalog.get_state().check_key_capacity()?;
+        let coordinator = &context.member.coordinator;
+        if let Some(filter) = &key.grant.filter {
+            coordinator.resolve_filter(filter, coordinator.get_cluster_version())?;
+        }
         loop {
             let base_index = context.member.catalog.get_state().index;
             let command = Command::CreateKey { key: Box::new(key.clone()), base_index };
@@ -41,6 +46,14 @@ impl Node {
             None => context.sync_catalog().await?,
         }
         Ok(find_locally())
+    }
+
+    /// Compiles the filter of a key as a search would now evaluate it.
+    pub fn compile_filter(&self, filter: &Filter) -> Result<DocumentFilter> {
+        let create_error = || super::create_unavailable_error(Access::Read, "the node has not joined its cluster yet");
+        let coordinator = &self.0.member.get().ok_or_else(create_error)?.coordinator;
+        let version = coordinator.get_cluster_version();
+        Ok(DocumentFilter::new(&coordinator.resolve_filter(filter, version)?, version))
     }
 
     /// Returns all keys, in ascending order of id.

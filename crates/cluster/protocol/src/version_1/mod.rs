@@ -12,7 +12,8 @@ use raftsearch_index::{
     Statistics, Summary, TenantQuery, VectorQuery,
 };
 use raftsearch_model::{
-    Cursor, Direction, Document, DocumentKey, ExportedDocuments, Filter, Fingerprint, Predicate, Scalar, SortField,
+    Cursor, Direction, Document, DocumentKey, ExportedDocuments, Filter, Fingerprint, FormatVersion, Predicate, Scalar,
+    SortField,
 };
 use raftsearch_textquery::{Clause, Role, TermPattern, TextQuery};
 
@@ -25,7 +26,7 @@ freeze_derived!(Document, DocumentKey, FacetCounts, Fingerprint);
 
 freeze_structs! {
     SearchCall { collection, shards, minimum_indexes, wait_ms, is_validated, pin, query }
-    Query { tenant, keyword, vector, filter, extension }
+    Query { tenant, keyword, vector, filter, extension; version: FormatVersion::V1 }
     KeywordQuery { terms, limit, statistics }
     VectorQuery { vector, limit, window, exact }
     Statistics { document_count, total_length, document_frequencies }

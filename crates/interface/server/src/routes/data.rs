@@ -5,8 +5,9 @@ use std::time::Duration;
 use axum::extract::State;
 use bytes::Bytes;
 use raftsearch_model::json::{
-    self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, DeletionJson, MultiGetRequestJson,
-    MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson, TenantListJson,
+    self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, DeletionJson, DeletionRequestJson,
+    MultiGetRequestJson, MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson,
+    TenantListJson,
 };
 use raftsearch_model::{Action, Error, Result};
 use serde::Deserialize;
@@ -66,7 +67,8 @@ pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_tenant(&key.tenant))?;
     let documents = state.node.get_documents(&collection, keys, timeout).await?.into_iter();
-    let documents: Vec<_> = documents.map(|document| document.filter(|document| caller.may_read(document))).collect();
+    let may_read = caller.compile_read_test(&state.node)?;
+    let documents: Vec<_> = documents.map(|document| document.filter(&may_read)).collect();
     state.bodies.reserve_response(json::encode_multi_get_response(&documents))
 }
 
@@ -97,16 +99,14 @@ pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult<Bytes> {
 }
 
 /// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.
-///
-/// The body takes the fields of a count except `consistency` and `allow_partial`, and needs `text` or `filter`.
-/// `timeout_ms` is by default 60000.
 #[utoipa::path(post, path = "/v1/collections/{collection}/delete_by_query", tag = "documents",
-    params(CollectionPath), request_body = SearchRequestJson,
-    responses((status = 200, description = "No matching document is left.", body = DeletionJson)))]
+    params(CollectionPath), request_body = DeletionRequestJson,
+    responses((status = 200, description = "No matching document is left, unless it is a dry run.", body = DeletionJson)))]
 pub(super) async fn delete_by_query(mut call: ReadCall) -> ApiResult {
     call.caller.authorize_collection(&[Action::Write], &call.collection)?;
-    let selection = call.parse_search(json::decode_deletion_request).await?;
-    Ok(JsonBody::encode(&DeletionJson::from(call.state.node.delete_by_query(&call.collection, selection).await?)))
+    let mut request = call.body.parse(&call.state.bodies, json::decode_deletion_request).await?;
+    request.selection = call.caller.restrict_search(request.selection)?;
+    Ok(JsonBody::encode(&DeletionJson::from(call.state.node.delete_by_query(&call.collection, request).await?)))
 }
 
 /// Lists the tenants that have documents, with their sizes. It is linearizable.

@@ -62,6 +62,7 @@ impl Workload {
         let vector = request.vector.filter(|_| matches!(kind, SearchKind::Hybrid | SearchKind::Vector));
         Query {
             extension: extension.map(Box::new),
+            version: raftsearch_model::FormatVersion::LATEST,
             tenant: request.tenant,
             keyword: (kind != SearchKind::Vector).then_some(KeywordQuery { terms, limit, statistics: None }),
             vector: vector.map(|vector| VectorQuery { vector, limit, window: request.rank_window, exact: false }),

@@ -74,7 +74,13 @@ impl Builder {
             &[Header { version: self.format_version as u32, row_count: order.get_row_count() }],
         )?;
 
-        let mut rows = RowsWriter::new(&order, self.combined_shard_count.is_none(), compresses_text, &mut writer)?;
+        let mut rows = RowsWriter::new(
+            &order,
+            self.format_version,
+            self.combined_shard_count.is_none(),
+            compresses_text,
+            &mut writer,
+        )?;
         for (tenant, partition) in &mut partitions {
             let Range { start, end } = partition.get_tenant_rows();
             for start in (start..end).step_by(STEP_ROWS as usize) {

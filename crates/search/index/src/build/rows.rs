@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 use raftsearch_blockfile::BlockFileWriter;
 use raftsearch_columns::ColumnsWriter;
+use raftsearch_model::FormatVersion;
 
 use super::order::RowOrder;
 use crate::Result;
@@ -34,6 +35,7 @@ impl<'a> RowsWriter<'a> {
     /// Begins the section of records.
     pub fn new(
         order: &'a RowOrder<'a>,
+        version: FormatVersion,
         stores_text: bool,
         compresses_text: bool,
         writer: &mut BlockFileWriter,
@@ -49,7 +51,7 @@ impl<'a> RowsWriter<'a> {
             compressors,
             headers: Vec::with_capacity(row_count + 1),
             key_slots: vec![0; row_count + row_count / 2 + 1],
-            columns: ColumnsWriter::new(),
+            columns: ColumnsWriter::new(version),
             record: Vec::new(),
         })
     }
@@ -90,10 +92,7 @@ impl<'a> RowsWriter<'a> {
             writer.write_all(&compute_record_checksum(tenant.name.as_bytes(), &row_header, &self.record))?;
             writer.write_all(&self.record)?;
 
-            match snapshot.get_parsed_metadata(input_row) {
-                Some(parsed) => self.columns.push_parsed_row(parsed),
-                None => self.columns.push_row(&stored.metadata),
-            }
+            self.columns.push_row(&stored.metadata, snapshot.get_parsed_metadata(input_row));
             let hash = HashedKey::new(tenant, stored.id).hash;
             insert_slot(&mut self.key_slots, hash, tagged_slot::encode(hash, row), |&slot| slot == 0);
         }

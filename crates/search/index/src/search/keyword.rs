@@ -106,6 +106,37 @@ pub(super) fn rank_documents(
     Ok(ranker.candidates)
 }
 
+/// Returns for each scope the score of each of its rows in `masks`, and 0 for its other rows.
+pub(super) fn score_all_rows(
+    masks: &[Vec<u64>],
+    lists: &TermLists<'_>,
+    patterns: Option<&PatternReader<'_>>,
+    bm25: &Bm25,
+) -> Result<Vec<Vec<f64>>, Corruption> {
+    let mut all_scores: Vec<_> = masks.iter().map(|mask| vec![0.0; mask.len() * 64]).collect();
+    let term_count = lists.term_hashes.len();
+    for unit @ Unit { scope, .. } in lists.iterate_units() {
+        let unit_offset = unit.first_row - scope.rows.start;
+        let unit_rows = iterate_bits(&masks[scope.index as usize][unit_offset as usize / 64..]);
+        let offsets: Vec<_> = unit_rows.take_while(|&row| row < CHUNK_ROWS).map(|row| unit_offset + row).collect();
+        for batch in offsets.chunks(MAX_BATCH_FREQUENCIES.div_ceil(term_count)) {
+            let mut frequencies = vec![0; batch.len() * term_count];
+            for (offset, frequencies) in batch.iter().zip(frequencies.chunks_mut(term_count)) {
+                if should_stop(term_count * 20) {
+                    return Ok(all_scores);
+                }
+                lists.read_frequencies(unit, offset - unit_offset, frequencies)?;
+            }
+            patterns.map_or(Ok(()), |patterns| patterns.resolve_frequencies(scope, batch, &mut frequencies))?;
+            for (&offset, frequencies) in batch.iter().zip(frequencies.chunks(term_count)) {
+                let length = scope.snapshot.read_length(scope.rows.start + offset)?;
+                all_scores[scope.index as usize][offset as usize] = bm25.score(frequencies, length);
+            }
+        }
+    }
+    Ok(all_scores)
+}
+
 impl<'a> Ranker<'a, '_> {
     /// Returns the rows that are scored together if each batch reads the position lists, and 0 otherwise.
     fn get_weighted_batch_length(&self) -> usize {
@@ -267,9 +298,7 @@ impl<'a> Ranker<'a, '_> {
             if should_stop(term_count * 20) {
                 return Ok(());
             }
-            for list in self.lists.get_lists(unit) {
-                frequencies[list.term as usize] = self.lists.read_frequency(unit, list, pending.row)?;
-            }
+            self.lists.read_frequencies(unit, pending.row, frequencies)?;
         }
         if let Some(patterns) = self.patterns {
             self.resolve_frequencies(patterns, batch, &mut frequencies)?;

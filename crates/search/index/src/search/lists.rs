@@ -129,6 +129,15 @@ impl<'a> TermLists<'a> {
         frequencies
     }
 
+    /// Sets the element of `frequencies` of each term of `unit` to its [`TermLists::read_frequency`].
+    #[inline(always)]
+    pub fn read_frequencies(&self, unit: &Unit<'_>, row: u32, frequencies: &mut [u32]) -> Result<(), Corruption> {
+        for list in self.get_lists(unit) {
+            frequencies[list.term as usize] = self.read_frequency(unit, list, row)?;
+        }
+        Ok(())
+    }
+
     /// Returns the occurrences of the term of `list` in `row`, which counts from the unit's first row.
     #[inline(always)]
     pub fn read_frequency(&self, unit: &Unit<'_>, list: &TermList<'_>, row: u32) -> Result<u32, Corruption> {

@@ -3,6 +3,7 @@
 mod bm25;
 mod bounds;
 mod candidate_rows;
+mod document_filter;
 mod extended;
 mod keyword;
 mod lists;
@@ -16,7 +17,7 @@ mod scope;
 use std::sync::LazyLock;
 
 use raftsearch_blockfile::ReadScope;
-use raftsearch_columns::CompiledFilter;
+use raftsearch_columns::DocumentFilter;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
@@ -100,7 +101,10 @@ impl<'a> SearchPlan<'a> {
         scopes.compute_live_masks();
         first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
-            scopes.apply_filter(CompiledFilter::new(filter))?;
+            match DocumentFilter::new(filter, query.version) {
+                DocumentFilter::Columns(filter) => scopes.apply_filter(filter)?,
+                filter => document_filter::apply_document_filter(&mut scopes, &filter)?,
+            }
         }
         let mut candidates = Candidates::default();
         let term_hashes: SmallVec<[u64; 8]> = match extension.and_then(|extension| extension.text.as_ref()) {
@@ -116,6 +120,7 @@ impl<'a> SearchPlan<'a> {
         if should_stop(0) {
             return Ok(candidates);
         }
+        let mut all_scores = Vec::new();
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
             candidates.statistics = Statistics {
                 document_count: scopes.document_count,
@@ -126,9 +131,13 @@ impl<'a> SearchPlan<'a> {
             let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit());
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.masks) };
             let patterns = matches.and_then(|matches| matches.patterns.as_ref()).filter(|reader| !reader.is_plain());
-            candidates.keyword = keyword::rank_documents(rows, &lists, patterns, &bm25, *limit)?;
-            if let Some(matches) = matches {
-                matches.append_unscored_rows(&mut candidates.keyword, terms.len(), *limit)?;
+            if let Some(matches) = matches.filter(|_| query.sorts_by_keyword_score()) {
+                all_scores = keyword::score_all_rows(&matches.masks, &lists, patterns, &bm25)?;
+            } else {
+                candidates.keyword = keyword::rank_documents(rows, &lists, patterns, &bm25, *limit)?;
+                if let Some(matches) = matches {
+                    matches.append_unscored_rows(&mut candidates.keyword, terms.len(), *limit)?;
+                }
             }
         }
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
@@ -136,7 +145,8 @@ impl<'a> SearchPlan<'a> {
             candidates.vector = nearest::rank_documents(rows, space, vector_query)?;
         }
         if let Some(matches) = matches {
-            candidates.summary = Some(Box::new(matches.collect_summary(&candidates.vector)?));
+            candidates.summary =
+                Some(Box::new(matches.collect_summary(query.version, &all_scores, &candidates.vector)?));
         }
         Ok(candidates)
     }

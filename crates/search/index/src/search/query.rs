@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use compact_str::CompactString;
-use raftsearch_model::Filter;
+use raftsearch_model::{Filter, FormatVersion};
 use raftsearch_textquery::TextQuery;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,9 +23,16 @@ pub struct Query {
     pub filter: Option<Filter>,
     /// Everything else that a search can ask for.
     pub extension: Option<Box<Extension>>,
+    /// The version whose rules the filter and the sort order follow.
+    pub version: FormatVersion,
 }
 
 impl Query {
+    /// Returns whether the sort keys of the answer hold BM25 scores, and so depend on the statistics.
+    pub fn sorts_by_keyword_score(&self) -> bool {
+        self.keyword.is_some() && self.extension.as_ref().is_some_and(|extension| extension.sort.is_some())
+    }
+
     /// Returns the term frequency that stands for one occurrence. See [`crate::Bm25::with_frequency_unit`].
     pub fn get_frequency_unit(&self) -> u32 {
         self.extension.as_ref().and_then(|extension| extension.text.as_ref()).map_or(1, TextQuery::get_frequency_unit)

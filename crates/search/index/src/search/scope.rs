@@ -298,6 +298,13 @@ impl<'a> Scopes<'a> {
         Ok(())
     }
 
+    /// Replaces the candidate mask of the scope at `index` with `mask`, which is a subset of it.
+    pub fn replace_candidates(&mut self, index: usize, mask: &[u64]) {
+        let (id, words) = allocate_mask(&mut self.words, mask.len());
+        words.copy_from_slice(mask);
+        self.scopes[index].candidate_mask = Some(id);
+    }
+
     pub fn has_filter(&self) -> bool {
         self.filter.is_some()
     }

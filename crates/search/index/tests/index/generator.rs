@@ -80,6 +80,7 @@ impl Generator {
             _ => None,
         };
         Query {
+            version: raftsearch_model::FormatVersion::LATEST,
             extension: None,
             tenant: self.draw_tenant().into(),
             keyword: Some(KeywordQuery { terms, limit, statistics }),

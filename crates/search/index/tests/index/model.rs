@@ -64,7 +64,10 @@ impl Model {
         let documents: Vec<_> =
             self.documents.values().filter(|document| document.key.tenant == query.tenant).collect();
         let is_matching = |document: &Document| {
-            query.filter.as_ref().is_none_or(|filter| matches_filter(filter, &document.content.metadata.to_object()))
+            query
+                .filter
+                .as_ref()
+                .is_none_or(|filter| matches_filter(filter, &document.key.id, &document.content.metadata.to_tree()))
         };
         let check_ranking = |actual: Vec<&Candidate>, mut expected: Vec<(f64, &Document)>, limit: usize| {
             expected.retain(|(_, document)| is_matching(document));

@@ -2,7 +2,10 @@
 
 mod brute_force;
 mod data;
+mod deletions;
 mod examples;
+mod filters;
+mod random_filters;
 mod randomized;
 mod ticket_text;
 mod user_reports;

@@ -3,27 +3,29 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_columns::{ColumnsReader, FacetCounts, FacetKey, SortOrder, find_partition_point};
-use raftsearch_model::{Cursor, Direction};
+use raftsearch_columns::{ColumnsReader, FacetCounts, FacetKey, SortInputs, SortOrder, find_partition_point};
+use raftsearch_model::{Cursor, Direction, FormatVersion};
+use raftsearch_runtime::should_stop;
 
 use super::matching::combine_masks;
 use super::selection::Selection;
 use super::{Extension, Neighbor, SortQuery};
-use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits};
+use crate::bitmap::{get_bit, iterate_bits};
+use crate::search::document_filter::copy_candidate_mask;
 use crate::search::scope::{Scope, Scopes};
 use crate::{Candidate, RowAddress};
 
 /// The mask words of the rows that a sort examines before it tightens its cutoff.
 const SORT_BLOCK_WORDS: usize = 32;
+/// The time to compute one row's sort key.
+const KEY_COST_NS: usize = 300;
 
-/// A row by its sort key, id, view and address.
-type SortedRow<'a> = (Vec<u8>, &'a str, u32, RowAddress);
+/// A row by its sort key, id, view, address and the bits of its score.
+type SortedRow<'a> = (Vec<u8>, &'a str, u32, RowAddress, u64);
 
 /// Returns the live rows of `scope` that satisfy the filter.
 pub(super) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
-    let all_rows = || vec![u64::MAX; scope.rows.len().div_ceil(64)];
-    let mut mask = scopes.get_mask(scope, scope.candidate_mask).map_or_else(all_rows, <[u64]>::to_vec);
-    clear_trailing_bits(&mut mask, scope.rows.len() as u32);
+    let mut mask = copy_candidate_mask(scopes, scope);
     if scopes.has_filter() {
         for row in iterate_bits(&find_parsed_rows(scope, scope.rows.start, &mask)) {
             mask[row as usize / 64] ^= u64::from(!scopes.matches_filter(scope, scope.rows.start + row)) << (row % 64);
@@ -52,10 +54,10 @@ pub(super) struct MetadataReader {
 }
 
 impl MetadataReader {
-    pub fn new(extension: &Extension) -> Self {
+    pub fn new(extension: &Extension, version: FormatVersion) -> Self {
         Self {
             facet_keys: extension.facet_keys.iter().map(|key| FacetKey::new(key)).collect(),
-            order: SortOrder::new(extension.sort.as_ref().map_or(&[], |sort| &sort.fields)),
+            order: SortOrder::new(extension.sort.as_ref().map_or(&[], |sort| &sort.fields), version),
         }
     }
 
@@ -71,24 +73,27 @@ impl MetadataReader {
         Ok(facets)
     }
 
-    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32) -> Result<Neighbor, Corruption> {
+    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32, score: f64) -> Result<Neighbor, Corruption> {
         let mut neighbor =
             Neighbor { sort_key: Vec::new(), facets: vec![FacetCounts::default(); self.facet_keys.len()] };
-        self.read_sort_key(scope, row, &mut neighbor.sort_key)?;
+        self.read_sort_key(scope, row, score, &mut neighbor.sort_key)?;
         self.add_rows(scope, row..row + 1, &[1], &mut neighbor.facets)?;
         Ok(neighbor)
     }
 
-    /// Returns the first rows of the masks in the sort order, with their keys.
+    /// Returns the first rows of the masks in the sort order, with their keys. `all_scores` has the score of each row
+    /// of each scope, or is empty if the order needs none.
     pub fn select_first_rows<'a>(
         &self,
         masks: impl Iterator<Item = (&'a Scope<'a>, &'a [u64])>,
+        all_scores: &[Vec<f64>],
         sort: &SortQuery,
     ) -> Result<Vec<(Vec<u8>, Candidate)>, Corruption> {
         // Rows are in order of age, and so are most sort keys. Starting at the better end gives a tight cutoff early.
         let is_descending = sort.fields.first().is_some_and(|field| field.direction == Direction::Descending);
         let mut first_rows = Selection::new(sort.limit);
-        for (scope, mask) in masks.filter(|_| sort.limit > 0) {
+        for (index, (scope, mask)) in masks.enumerate().filter(|_| sort.limit > 0) {
+            let scores = all_scores.get(index).map_or(&[][..], Vec::as_slice);
             if let (Some(segment), Some(after), []) = (scope.snapshot.as_segment(), &sort.after, &sort.fields[..]) {
                 self.select_later_ids(
                     scope,
@@ -105,11 +110,14 @@ impl MetadataReader {
                 blocks.reverse();
             }
             for (first_row, block) in blocks.into_iter().filter(|(_, block)| block.iter().any(|&word| word != 0)) {
-                self.select_from_block(scope, first_row, block, sort, &mut first_rows)?;
+                self.select_from_block(scope, first_row, block, scores, sort, &mut first_rows)?;
             }
         }
         let rows = first_rows.into_sorted_items().into_iter();
-        Ok(rows.map(|(key, id, view, row)| (key, Candidate { view, row, id: id.into(), score: 0.0 })).collect())
+        let rows = rows.map(|(key, id, view, row, score)| {
+            (key, Candidate { view, row, id: id.into(), score: f64::from_bits(score) })
+        });
+        Ok(rows.collect())
     }
 
     /// Selects from the rows of `id_order` that follow `after`, in a sort without fields.
@@ -122,17 +130,17 @@ impl MetadataReader {
         first_rows: &mut Selection<SortedRow<'a>>,
     ) -> Result<(), Corruption> {
         let mut key = Vec::new();
-        self.read_sort_key(scope, scope.rows.start, &mut key)?;
+        self.read_sort_key(scope, scope.rows.start, 0.0, &mut key)?;
         let read_id = |row: u32| scope.snapshot.read_id_and_length(row).map(|(id, _)| id);
         let start = find_partition_point(0..id_order.len() as u32, |index| {
             Ok((&key, read_id(id_order[index as usize])?) <= (&after.sort_key, after.id.as_str()))
         })?;
         for &row in id_order[start as usize..].iter().filter(|&&row| get_bit(mask, row - scope.rows.start)) {
             let id = read_id(row)?;
-            if first_rows.get_cutoff().is_some_and(|&(_, cutoff_id, ..)| id > cutoff_id) {
+            if first_rows.get_cutoff().is_some_and(|&(_, cutoff_id, ..)| id > cutoff_id) || should_stop(KEY_COST_NS) {
                 break;
             }
-            first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row)));
+            first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row), 0));
         }
         Ok(())
     }
@@ -142,6 +150,7 @@ impl MetadataReader {
         scope: &'a Scope<'a>,
         first_row: u32,
         block: &[u64],
+        scores: &[f64],
         sort: &SortQuery,
         first_rows: &mut Selection<SortedRow<'a>>,
     ) -> Result<(), Corruption> {
@@ -155,8 +164,9 @@ impl MetadataReader {
         }
         let after = sort.after.as_ref().map(|after| (after.sort_key.as_slice(), after.id.as_str()));
         let mut key = Vec::new();
-        for row in iterate_bits(&mask).map(|bit| first_row + bit) {
-            self.read_sort_key(scope, row, &mut key)?;
+        for row in iterate_bits(&mask).map(|bit| first_row + bit).take_while(|_| !should_stop(KEY_COST_NS)) {
+            let score = scores.get((row - scope.rows.start) as usize).copied().unwrap_or_default();
+            self.read_sort_key(scope, row, score, &mut key)?;
             let cutoff = first_rows.get_cutoff().map(|(key, id, ..)| (key.as_slice(), *id));
             if cutoff.is_some_and(|(cutoff_key, _)| key.as_slice() > cutoff_key) {
                 continue;
@@ -164,17 +174,18 @@ impl MetadataReader {
             let id = scope.snapshot.read_id_and_length(row)?.0;
             let position = (key.as_slice(), id);
             if after.is_none_or(|after| position > after) && cutoff.is_none_or(|cutoff| position < cutoff) {
-                first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row)));
+                first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row), score.to_bits()));
             }
         }
         Ok(())
     }
 
-    fn read_sort_key(&self, scope: &Scope<'_>, row: u32, key: &mut Vec<u8>) -> Result<(), Corruption> {
+    fn read_sort_key(&self, scope: &Scope<'_>, row: u32, score: f64, key: &mut Vec<u8>) -> Result<(), Corruption> {
+        let id = if self.order.reads_id() { scope.snapshot.read_id_and_length(row)?.0 } else { "" };
         if let Some(parsed) = scope.snapshot.get_parsed_metadata(row) {
-            self.order.compute_key(parsed, key);
+            self.order.compute_key(parsed, SortInputs { id, score }, key);
         } else if let Some(columns) = get_columns(scope) {
-            self.order.read_key(columns, row, key)?;
+            self.order.read_key(columns, row, SortInputs { id, score }, key)?;
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ mod tenants;
 mod weighting;
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{HashSet, should_stop};
 use raftsearch_textquery::{Role, TextQuery};
 use smallvec::smallvec;
@@ -131,19 +132,26 @@ impl<'a> Matches<'a> {
     }
 
     /// Runs the collectors on the matches, and on those of `vector_candidates` that are no matches.
-    pub fn collect_summary(&self, vector_candidates: &[Candidate]) -> Result<Summary> {
-        let reader = MetadataReader::new(self.extension);
+    pub fn collect_summary(
+        &self,
+        version: FormatVersion,
+        all_scores: &[Vec<f64>],
+        vector_candidates: &[Candidate],
+    ) -> Result<Summary> {
+        let reader = MetadataReader::new(self.extension, version);
         let facets = reader.count_facets(self.iterate_masks())?;
         let mut summary = Summary { match_count: self.count_rows(), facets, ..Summary::default() };
         if let Some(sort) = &self.extension.sort {
-            summary.sorted = reader.select_first_rows(self.iterate_masks(), sort)?;
+            summary.sorted = reader.select_first_rows(self.iterate_masks(), all_scores, sort)?;
         }
         for candidate in vector_candidates.iter().take_while(|_| !should_stop(1000)) {
             let is_earlier = |scope: &Scope<'_>| (scope.view, scope.source) < (candidate.view, candidate.row.source);
             let index = self.scopes.scopes.partition_point(is_earlier);
             let scope = &self.scopes.scopes[index];
             if !get_bit(&self.masks[index], candidate.row.row - scope.rows.start) {
-                summary.neighbors.insert(candidate.id.clone(), reader.describe_neighbor(scope, candidate.row.row)?);
+                summary
+                    .neighbors
+                    .insert(candidate.id.clone(), reader.describe_neighbor(scope, candidate.row.row, candidate.score)?);
             }
         }
         Ok(summary)

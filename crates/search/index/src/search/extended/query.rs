@@ -55,7 +55,7 @@ pub struct Summary {
     pub match_count: u64,
     /// For each facet key, its values among the matches.
     pub facets: Vec<FacetCounts>,
-    /// The first matches in the sort order, with their sort keys. Their scores are 0.
+    /// The first matches in the sort order, with their sort keys. Their scores are 0 without a keyword query.
     pub sorted: Vec<(Vec<u8>, Candidate)>,
     /// The vector candidates that are no matches, by id. Only the coordinator knows which of them are in the window.
     pub neighbors: BTreeMap<CompactString, Neighbor>,

@@ -1,0 +1,75 @@
+//! Plausible mistakes in a deletion by query destroy nothing.
+
+use reqwest::Method;
+use serde_json::json;
+
+use super::filters::{find_ids, format_days_ago, load_metadata};
+use crate::harness::{TestCluster, generate_tickets};
+
+#[test]
+fn a_deletion_by_age_spares_recent_documents() {
+    let cluster = TestCluster::get_shared();
+    let collection =
+        load_metadata(&cluster, json!([1, 364, 366].map(|days| json!({"created": format_days_ago(days)}))));
+    let delete_before = |bound| collection.post("/delete_by_query", json!({"filter": {"created": {"$lt": bound}}}));
+    delete_before("now-365").expect_invalid("relative time");
+    for (bound, expected_count) in [("last year", 0), ("31/12/2020", 0), ("now-365d", 1)] {
+        assert_eq!(delete_before(bound).expect_success()["deleted"], expected_count, "{bound}");
+    }
+    assert_eq!(find_ids(&collection, "filter", json!({})), "1 2");
+}
+
+#[test]
+fn conditions_that_spare_nothing_are_refused() {
+    let cluster = TestCluster::get_shared();
+    let metadata = [1, 2, 3].map(|priority| json!({"priority": priority, "at": "2024-03-15", "f": [{"id": 1}]}));
+    let collection = load_metadata(&cluster, json!(metadata));
+    for (filter, fragment) in [
+        (json!({"id": {"$nin": ["1", "2"]}}), "`$id` filters by id"),
+        (json!({"prority": {"$ne": 1}}), "`prority`"),
+        (json!({"priority": 1, "hold": {"$exists": false}}), "`hold`"),
+        (json!({"$or": [{"priority": 1}, {"owner": null}]}), "`owner`"),
+        (json!({"owner": {"$in": [null, "kim"]}}), "`owner`"),
+        (json!({"owner": {"$lte": null}}), "`owner`"),
+        (json!({"$not": {"metadata.priority": {"$gte": 2}}}), "`metadata.priority`"),
+        (json!({"f": {"$elemMatch": {"ID": {"$ne": 1}}}}), "`f.ID`"),
+        (json!({"f": {"$not": {"$elemMatch": {"ID": 1}}}}), "`f.ID`"),
+        (json!({"priority": {"$ne": "1"}}), "a string"),
+        (json!({"at": {"$not": {"$gte": "last year"}}}), "other than a timestamp"),
+        (json!({"at": {"$not": {"$gte": 1_700_000_000}}}), "a number"),
+        (json!({"$id": {"$nin": []}}), "empty list"),
+        (json!({"$id": {"$prefix": ""}}), "empty prefix"),
+        (json!({"$or": [{}, {"priority": 1}]}), "empty object"),
+        (json!({"$and": []}), "non-empty"),
+        (json!({"priority": {}}), "operators"),
+    ] {
+        collection.post("/delete_by_query", json!({"filter": filter})).expect_invalid(fragment);
+    }
+    for text in ["", " ", "*", "?!"] {
+        collection.post("/delete_by_query", json!({"text": text, "filter": {}})).expect_invalid("no searchable word");
+    }
+    collection.post("/delete_by_query", json!({"text": "-12345", "syntax": "simple"})).expect_invalid("only excludes");
+    for body in [r#"{"filter": {"priority": 1, "priority": {"$gt": 0}}}"#, r#"{"filter": {"a": 1}, "filter": {}}"#] {
+        collection.send_raw(Method::POST, "/delete_by_query", body).expect_invalid("`filter`");
+    }
+    assert_eq!(find_ids(&collection, "filter", json!({})), "1 2 3");
+
+    let delete = |filter| collection.post("/delete_by_query", json!({"filter": filter})).expect_success();
+    assert_eq!(delete(json!({"$id": {"$nin": ["1", "2"]}}))["deleted"], 1);
+    assert_eq!([0, 1].map(|_| delete(json!({"priority": {"$ne": 3}}))["deleted"].take()), [2, 0]);
+}
+
+#[test]
+fn a_dry_run_counts_every_match_and_deletes_nothing() {
+    let cluster = TestCluster::get_shared();
+    let collection = cluster.create_collection(json!({"dimensions": 2, "shards": 2})).remove(0);
+    collection.load(generate_tickets(10_010));
+    let delete = |dry_run| {
+        let body = json!({"text": "ticket", "filter": {"$id": {"$ne": "000"}}, "dry_run": dry_run});
+        collection.post("/delete_by_query", body).expect_success()
+    };
+    let preview = delete(true);
+    assert_eq!([&preview["deleted"], &preview["matched"]], [0, 10_009]);
+    assert_eq!(preview["sample_ids"], json!(Vec::from_iter((1..=10).map(|number| format!("{number:03}")))));
+    assert_eq!(delete(false)["deleted"], 10_009);
+}

@@ -1,0 +1,167 @@
+//! Timestamps, null, `$id`, `$prefix`, `$elemMatch`, wide integers and sort orders, with known answers.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Resource, TestCluster, get_ids};
+
+/// Creates a collection whose documents have the ids 1, 2, ... and these `metadata` objects.
+pub(super) fn load_metadata(cluster: &TestCluster, metadata: Value) -> Resource {
+    let collection = cluster.create_collection(json!({"dimensions": 1, "shards": 3})).remove(0);
+    let documents = (1..).zip(metadata.as_array().unwrap());
+    collection.load(documents.map(|(id, metadata)| json!({"id": id.to_string(), "metadata": metadata})));
+    collection
+}
+
+#[track_caller]
+pub(super) fn find_ids(collection: &Resource, field: &str, value: Value) -> String {
+    collection.search_ids(json!({field: value, "consistency": "linearizable"})).join(" ")
+}
+
+#[track_caller]
+fn check_filters(collection: &Resource, cases: Value) {
+    for case in cases.as_array().unwrap() {
+        assert_eq!(find_ids(collection, "filter", case[0].clone()), case[1], "{}", case[0]);
+    }
+}
+
+pub(super) fn format_days_ago(day_count: i64) -> String {
+    (jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * day_count)).to_string()
+}
+
+#[test]
+fn timestamps_compare_and_sort_as_instants_and_are_returned_as_written() {
+    let cluster = TestCluster::get_shared();
+    let values =
+        ["2024-03-15T10:00:00Z", "2024-03-16 01:30:00 +0530", "2024-03-15", "2024-03-15T20:00:00-08:00", "unknown"];
+    let collection = load_metadata(&cluster, json!(values.map(|value| json!({"at": value}))));
+    let cases = json!([
+        [{"at": {"$gte": "2024-03-15 00:00:00", "$lte": "2024-03-15 23:59:59"}}, "1 2 3"],
+        [{"at": {"$lte": "2024-03-15"}}, "1 2 3"],
+        [{"at": {"$lt": "2024-03-15"}}, ""],
+        [{"at": {"$gt": "2024-03-15"}}, "4"],
+        [{"at": "2024-03-15"}, "1 2 3"],
+        [{"at": {"$ne": "2024-03-15"}}, "4 5"],
+        [{"at": {"$in": ["2024-03-15 20:00", "2024-03-16", "unknown"]}}, "2 4 5"],
+        [{"at": {"$gte": "2024-03", "$lte": "2024-03"}}, "1 2 3 4"],
+        [{"at": {"$lt": "yesterday"}}, "5"],
+        [{"at": {"$prefix": "2024-03-15"}}, "1 3 4"],
+    ]);
+    check_filters(&collection, cases);
+    assert_eq!(find_ids(&collection, "sort", json!([{"at": "asc"}])), "3 1 2 4 5");
+    assert_eq!(collection.get("/documents/2").expect_success()["metadata"]["at"], values[1]);
+    for bound in ["2024-02-31", "2024-3-5", "2024-03-15T25:00", "now-30", "now-30 days", "now()", "now-9000y"] {
+        collection.search(json!({"filter": {"at": {"$lt": bound}}})).expect_invalid(bound);
+    }
+    collection.search(json!({"filter": {"at": "now/d"}})).expect_invalid("relative time");
+}
+
+#[test]
+fn relative_bounds_count_from_the_present() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_metadata(&cluster, json!([-3, 3, 40, 400].map(|days| json!({"at": format_days_ago(days)}))));
+    let cases = json!([
+        [{"at": {"$gte": "now-30d", "$lte": "now"}}, "2"],
+        [{"at": {"$gt": "now+1d/d"}}, "1"],
+        [{"at": {"$lt": "now-1y"}}, "4"],
+    ]);
+    check_filters(&collection, cases);
+}
+
+#[test]
+fn null_matches_a_missing_key_and_sorts_last() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_metadata(&cluster, json!([{"a": "kim"}, {"a": null}, {"a": "lee"}, {"a": [null, "jo"]}]));
+    collection.patch("/documents/1", json!({"metadata": {"a": null}})).expect_success();
+    let cases = json!([
+        [{"a": null}, "1 2 4"],
+        [{"a": {"$ne": null}}, "3"],
+        [{"a": {"$in": [null, "lee"]}}, "1 2 3 4"],
+        [{"a": {"$exists": false}}, "1"],
+    ]);
+    check_filters(&collection, cases);
+    assert_eq!(find_ids(&collection, "sort", json!([{"a": "asc"}])), "4 3 1 2");
+    assert_eq!(find_ids(&collection, "sort", json!([{"a": "desc"}])), "3 4 1 2");
+}
+
+#[test]
+fn element_matches_and_ids_select_documents() {
+    let cluster = TestCluster::get_shared();
+    let metadata = json!([
+        {"f": [{"id": 1, "value": "gold"}, {"id": 2, "value": "red"}], "n": [1, 9]},
+        {"f": [{"id": 1, "value": "silver"}, {"id": 2, "value": "gold"}], "n": [5]},
+        {"f": [{"id": 1}], "n": 5},
+    ]);
+    let cases = json!([
+        [{"f.id": 1, "f.value": "gold"}, "1 2"],
+        [{"f": {"$elemMatch": {"id": 1, "value": "gold"}}}, "1"],
+        [{"f": {"$elemMatch": {"id": 1, "value": {"$ne": "gold"}}}}, "2 3"],
+        [{"n": {"$elemMatch": {"$gt": 2, "$lt": 8}}}, "2"],
+        [{"$id": 2}, "2"],
+        [{"$id": {"$nin": ["1", "7"]}}, "2 3"],
+        [{"$or": [{"$id": {"$gte": "3"}}, {"f.value": {"$prefix": "r"}}]}, "1 3"],
+    ]);
+    let collection = load_metadata(&cluster, metadata);
+    check_filters(&collection, cases);
+    collection.search(json!({"filter": {"$id": {"$lt": 10}}})).expect_invalid("bytewise");
+}
+
+#[test]
+fn integers_beyond_64_bits_keep_their_digits() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_metadata(&cluster, json!([{}]));
+    let numbers = ["89014103211118510721", "89014103211118510720"];
+    let put_number = |id, number| {
+        collection.send_raw(Method::PUT, &format!("/documents/{id}"), format!(r#"{{"metadata": {{"sim": {number}}}}}"#))
+    };
+    (1..).zip(numbers).for_each(|(id, number)| drop(put_number(id, number).expect_success()));
+    collection.patch("/documents/1", json!({"metadata": {"other": 1}})).expect_success();
+    let body = format!(
+        r#"{{"filter": {{"sim": {}}}, "facets": ["sim"], "include_fields": ["metadata.sim"], "timeout_ms": 60000}}"#,
+        numbers[0]
+    );
+    let response = collection.build_request(Method::POST, "/search").body(body).send().unwrap().text().unwrap();
+    assert_eq!(get_ids(&response.parse().unwrap()), ["1"]);
+    assert_eq!(response.matches(numbers[0]).count(), 2, "{response}");
+    assert_eq!(find_ids(&collection, "sort", json!([{"sim": "asc"}])), "2 1");
+    put_number(3, "170141183460469231731687303715884105728").expect_invalid("must be a string");
+}
+
+#[test]
+fn hits_sort_by_id_and_by_score() {
+    let cluster = TestCluster::get_shared();
+    let collection = cluster.create_collection(json!({"dimensions": 1, "metric": "dot", "replicas": 1})).remove(0);
+    let documents = (1..).zip([("refund a b", 2, 1), ("refund", 3, 0), ("refund a", 1, 1)]);
+    let tokens = collection.load(documents.map(|(id, (text, component, priority))| {
+        json!({"id": id.to_string(), "text": text, "vector": [component], "metadata": {"priority": priority}})
+    }));
+    let search = |mut body: Value, sort: Value| {
+        (body["sort"], body["tokens"]) = (sort, tokens.clone());
+        collection.search(body)
+    };
+    let (keyword, vector) = (json!({"text": "refund"}), json!({"vector": [1]}));
+    let hybrid = json!({"text": "refund", "vector": [1]});
+    for (body, sort, expected) in [
+        (&keyword, json!([{"id": "desc"}]), "3 2 1"),
+        (&vector, json!([{"_id": "desc"}]), "3 2 1"),
+        (&hybrid, json!([{"priority": "desc"}, {"$id": "desc"}]), "3 1 2"),
+        (&keyword, json!([{"_score": "asc"}]), "1 3 2"),
+        (&keyword, json!([{"priority": "desc"}, {"_score": "desc"}]), "3 1 2"),
+        (&vector, json!([{"_score": "asc"}]), "3 1 2"),
+    ] {
+        assert_eq!(get_ids(&search(body.clone(), sort.clone()).expect_success()).join(" "), expected, "{sort}");
+    }
+    let weighted = json!({"text": "refund a", "field_weights": {"text": 2}});
+    for body in [&keyword, &weighted, &vector, &hybrid] {
+        let [ranked, sorted] = [json!(null), json!([{"_score": "desc"}])].map(|sort| {
+            let mut hits = search(body.clone(), sort).expect_success()["hits"].take();
+            hits.as_array_mut().unwrap().iter_mut().for_each(|hit| hit["cursor"] = Value::Null);
+            hits
+        });
+        assert_eq!(sorted, ranked);
+    }
+    search(hybrid, json!([{"_score": "asc"}])).expect_invalid("`_score`");
+    let cursor = search(keyword, json!([{"id": "desc"}])).expect_success()["hits"][0]["cursor"].take();
+    assert_eq!(get_ids(&search(json!({"search_after": cursor}), json!([{"id": "desc"}])).expect_success()), ["2", "1"]);
+    search(json!({"search_after": cursor}), json!([{"priority": "asc"}])).expect_invalid("another `sort`");
+}

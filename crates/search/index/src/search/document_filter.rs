@@ -1,0 +1,112 @@
+//! Evaluates a filter with `$id` or `$elemMatch`, which reads more of a row than its columns.
+
+use raftsearch_blockfile::Corruption;
+use raftsearch_columns::{CompiledFilter, DocumentFilter, IdFilter};
+use raftsearch_runtime::should_stop;
+
+use super::scope::{Scope, Scopes};
+use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_word};
+use crate::hashing::{HashedKey, HashedTenant};
+use crate::source::Lookup;
+
+/// The time to test one row, or to look up one id.
+const ROW_COST_NS: usize = 100;
+
+/// Narrows each scope's candidate mask to exactly the rows that satisfy `filter`.
+pub(super) fn apply_document_filter(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<(), Corruption> {
+    for index in 0..scopes.scopes.len() {
+        let scope = &scopes.scopes[index];
+        let mut mask = copy_candidate_mask(scopes, scope);
+        Evaluation { tenant: scopes.tenant, scope }.retain_matches(filter, &mut mask)?;
+        scopes.replace_candidates(index, &mask);
+    }
+    Ok(())
+}
+
+pub(super) fn copy_candidate_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
+    let all_rows = || vec![u64::MAX; scope.rows.len().div_ceil(64)];
+    let mut mask = scopes.get_mask(scope, scope.candidate_mask).map_or_else(all_rows, <[u64]>::to_vec);
+    clear_trailing_bits(&mut mask, scope.rows.len() as u32);
+    mask
+}
+
+/// Each method clears the bits of a mask of the scope's rows that fail a condition.
+struct Evaluation<'a> {
+    tenant: HashedTenant<'a>,
+    scope: &'a Scope<'a>,
+}
+
+impl Evaluation<'_> {
+    fn retain_matches(&self, filter: &DocumentFilter, mask: &mut [u64]) -> Result<(), Corruption> {
+        match filter {
+            _ if should_stop(mask.len()) => Ok(()),
+            DocumentFilter::Columns(filter) => self.retain_by_columns(filter, mask),
+            DocumentFilter::Id(filter) => self.retain_by_id(filter, mask),
+            DocumentFilter::Element(filter) => {
+                self.retain_by_columns(&filter.necessary_condition, mask)?;
+                self.retain_rows(mask, |row| Ok(filter.matches(&*self.scope.snapshot.read_metadata(row)?)))
+            }
+            DocumentFilter::And(filters) => filters.iter().try_for_each(|filter| self.retain_matches(filter, mask)),
+            DocumentFilter::Or(filters) => {
+                let mut unmatched = mask.to_vec();
+                filters.iter().try_for_each(|filter| self.remove_matches(filter, &mut unmatched))?;
+                subtract_mask(mask, &unmatched);
+                Ok(())
+            }
+            DocumentFilter::Not(filter) => self.remove_matches(filter, mask),
+        }
+    }
+
+    fn remove_matches(&self, filter: &DocumentFilter, mask: &mut [u64]) -> Result<(), Corruption> {
+        let mut matches = mask.to_vec();
+        self.retain_matches(filter, &mut matches).map(|()| subtract_mask(mask, &matches))
+    }
+
+    fn retain_by_columns(&self, filter: &CompiledFilter, mask: &mut [u64]) -> Result<(), Corruption> {
+        let Scope { snapshot, rows, .. } = self.scope;
+        let mut stored_matches = vec![0; mask.len()];
+        if let Some(segment) = snapshot.as_segment() {
+            segment.columns.evaluate(filter, rows.clone(), &mut stored_matches)?;
+            let mut patched_rows = mask.to_vec();
+            snapshot.get_changes().retain_patched_rows(rows.start, filter.get_required_signature(), &mut patched_rows);
+            for ((word, stored), patched) in mask.iter_mut().zip(&stored_matches).zip(patched_rows) {
+                *word &= stored | patched;
+            }
+        }
+        self.retain_rows(mask, |row| {
+            let parsed = snapshot.get_parsed_metadata(row);
+            Ok(parsed.map_or_else(|| get_bit(&stored_matches, row - rows.start), |parsed| parsed.matches(filter)))
+        })
+    }
+
+    fn retain_by_id(&self, filter: &IdFilter, mask: &mut [u64]) -> Result<(), Corruption> {
+        let Scope { snapshot, rows, .. } = self.scope;
+        let Some(ids) = filter.list_ids().filter(|ids| ids.len() < count_bits(mask) as usize) else {
+            return self.retain_rows(mask, |row| Ok(filter.contains(snapshot.read_id_and_length(row)?.0)));
+        };
+        let mut found = vec![0; mask.len()];
+        for id in ids.take_while(|_| !should_stop(ROW_COST_NS)) {
+            if let Lookup::Live(row) = snapshot.find_key(HashedKey::new(self.tenant, id))?
+                && let bit = row.wrapping_sub(rows.start)
+                && get_bit(mask, bit)
+            {
+                found[bit as usize / 64] |= 1 << (bit % 64);
+            }
+        }
+        mask.copy_from_slice(&found);
+        Ok(())
+    }
+
+    fn retain_rows(&self, mask: &mut [u64], test: impl Fn(u32) -> Result<bool, Corruption>) -> Result<(), Corruption> {
+        for (first_row, word) in (self.scope.rows.start..).step_by(64).zip(mask) {
+            for bit in iterate_word(*word).take_while(|_| !should_stop(ROW_COST_NS)) {
+                *word ^= u64::from(!test(first_row + bit)?) << bit;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn subtract_mask(mask: &mut [u64], removed: &[u64]) {
+    mask.iter_mut().zip(removed).for_each(|(word, removed)| *word &= !removed);
+}
