@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::json_tree::{DuplicateKeys, parse_object};
-use crate::{JsonTree, LogIndex, Scalar, ShardId};
+use crate::{LogIndex, MetadataEditor, ShardId};
 
 /// A document's identity.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -110,15 +109,9 @@ impl Metadata {
 
     /// Like [`Metadata::merge_patch`], for stored text that may not be a JSON object.
     pub fn try_merge_patch(&self, patch: &Metadata) -> serde_json::Result<Self> {
-        let mut object = parse_object(self.as_json(), DuplicateKeys::KeepLast)?;
-        for (key, value) in patch.to_tree() {
-            if value == JsonTree::Scalar(Scalar::Null) {
-                object.remove(&key);
-            } else {
-                object.insert(key, value);
-            }
-        }
-        Ok(Self::from_tree(&object))
+        let mut editor = MetadataEditor::new(self)?;
+        editor.merge_patch(MetadataEditor::new(patch)?, usize::MAX).expect("no length exceeds `usize::MAX`");
+        Ok(editor.to_metadata())
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::limits::*;
 use crate::validation_options::{check_field_weights, check_search_options};
 use crate::{
-    Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
+    CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
     SearchRequest, Text,
 };
 
@@ -70,10 +70,12 @@ impl CollectionSettings {
     /// Checks everything about `operation` that does not depend on the stored document.
     pub fn check_operation(&self, operation: &Operation) -> Result<()> {
         self.check_key(&operation.key)?;
-        match &operation.change {
-            Change::Put(content) | Change::Patch(content) => self.check_content(content),
-            Change::Delete => Ok(()),
-        }
+        check_limit(
+            "the number of null fields of `text`",
+            operation.change.get_removed_fields().len(),
+            MAX_TEXT_FIELDS,
+        )?;
+        operation.change.get_content().map_or(Ok(()), |content| self.check_content(content))
     }
 
     /// Checks `request`, except for its term count and for whether its tokens belong to the collection.

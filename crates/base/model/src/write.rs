@@ -5,17 +5,54 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Content, DocumentKey, LogIndex, Token};
+use crate::{Content, DocumentKey, FormatVersion, LogIndex, Result, Token};
 
 /// What a write does to its document.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     /// Creates or replaces the whole document.
     Put(Content),
-    /// Replaces the text and the vector where they are given, and merges the metadata.
+    /// Merges the metadata's keys and the text's named fields, and replaces an unnamed text and the vector where they are
+    /// given. In an entry of format version 1, named fields replace the whole text.
     Patch(Content),
     /// Deletes the document.
     Delete,
+    /// A [`Change::Patch`] that also removes text fields. It needs format version 2.
+    PatchWithRemovals {
+        /// The patch. Its text is [`crate::Text::Fields`], possibly without any field.
+        content: Box<Content>,
+        /// The names of the fields to remove.
+        removed_fields: Vec<String>,
+    },
+}
+
+impl Change {
+    /// Returns the content of a put or a patch.
+    pub fn get_content(&self) -> Option<&Content> {
+        match self {
+            Self::Put(content) | Self::Patch(content) => Some(content),
+            Self::PatchWithRemovals { content, .. } => Some(content),
+            Self::Delete => None,
+        }
+    }
+
+    /// Returns the names of the text fields that a patch removes.
+    pub fn get_removed_fields(&self) -> &[String] {
+        if let Self::PatchWithRemovals { removed_fields, .. } = self { removed_fields } else { &[] }
+    }
+
+    /// Returns whether the result depends on the stored content.
+    pub fn is_patch(&self) -> bool {
+        matches!(self, Self::Patch(_) | Self::PatchWithRemovals { .. })
+    }
+
+    /// Fails if a cluster of `version` cannot apply the change.
+    pub fn check_version(&self, version: FormatVersion) -> Result<()> {
+        match self {
+            Self::PatchWithRemovals { .. } => version.check_feature(FormatVersion::V2, "removing a field of `text`"),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// A write to one document.

@@ -135,12 +135,12 @@ fn filter_negations_wrap_their_positive_forms() {
 fn bulk_lines_fail_alone() {
     let operations = [Change::Put(create_content()), Change::Patch(create_content()), Change::Delete]
         .map(|change| Operation { key: DocumentKey::new("acme", "1"), change, if_version: Some(0) });
-    let mut body = b"\xef\xbb\xbf\r\n{\"id\": 5}\r\n  \n\xff\n".to_vec();
+    let mut body = b"\xef\xbb\xbf\r\n{\"id\": 5.5}\r\n  \n\xff\n".to_vec();
     operations.iter().for_each(|operation| encode_bulk_line(operation, &mut body));
     body.pop();
     let mut items = decode_bulk_request(&body).unwrap();
     assert_eq!(items.split_off(2), operations.map(Ok));
-    assert_error(items.remove(0), ErrorCode::InvalidRequest, &["line 2", "`id`", "5"]);
+    assert_error(items.remove(0), ErrorCode::InvalidRequest, &["line 2", "`id`", "5.5"]);
     assert_error(items.remove(0), ErrorCode::InvalidRequest, &["line 4", "UTF-8"]);
 }
 

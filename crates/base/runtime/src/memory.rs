@@ -18,6 +18,8 @@ pub enum MemoryUse {
     Views,
     /// Rows and patches that no segment holds yet.
     Memtables,
+    /// Log entries while they are applied.
+    Entries,
     /// Seals, merges and checkpoints.
     Builds,
     /// What each replica needs even when it is nearly empty.
@@ -26,18 +28,18 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// Every use.
-    pub const ALL: [Self; 6] =
-        [Self::Requests, Self::Searches, Self::Views, Self::Memtables, Self::Builds, Self::Replicas];
+    pub const ALL: [Self; 7] =
+        [Self::Requests, Self::Searches, Self::Views, Self::Memtables, Self::Entries, Self::Builds, Self::Replicas];
 
     /// Returns the name in metrics and error messages.
     pub fn get_name(self) -> &'static str {
-        ["requests", "searches", "views", "memtables", "builds", "replicas"][self as usize]
+        ["requests", "searches", "views", "memtables", "entries", "builds", "replicas"][self as usize]
     }
 
-    /// The shares leave a quarter of the limit to log entries, thread stacks and the allocator's free blocks.
+    /// The shares leave three sixteenths of the limit to the logs, thread stacks and the allocator's free blocks.
     fn get_sixteenths(self) -> u64 {
         match self {
-            Self::Views => 1,
+            Self::Views | Self::Entries => 1,
             Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 2,
             Self::Builds => 3,
         }

@@ -2,14 +2,15 @@
 //!
 //! The lines of one shard are one log entry, unless the throttle's budget is smaller than that entry. They are then
 //! committed in parts, one after another, because applying a large entry takes a core of each replica for too long.
+//! From format version 2 on, a shard also ends an entry at a bound on its work, and the next part begins there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{FormatVersion, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Idempotency, IdempotencyScope, compute_fingerprint};
+use raftsearch_shard::{Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes};
 
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
@@ -43,10 +44,11 @@ impl Coordinator {
     ) -> Vec<Result<WriteResult>> {
         let (is_throttled, start) = (operations.len() > MAX_UNTHROTTLED_OPERATIONS, self.runtime.now());
         let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
+        let version = self.get_cluster_version();
         let mut results = Vec::with_capacity(operations.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<Operation>)>::new();
         for (line, operation) in operations.into_iter().enumerate() {
-            match operation {
+            match operation.and_then(|operation| operation.change.check_version(version).map(|()| operation)) {
                 Ok(operation) => {
                     let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
                     batch.0.push(line);
@@ -68,6 +70,16 @@ impl Coordinator {
     }
 }
 
+/// Returns how many of `operations` one entry can apply at most.
+fn count_fitting_operations(operations: &[Operation], dimensions: u32) -> usize {
+    let mut work_bytes = 0;
+    let last_index = operations.iter().position(|operation| {
+        work_bytes += count_work_bytes(operation, dimensions);
+        work_bytes >= MAX_ENTRY_WORK_BYTES
+    });
+    last_index.map_or(operations.len(), |index| index + 1)
+}
+
 impl BulkWrite<'_> {
     /// Appends the result of each operation to `results`, or returns the error of all that have none yet.
     ///
@@ -86,7 +98,10 @@ impl BulkWrite<'_> {
         let mut fingerprint = None;
         while results.len() < total_count {
             let offset = results.len();
-            let end = if is_split || offset > 0 { total_count.min(offset + part_size) } else { total_count };
+            let mut end = if is_split || offset > 0 { total_count.min(offset + part_size) } else { total_count };
+            if coordinator.get_cluster_version() > FormatVersion::V1 {
+                end = offset + count_fitting_operations(&operations[offset..end], routes.settings.dimensions);
+            }
             let idempotency = self.idempotency_key.map(|key| {
                 let mut get_fingerprint = || *fingerprint.get_or_insert_with(|| compute_fingerprint(&operations));
                 let scope = match offset {
@@ -105,7 +120,7 @@ impl BulkWrite<'_> {
             let part = &operations[offset..end];
             let part_results = coordinator.write_shard(routes, shard, part, idempotency, true, deadline).await?;
             let count = part_results.len();
-            if count != part.len() && (offset > 0 || (count != total_count && count != part_size.min(total_count))) {
+            if !(1..=total_count - offset).contains(&count) {
                 return Err(routes.describe_write_failure(shard, LeaderFailure::Unknown));
             }
             results.extend(part_results);

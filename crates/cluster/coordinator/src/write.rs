@@ -22,11 +22,24 @@ impl Coordinator {
         idempotency_key: Option<&str>,
         deadline: Instant,
     ) -> Result<WriteResult> {
+        operation.change.check_version(self.get_cluster_version())?;
         let shard = operation.key.compute_shard(routes.settings.shards);
         let idempotency =
             idempotency_key.map(|key| Idempotency { key: key.to_owned(), scope: IdempotencyScope::Document });
         let mut results = self.write_shard(routes, shard, &[operation], idempotency, false, deadline).await?;
         results.pop().unwrap_or_else(|| Err(routes.describe_write_failure(shard, LeaderFailure::Unknown)))
+    }
+
+    /// Commits `command`, which is no write, in `shard`.
+    pub async fn commit_command(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        command: &Command,
+        deadline: Instant,
+    ) -> Result<(), LeaderFailure> {
+        let group = &routes.shards[shard as usize].group;
+        self.call_leader(group, LeaderAction::Propose(command.encode()), deadline).await.map(drop)
     }
 
     /// Commits the final entry of every shard, after which no replica serves the collection.

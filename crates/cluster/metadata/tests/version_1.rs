@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_fixtures::Fixtures;
+use raftsearch_fixture::Fixtures;
 use raftsearch_metadata::{
     ClusterState, Collection, Command, ConfigurationReport, MetadataReader, MetadataStateMachine, Move, Outcome,
     ShardPlacement, decode_outcome, encode_descriptor,

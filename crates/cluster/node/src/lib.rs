@@ -71,7 +71,8 @@ impl Node {
             max_founding_version: config.held_version,
             ..RecoveryConfig::default()
         };
-        let multiraft_config = MultiRaftConfig { recovery, tuning: config.tuning.raft.clone() };
+        let multiraft_config =
+            MultiRaftConfig { recovery, tuning: config.tuning.raft.fit_memory(runtime.memory.get_limit_bytes()) };
         let startup = Startup::open(runtime.clone(), multiraft_config).await?;
         let lifecycle = Arc::new(Lifecycle {
             runtime: runtime.clone(),

@@ -193,6 +193,7 @@ pub(crate) enum Entry<'a> {
 }
 
 pub(crate) struct EncodedWrite<'a> {
+    pub(crate) version: FormatVersion,
     pub(crate) stamp: Stamp,
     key_hashes: &'a [[u8; 8]],
     body: &'a [u8],
@@ -214,7 +215,7 @@ impl<'a> Entry<'a> {
             WRITE_KIND => {
                 let stamp = Stamp { clock_id: header.get_u64_le(), time_ms: header.get_u64_le() };
                 let (key_hashes, body) = rest.split_at_checked(header.get_u32_le() as usize * size_of::<u64>())?;
-                Self::Write(EncodedWrite { stamp, key_hashes: key_hashes.as_chunks().0, body })
+                Self::Write(EncodedWrite { version, stamp, key_hashes: key_hashes.as_chunks().0, body })
             }
             DROP_KIND => Self::Drop,
             COMPACT_KIND => Self::Compact,
@@ -231,6 +232,12 @@ impl<'a> Entry<'a> {
 impl EncodedWrite<'_> {
     pub(crate) fn iter_key_hashes(&self) -> impl ExactSizeIterator<Item = u64> {
         self.key_hashes.iter().map(|hash| u64::from_le_bytes(*hash))
+    }
+
+    /// Returns whether several operations have a key with `key_hash`.
+    pub(crate) fn is_key_repeated(&self, key_hash: u64) -> bool {
+        let first_index = self.key_hashes.partition_point(|hash| u64::from_le_bytes(*hash) < key_hash);
+        self.key_hashes.get(first_index + 1) == Some(&key_hash.to_le_bytes())
     }
 
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {

@@ -13,6 +13,7 @@
 mod attempts;
 mod command;
 mod descriptor;
+mod draft;
 mod idempotency;
 mod operation;
 mod output;
@@ -24,6 +25,7 @@ pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,
 };
 pub use descriptor::ShardDescriptor;
+pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::decode_output;
 pub use raftsearch_index::verify_file;
-pub use state_machine::{ShardReader, ShardStateMachine};
+pub use state_machine::{MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes};

@@ -1,77 +1,102 @@
-//! Applies one operation: existence, `if_version` and the patch rules.
+//! Applies the operations of one entry, within a bound on their work.
+
+use std::collections::BTreeMap;
 
 use raftsearch_index::{Index, Result};
-use raftsearch_model::limits::MAX_METADATA_BYTES;
-use raftsearch_model::{Change, Content, DocumentKey, LogIndex, Metadata, Operation, WriteEffect};
+use raftsearch_model::{Change, DocumentKey, FormatVersion, LogIndex, Operation, WriteEffect};
 
+use crate::command::EncodedWrite;
+use crate::draft::Draft;
 use crate::output::Outcome;
 
-/// Applies `operation` as `version`. Unless the outcome is [`Outcome::Written`], `index` is unchanged.
-pub(crate) fn apply_operation(index: &mut Index, operation: Operation, version: LogIndex) -> Result<Outcome> {
-    let Operation { key, change, if_version } = operation;
-    if let Some(expected) = if_version {
-        match index.get_version(&key)?.unwrap_or(0) {
-            0 if matches!(change, Change::Patch(_)) => return Ok(Outcome::PatchOfAbsentDocument),
-            actual if actual != expected => return Ok(Outcome::VersionConflict { expected, actual }),
-            _ => {}
-        }
-    }
-    Ok(match change {
-        Change::Put(content) => {
-            let is_update = index.put(&key, content, version)?;
-            Outcome::Written(if is_update { WriteEffect::Updated } else { WriteEffect::Created })
-        }
-        Change::Delete => {
-            Outcome::Written(if index.delete(&key)? { WriteEffect::Deleted } else { WriteEffect::NotFound })
-        }
-        Change::Patch(Content { text: None, vector: None, metadata }) => {
-            patch_metadata(index, &key, &metadata, version)?
-        }
-        Change::Patch(patch) => patch_content(index, &key, patch, if_version.is_some(), version)?,
+/// An entry of version 2 ends with the operation at which its work reaches this. Its output then has fewer outcomes than
+/// it has operations, and the proposer sends the others again.
+pub const MAX_ENTRY_WORK_BYTES: usize = 8 << 20;
+/// What a row or a patch takes besides its content.
+const OPERATION_BYTES: usize = 256;
+/// From this work on, the patches of one document are written to the index together. A smaller entry leaves the same
+/// rows as in a release that writes each patch.
+const MIN_COALESCING_WORK_BYTES: usize = 1 << 20;
+
+/// Returns the work of `operation` apart from reading a patched document. A row without a vector takes a vector's space
+/// in a segment. Outputs depend on this function, so it never changes within a format version.
+pub fn count_work_bytes(operation: &Operation, dimensions: u32) -> usize {
+    operation.change.get_content().map_or(0, |content| {
+        let writes_row = content.text.is_some() || matches!(operation.change, Change::Put(_));
+        let padding_bytes =
+            if writes_row && content.vector.is_none() { dimensions as usize * size_of::<f32>() } else { 0 };
+        OPERATION_BYTES + operation.key.id.len() + content.get_byte_count() + padding_bytes
     })
 }
 
-fn patch_metadata(index: &mut Index, key: &DocumentKey, patch: &Metadata, version: LogIndex) -> Result<Outcome> {
-    let Some(metadata) = index.get_metadata(key)? else { return Ok(Outcome::PatchOfAbsentDocument) };
-    // Merged metadata is never longer than its two parts, so most patches need no merge here.
-    if metadata.as_json().len() + patch.as_json().len() > MAX_METADATA_BYTES
-        && let Err(outcome) = merge_metadata(&metadata, patch)
-    {
-        return Ok(outcome);
-    }
-    index.patch_metadata(key, patch, version)?;
-    Ok(Outcome::Written(WriteEffect::Updated))
+/// The state of applying one entry.
+pub(crate) struct EntryWriter<'a> {
+    index: &'a mut Index,
+    entry: &'a EncodedWrite<'a>,
+    log_index: LogIndex,
+    work_bytes: usize,
+    /// The documents that may be patched again.
+    drafts: BTreeMap<DocumentKey, Draft>,
 }
 
-/// The rules keep a vector from describing a text other than the one that it was computed from.
-fn patch_content(
-    index: &mut Index,
-    key: &DocumentKey,
-    patch: Content,
-    has_if_version: bool,
-    version: LogIndex,
-) -> Result<Outcome> {
-    let Some(document) = index.get_document(key)? else { return Ok(Outcome::PatchOfAbsentDocument) };
-    let old = document.content;
-    if patch.vector.is_none() && old.vector.is_some() {
-        return Ok(Outcome::TextWithoutVector);
+impl<'a> EntryWriter<'a> {
+    pub(crate) fn new(index: &'a mut Index, entry: &'a EncodedWrite<'a>, log_index: LogIndex) -> Self {
+        Self { index, entry, log_index, work_bytes: 0, drafts: BTreeMap::new() }
     }
-    if patch.text.is_none() && !has_if_version {
-        return Ok(Outcome::VectorWithoutVersion);
-    }
-    let metadata = match merge_metadata(&old.metadata, &patch.metadata) {
-        Ok(metadata) => metadata,
-        Err(outcome) => return Ok(outcome),
-    };
-    index.put(key, Content { text: patch.text.or(old.text), vector: patch.vector, metadata }, version)?;
-    Ok(Outcome::Written(WriteEffect::Updated))
-}
 
-fn merge_metadata(metadata: &Metadata, patch: &Metadata) -> Result<Metadata, Outcome> {
-    let merged = metadata.merge_patch(patch);
-    let bytes = merged.as_json().len();
-    if bytes > MAX_METADATA_BYTES {
-        return Err(Outcome::MetadataTooLarge { bytes, limit: MAX_METADATA_BYTES });
+    /// Applies a prefix of `operations`, which is not empty unless they are. Returns its outcomes and its work.
+    pub(crate) fn apply_operations(
+        mut self,
+        operations: Vec<Operation>,
+        dimensions: u32,
+    ) -> Result<(Vec<Outcome>, usize)> {
+        let mut outcomes = Vec::with_capacity(operations.len());
+        for operation in operations {
+            if self.work_bytes >= MAX_ENTRY_WORK_BYTES && self.entry.version > FormatVersion::V1 {
+                break;
+            }
+            self.work_bytes += count_work_bytes(&operation, dimensions);
+            outcomes.push(self.apply_operation(operation)?);
+        }
+        self.drafts.into_iter().try_for_each(|(key, draft)| draft.store(self.index, &key, self.log_index))?;
+        Ok((outcomes, self.work_bytes))
     }
-    Ok(merged)
+
+    /// Unless the outcome is [`Outcome::Written`], the document is unchanged.
+    fn apply_operation(&mut self, Operation { key, change, if_version }: Operation) -> Result<Outcome> {
+        if let Some(expected) = if_version {
+            let is_changed = self.drafts.get(&key).is_some_and(Draft::is_changed);
+            match if is_changed { self.log_index } else { self.index.get_version(&key)?.unwrap_or(0) } {
+                0 if change.is_patch() => return Ok(Outcome::PatchOfAbsentDocument),
+                actual if actual != expected => return Ok(Outcome::VersionConflict { expected, actual }),
+                _ => {}
+            }
+        }
+        let draft = self.drafts.remove(&key);
+        let (patch, removed_fields) = match change {
+            Change::Put(content) => {
+                let is_update = self.index.put(&key, content, self.log_index)?;
+                return Ok(Outcome::Written(if is_update { WriteEffect::Updated } else { WriteEffect::Created }));
+            }
+            Change::Delete => {
+                let is_deleted = self.index.delete(&key)?;
+                return Ok(Outcome::Written(if is_deleted { WriteEffect::Deleted } else { WriteEffect::NotFound }));
+            }
+            Change::Patch(patch) => (patch, Vec::new()),
+            Change::PatchWithRemovals { content, removed_fields } => (*content, removed_fields),
+        };
+        let draft = if draft.is_some() { draft } else { Draft::load(self.index, &key)? };
+        let Some(mut draft) = draft else { return Ok(Outcome::PatchOfAbsentDocument) };
+        if patch.text.is_some() || patch.vector.is_some() {
+            draft.load_row(self.index, &key)?;
+        }
+        self.work_bytes += draft.take_loaded_bytes();
+        let outcome = draft.apply_patch(patch, &removed_fields, if_version.is_some(), self.entry.version)?;
+        if self.work_bytes >= MIN_COALESCING_WORK_BYTES && self.entry.is_key_repeated(key.compute_hash()) {
+            self.drafts.insert(key, draft);
+        } else {
+            draft.store(self.index, &key, self.log_index)?;
+        }
+        Ok(outcome)
+    }
 }

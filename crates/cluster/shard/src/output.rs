@@ -3,13 +3,14 @@
 //! Outputs are remembered for retries, so they hold codes, and the proposer turns those into messages.
 
 use bytes::Bytes;
+use raftsearch_model::limits::{MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{Error, ErrorCode, LogIndex, Result, Token, WriteEffect, WriteResult};
 use serde::{Deserialize, Serialize};
 
 /// Variants are only ever appended, here and in [`Outcome`], because checkpoints store outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Output {
-    /// The entry at `token` was applied. There is one outcome per operation.
+    /// The entry at `token` was applied. There is one outcome for each operation up to the bound on its work.
     Applied {
         token: Token,
         outcomes: Vec<Outcome>,
@@ -32,6 +33,8 @@ pub(crate) enum Outcome {
     TextWithoutVector,
     VectorWithoutVersion,
     MetadataTooLarge { bytes: usize, limit: usize },
+    TextTooLarge { field_count: usize, bytes: usize },
+    FieldsOfPlainText,
 }
 
 impl Output {
@@ -77,6 +80,16 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
         Outcome::VectorWithoutVersion => {
             Error::invalid_request("a patch of `vector` without `text` requires `if_version`")
         }
+        Outcome::FieldsOfPlainText => Error::invalid_request(
+            "the document's `text` is one string, which a patch of named fields would erase; put the whole document",
+        ),
+        Outcome::TextTooLarge { field_count, bytes } => Error::new(
+            ErrorCode::TooLarge,
+            format!(
+                "`text` would have {field_count} fields and {bytes} bytes after the patch, but the limits are \
+                 {MAX_TEXT_FIELDS} and {MAX_TEXT_BYTES}"
+            ),
+        ),
         Outcome::MetadataTooLarge { bytes, limit } => Error::new(
             ErrorCode::TooLarge,
             format!("`metadata` would have {bytes} bytes after the patch, more than the limit of {limit}"),

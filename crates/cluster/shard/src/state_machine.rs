@@ -9,19 +9,29 @@ use bytes::Bytes;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Evidence, Index, IndexOptions, IndexReader, View};
-use raftsearch_model::{Change, FormatVersion, LogIndex, Operation, Token, decode_extended, encode_extended};
+use raftsearch_model::{
+    CollectionSettings, FormatVersion, LogIndex, Operation, Token, decode_extended, encode_extended,
+};
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
-use raftsearch_runtime::{BoxFuture, Pool, Runtime};
+use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Serialize};
 
 use crate::ShardDescriptor;
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::idempotency::{Chunk, FILE_PREFIX, IdempotencyTable, TableManifest, compute_scoped_key};
-use crate::operation::apply_operation;
+use crate::operation::{EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
 use crate::running_hash::RunningHash;
+
+/// A replica whose memtables and patches are smaller than this is neither sealed nor refused writes for lack of memory.
+pub const MIN_RECLAIMED_BYTES: u64 = 128 << 10;
+
+/// Returns the memory of a nearly empty replica: its Raft group, its index, and the first 64 vectors of a memtable.
+pub fn estimate_replica_bytes(settings: &CollectionSettings) -> u64 {
+    (64 << 10) + 64 * 5 * u64::from(settings.dimensions)
+}
 
 /// The read side of a replica, which any thread may use without blocking the writer.
 pub struct ShardReader {
@@ -57,6 +67,15 @@ impl ShardReader {
         Ok(evidence)
     }
 
+    /// Returns whether the leader must refuse `entry`: it is a write, the node's memtables exceed their share of `memory`,
+    /// and this replica can free some of them.
+    pub fn lacks_memory(&self, entry: &[u8], memory: &MemoryBudget) -> bool {
+        let view = self.get_view();
+        matches!(Entry::parse(entry), Some((_, Entry::Write(_))))
+            && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
+            && memory.try_reserve(MemoryUse::Memtables, 1).is_err()
+    }
+
     /// Returns the shard's identity and settings.
     pub fn get_descriptor(&self) -> &ShardDescriptor {
         &self.descriptor
@@ -89,6 +108,8 @@ pub struct ShardStateMachine {
     idempotency: IdempotencyTable,
     is_dropped: bool,
     reader: Arc<ShardReader>,
+    unpublished_work_bytes: usize,
+    _memory: Reservation,
     applied_operations: Counter,
     deduplicated_writes: Counter,
 }
@@ -110,6 +131,7 @@ impl ShardStateMachine {
         };
         let options = IndexOptions { initial_version: format_version, ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
+        let _memory = runtime.memory.charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings));
         let reader = ShardReader {
             descriptor,
             index: index.get_reader(),
@@ -126,6 +148,8 @@ impl ShardStateMachine {
             idempotency: IdempotencyTable::load(runtime, directory, manifest.idempotency)?,
             is_dropped: manifest.is_dropped,
             reader: Arc::new(reader),
+            unpublished_work_bytes: 0,
+            _memory,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
         })
@@ -141,8 +165,8 @@ impl ShardStateMachine {
     fn apply_write(&mut self, log_index: LogIndex, write: &EncodedWrite<'_>) -> anyhow::Result<Bytes> {
         self.reader.recent_writes.lock().record_entry(log_index, write.iter_key_hashes());
         self.idempotency.advance_time(write.stamp);
-        let Ok(write) = write.decode() else { return Ok(Output::Malformed.encode()) };
-        let attempt = write.attempt;
+        let Ok(decoded) = write.decode() else { return Ok(Output::Malformed.encode()) };
+        let attempt = decoded.attempt;
         match self.attempts.open_session(&attempt).get_state(attempt.sequence) {
             AttemptState::Applied(output) => {
                 self.deduplicated_writes.increment(1);
@@ -151,16 +175,21 @@ impl ShardStateMachine {
             AttemptState::Abandoned => Ok(Output::Abandoned.encode()),
             AttemptState::New if self.is_dropped => Ok(Output::Dropped.encode()),
             AttemptState::New => {
-                let output = self.apply_first_attempt(log_index, write)?;
+                let output = self.apply_first_attempt(log_index, write, decoded)?;
                 self.attempts.open_session(&attempt).record_output(attempt.sequence, output.clone());
                 Ok(output)
             }
         }
     }
 
-    fn apply_first_attempt(&mut self, log_index: LogIndex, write: DecodedWrite) -> anyhow::Result<Bytes> {
+    fn apply_first_attempt(
+        &mut self,
+        log_index: LogIndex,
+        entry: &EncodedWrite<'_>,
+        write: DecodedWrite,
+    ) -> anyhow::Result<Bytes> {
         let Some((idempotency, fingerprint)) = write.idempotency else {
-            return self.apply_operations(log_index, write.operations);
+            return self.apply_operations(log_index, entry, write.operations);
         };
         let key = compute_scoped_key(&idempotency, write.operations.first().map(|operation| &operation.key));
         match self.idempotency.find_record(&key) {
@@ -170,25 +199,29 @@ impl ShardStateMachine {
             }
             Some(_) => Ok(Output::IdempotencyConflict.encode()),
             None => {
-                let output = self.apply_operations(log_index, write.operations)?;
+                let output = self.apply_operations(log_index, entry, write.operations)?;
                 self.idempotency.insert_record(key, fingerprint, &output);
                 Ok(output)
             }
         }
     }
 
-    fn apply_operations(&mut self, log_index: LogIndex, operations: Vec<Operation>) -> anyhow::Result<Bytes> {
+    fn apply_operations(
+        &mut self,
+        log_index: LogIndex,
+        entry: &EncodedWrite<'_>,
+        operations: Vec<Operation>,
+    ) -> anyhow::Result<Bytes> {
         let descriptor = &self.reader.descriptor;
         // Coordinators check operations too. One that the index rejects would otherwise stop every replica.
         let dimensions = descriptor.settings.dimensions as usize;
         if !operations.iter().all(|operation| has_valid_vector(operation, dimensions)) {
             return Ok(Output::Malformed.encode());
         }
-        self.applied_operations.increment(operations.len() as u64);
-        let outcomes = operations
-            .into_iter()
-            .map(|operation| apply_operation(&mut self.index, operation, log_index))
-            .collect::<Result<_, _>>()?;
+        let writer = EntryWriter::new(&mut self.index, entry, log_index);
+        let (outcomes, work_bytes) = writer.apply_operations(operations, descriptor.settings.dimensions)?;
+        self.unpublished_work_bytes += work_bytes;
+        self.applied_operations.increment(outcomes.len() as u64);
         let token = Token { collection: descriptor.collection, shard: descriptor.shard, index: log_index };
         Ok(Output::Applied { token, outcomes }.encode())
     }
@@ -209,12 +242,8 @@ impl ShardStateMachine {
 }
 
 fn has_valid_vector(operation: &Operation, dimensions: usize) -> bool {
-    match &operation.change {
-        Change::Put(content) | Change::Patch(content) => {
-            content.vector.as_ref().is_none_or(|vector| vector.len() == dimensions)
-        }
-        Change::Delete => true,
-    }
+    let vector = operation.change.get_content().and_then(|content| content.vector.as_ref());
+    vector.is_none_or(|vector| vector.len() == dimensions)
 }
 
 impl StateMachine for ShardStateMachine {
@@ -253,7 +282,17 @@ impl StateMachine for ShardStateMachine {
         Ok(output)
     }
 
+    fn estimate_cost(&self, data: &Bytes) -> u64 {
+        let Some((_, Entry::Write(write))) = Entry::parse(data) else { return 0 };
+        write.iter_key_hashes().map(|key_hash| self.index.estimate_document_bytes(key_hash)).sum()
+    }
+
+    fn is_batch_full(&self) -> bool {
+        self.unpublished_work_bytes >= MAX_ENTRY_WORK_BYTES / 2
+    }
+
     fn publish(&mut self, applied_index: LogIndex) {
+        self.unpublished_work_bytes = 0;
         if self.is_dropped {
             self.reader.is_dropped.store(true, Ordering::Release);
         }

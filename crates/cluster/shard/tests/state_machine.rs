@@ -179,6 +179,42 @@ fn a_patch_never_separates_a_text_from_its_vector() {
 }
 
 #[test]
+fn operations_in_one_entry_have_the_results_of_separate_entries() {
+    for seed in 0..20 {
+        let simulation = Simulation::new(seed);
+        let mut random = simulation.create_generator();
+        let (mut together, mut separate) = (Replica::new(&simulation, "a"), Replica::new(&simulation, "b"));
+        let puts = ["0", "1", "2"].map(|id| create_put(id, "old"));
+        assert_eq!(together.write_batch(None, puts.to_vec()), separate.write_batch(None, puts.to_vec()));
+        // After this much work, the patches of one document are coalesced.
+        let mut operations = vec![create_put("large", &" ".repeat(1 << 20))];
+        for step in 0..40 {
+            let value = ["null".to_owned(), step.to_string(), format!("\"{}\"", "x".repeat(600_000))];
+            let metadata = format!(r#"{{"k{}":{}}}"#, step % 3, value[random.random_range(0..3)]);
+            let (text, vector) = (random.random_bool(0.3).then(|| format!("w{step}")), random.random_bool(0.2));
+            let content = create_content(text.as_deref(), vector.then_some(step as f32), &metadata);
+            let change = match random.random_range(0..12) {
+                0 => Change::Delete,
+                1 | 2 => Change::Put(content),
+                _ => Change::Patch(content),
+            };
+            let if_version = random.random_bool(0.3).then(|| random.random_range(0..3));
+            operations.push(create_operation(&random.random_range(0..4).to_string(), change, if_version));
+        }
+        let write_as_version_2 = |operation: &Operation| {
+            let entry = create_write(separate.log_index, 0, None, vec![operation.clone()]).encode();
+            separate.log_index += 1;
+            decode_output(&separate.machine.apply(2, &entry).unwrap()).unwrap().remove(0)
+        };
+        let expected: Vec<_> = operations.iter().map(write_as_version_2).collect();
+        separate.machine.publish(2);
+        assert_eq!(together.apply_command(&create_write(1, 0, None, operations)), Ok(expected), "seed {seed}");
+        let digests = [together, separate].map(|replica| replica.get_reader().get_view().compute_digest().unwrap());
+        assert_eq!(digests[0], digests[1], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_repeated_attempt_does_not_resurrect_a_deleted_document() {
     let simulation = Simulation::new(1);
     let mut replica = Replica::new(&simulation, "a");

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_fixtures::Fixtures;
+use raftsearch_fixture::Fixtures;
 use raftsearch_index::IndexOptions;
 use raftsearch_model::WriteEffect::{Created, Deleted, NotFound, Updated};
 use raftsearch_model::{

@@ -68,7 +68,7 @@ impl Collection {
         self.apply_change(key, Change::Put(content)).await
     }
 
-    /// Merges the metadata of `content` into a document, and replaces its text and vector where they are given.
+    /// Merges `content` into a document, as [`Change::Patch`] describes.
     pub async fn patch(&self, key: DocumentKey, content: Content) -> Result<WriteResult> {
         self.apply_change(key, Change::Patch(content)).await
     }
@@ -94,7 +94,9 @@ impl Collection {
         }
         let (method, body) = match &operation.change {
             Change::Put(content) => (Method::PUT, json::encode_content(content)),
-            Change::Patch(content) => (Method::PATCH, json::encode_content(content)),
+            Change::Patch(_) | Change::PatchWithRemovals { .. } => {
+                (Method::PATCH, json::encode_change(&operation.change))
+            }
             Change::Delete => (Method::DELETE, Vec::new()),
         };
         let mut target = self.format_document_target(&operation.key, options.timeout);

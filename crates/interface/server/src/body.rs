@@ -1,16 +1,20 @@
 //! Keeps the bodies of requests and responses within limits of size, time and total memory.
 
+use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_ENCODING;
 use bytes::Bytes;
+use flate2::bufread::MultiGzDecoder;
 use http_body_util::BodyExt;
-use raftsearch_model::limits::{MAX_BODY_BYTES, MAX_BULK_LINES, MAX_RESPONSE_BYTES, check_limit};
+use raftsearch_model::limits::{MAX_BODY_BYTES, MAX_BULK_LINES, check_limit};
 use raftsearch_model::{Error, ErrorCode, Operation, Result, json};
-use raftsearch_runtime::{Pool, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use raftsearch_runtime::{MemoryError, MemoryUse, Pool, Reservation, Runtime};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::deadline::compute_transfer_timeout;
@@ -19,17 +23,15 @@ use crate::state::ServerState;
 
 /// A body up to this size needs no reservation and is parsed on the async worker, in about 0.1 ms at most.
 const SMALL_BODY_BYTES: usize = 64 << 10;
-/// The total size of the large bodies whose requests are in progress.
-const MAX_RESERVED_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// The copies of a body's content that a request holds: as parsed, as checked, and as encoded for the log or for peers.
+const BODY_COPY_COUNT: usize = 4;
 /// A bulk line costs about as much memory for its operation and its result as this many bytes of a body do.
-const BULK_LINE_BYTES: usize = 128;
-/// The total size of the large responses with documents that clients have not read yet.
-const MAX_UNSENT_BYTES: usize = 4 * MAX_RESPONSE_BYTES;
+const BULK_LINE_BYTES: usize = 160;
+/// The decompressed bytes that are reserved at a time.
+const GZIP_STEP_BYTES: usize = SMALL_BODY_BYTES;
 
 /// The memory and the threads that large bodies share.
 pub(crate) struct BodyPool {
-    bytes: Arc<Semaphore>,
-    unsent_bytes: Arc<Semaphore>,
     /// The free threads of [`Pool::Compute`] and of [`Pool::Bulk`].
     threads: [Arc<Semaphore>; 2],
     runtime: Runtime,
@@ -39,12 +41,7 @@ impl BodyPool {
     pub fn new(runtime: Runtime) -> Self {
         // Half of the cores stay free for searches and single writes.
         let thread_count = runtime.tasks.get_parallelism().div_ceil(2);
-        Self {
-            bytes: Arc::new(Semaphore::new(MAX_RESERVED_BYTES)),
-            unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
-            threads: std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))),
-            runtime,
-        }
+        Self { threads: std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))), runtime }
     }
 
     /// Runs `job`, whose cost is proportional to `byte_count`, on a thread of `pool` unless it is short.
@@ -70,34 +67,46 @@ impl BodyPool {
         if json.len() <= SMALL_BODY_BYTES {
             return Ok(JsonBody(json.into()));
         }
-        let permit = self.unsent_bytes.clone().try_acquire_many_owned(json.len().min(MAX_UNSENT_BYTES) as u32);
-        let _reservation = permit.map_err(|_| {
-            Error::new(ErrorCode::Overloaded, format!("the responses in progress exceed {MAX_UNSENT_BYTES} bytes"))
-        })?;
+        let reservation = self.runtime.memory.try_reserve(MemoryUse::Searches, json.len() as u64);
+        let _reservation = reservation.map_err(create_overload_error)?;
         Ok(JsonBody(Bytes::from_owner(ReservedResponse { json, _reservation })))
     }
+}
 
-    /// Extends `reservation` to `byte_count` bytes.
-    fn reserve(&self, reservation: &mut Option<OwnedSemaphorePermit>, byte_count: usize) -> Result<()> {
-        if byte_count <= SMALL_BODY_BYTES {
-            return Ok(());
-        }
-        let missing_bytes = byte_count - reservation.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        let permit = self.bytes.clone().try_acquire_many_owned(missing_bytes as u32).map_err(|_| {
-            let message = format!("the request bodies in progress exceed {MAX_RESERVED_BYTES} bytes");
-            Error::new(ErrorCode::Overloaded, message)
-        })?;
-        match reservation {
-            Some(reservation) => reservation.merge(permit),
-            None => *reservation = Some(permit),
-        }
-        Ok(())
+/// Extends `reservation` to the memory of a body of `byte_count` bytes.
+fn reserve_body(runtime: &Runtime, reservation: &mut Option<Reservation>, byte_count: usize) -> Result<()> {
+    if byte_count <= SMALL_BODY_BYTES {
+        return Ok(());
     }
+    let reservation = reservation.get_or_insert_with(|| runtime.memory.charge(MemoryUse::Requests, 0));
+    reservation.try_resize((byte_count * BODY_COPY_COUNT) as u64).map_err(create_overload_error)
+}
+
+fn create_overload_error(error: MemoryError) -> Error {
+    Error::new(ErrorCode::Overloaded, error.to_string())
+}
+
+/// Returns whether the body is compressed with gzip. Any other `Content-Encoding` is an error.
+fn is_gzipped(headers: &HeaderMap) -> Result<bool> {
+    let mut is_gzipped = false;
+    for value in headers.get_all(CONTENT_ENCODING) {
+        match &value.as_bytes().to_ascii_lowercase()[..] {
+            b"" | b"identity" => {}
+            b"gzip" | b"x-gzip" if !is_gzipped => is_gzipped = true,
+            other => {
+                let encoding = String::from_utf8_lossy(other);
+                return Err(Error::invalid_request(format!(
+                    "`Content-Encoding` is \"{encoding:.64}\", but a body must be uncompressed or gzipped once"
+                )));
+            }
+        }
+    }
+    Ok(is_gzipped)
 }
 
 struct ReservedResponse {
     json: Vec<u8>,
-    _reservation: OwnedSemaphorePermit,
+    _reservation: Reservation,
 }
 
 impl AsRef<[u8]> for ReservedResponse {
@@ -114,7 +123,7 @@ impl<B: HttpBody<Data = Bytes, Error: std::fmt::Display> + Unpin> RequestStream 
 /// A complete request body. Its reservation also stands for what is parsed from it, so it lives until the response.
 pub(crate) struct RequestBody {
     bytes: Bytes,
-    reservation: Option<OwnedSemaphorePermit>,
+    reservation: Option<Reservation>,
 }
 
 impl RequestBody {
@@ -125,21 +134,52 @@ impl RequestBody {
     /// Parses the body with `decode`, and frees its bytes.
     pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
         let bytes = std::mem::take(&mut self.bytes);
-        pool.run_job(Pool::Compute, bytes.len(), move || json::check_value_count(&bytes).and_then(|()| decode(&bytes)))
-            .await
+        pool.run_job(Pool::Compute, bytes.len(), move || {
+            json::check_value_count(&bytes).and_then(|()| decode(&json::replace_lone_surrogates(&bytes)))
+        })
+        .await
     }
 
     /// Parses the body of a bulk request, and frees its bytes.
     pub async fn parse_lines(&mut self, pool: &BodyPool) -> Result<Vec<Result<Operation>>> {
         let bytes = std::mem::take(&mut self.bytes);
+        if bytes.starts_with(&[0x1f, 0x8b]) {
+            return Err(Error::invalid_request("the body is gzipped, but `Content-Encoding: gzip` is missing"));
+        }
         let cost = bytes.len() + memchr::memchr_iter(b'\n', &bytes).count().min(MAX_BULK_LINES) * BULK_LINE_BYTES;
-        pool.reserve(&mut self.reservation, cost)?;
+        reserve_body(&pool.runtime, &mut self.reservation, cost)?;
         pool.run_job(Pool::Bulk, cost, move || json::decode_bulk_request(&bytes)).await
     }
 
-    /// Reads `body` to its end.
-    pub async fn receive(body: impl RequestStream, state: &ServerState) -> Result<Self, ApiError> {
-        Self::read(body, &state.bodies, state.config.client_timeout).await.map_err(ApiError::with_unread_body)
+    /// Returns `json` as the response, which holds the body's reservation until it has been sent.
+    pub fn into_response(self, json: Vec<u8>) -> JsonBody<Bytes> {
+        let Some(mut reservation) = self.reservation else { return JsonBody(json.into()) };
+        reservation.resize(json.len() as u64);
+        JsonBody(Bytes::from_owner(ReservedResponse { json, _reservation: reservation }))
+    }
+
+    /// Reads `body` to its end, and decompresses it as `headers` say.
+    pub async fn receive(headers: HeaderMap, body: impl RequestStream, state: &ServerState) -> Result<Self, ApiError> {
+        let is_gzipped = is_gzipped(&headers).map_err(ApiError::with_unread_body)?;
+        drop(headers);
+        let pool = &state.bodies;
+        let body = Self::read(body, pool, state.config.client_timeout).await.map_err(ApiError::with_unread_body)?;
+        if !is_gzipped || body.bytes.is_empty() {
+            return Ok(body);
+        }
+        let runtime = pool.runtime.clone();
+        Ok(Box::pin(pool.run_job(Pool::Compute, MAX_BODY_BYTES, move || body.decompress(&runtime))).await?)
+    }
+
+    fn decompress(mut self, runtime: &Runtime) -> Result<Self> {
+        let (mut decoder, mut output) = (MultiGzDecoder::new(&self.bytes[..]), Vec::new());
+        let describe_error =
+            |error| Error::invalid_request(format!("`Content-Encoding` is gzip, but the body is not: {error}"));
+        while (&mut decoder).take(GZIP_STEP_BYTES as u64).read_to_end(&mut output).map_err(describe_error)? > 0 {
+            check_limit("the byte length of the decompressed request body", output.len(), MAX_BODY_BYTES)?;
+            reserve_body(runtime, &mut self.reservation, output.len().max(self.bytes.len()))?;
+        }
+        Ok(Self { bytes: output.into(), reservation: self.reservation })
     }
 
     async fn read(mut body: impl RequestStream, pool: &BodyPool, client_timeout: Duration) -> Result<Self> {
@@ -158,7 +198,7 @@ impl RequestBody {
             let Ok(chunk) = frame.into_data() else { continue };
             length += chunk.len();
             check_length(length)?;
-            pool.reserve(&mut reservation, length)?;
+            reserve_body(&pool.runtime, &mut reservation, length)?;
             if buffer.is_empty() && body.is_end_stream() {
                 return Ok(Self { bytes: chunk, reservation });
             }
@@ -172,7 +212,8 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &Arc<ServerState>) -> Result<Self, ApiError> {
-        Self::receive(request.into_body(), state).await
+        let (parts, body) = request.into_parts();
+        Self::receive(parts.headers, body, state).await
     }
 }
 
@@ -186,14 +227,21 @@ mod tests {
 
     use super::*;
 
+    /// The share of requests, and that of responses.
+    const SHARE_BYTES: usize = 256 << 20;
+
+    fn create_pool() -> BodyPool {
+        BodyPool::new(Runtime { memory: raftsearch_runtime::MemoryBudget::new(2 << 30), ..create_runtime() })
+    }
+
     #[tokio::test]
     async fn large_bodies_are_refused_while_the_pool_is_exhausted() {
-        let pool = BodyPool::new(create_runtime());
+        let pool = create_pool();
         let read_body =
             |bytes: Bytes| RequestBody::read(http_body_util::Full::new(bytes), &pool, Duration::from_secs(60));
         let large_body = Bytes::from(vec![b' '; MAX_BODY_BYTES]);
         let mut bodies = Vec::new();
-        for _ in 0..MAX_RESERVED_BYTES / MAX_BODY_BYTES {
+        for _ in 0..SHARE_BYTES / BODY_COPY_COUNT / MAX_BODY_BYTES {
             bodies.push(read_body(large_body.clone()).await.unwrap());
         }
         let refused = read_body(large_body.clone()).await;
@@ -205,9 +253,9 @@ mod tests {
 
     #[tokio::test]
     async fn reads_are_refused_while_too_many_responses_are_unsent() {
-        let pool = BodyPool::new(create_runtime());
+        let pool = create_pool();
         let reserve = |length| pool.reserve_response(vec![0; length]).ok();
-        let unsent = reserve(MAX_UNSENT_BYTES).unwrap();
+        let unsent = reserve(SHARE_BYTES).unwrap();
         assert!(reserve(SMALL_BODY_BYTES + 1).is_none() && reserve(SMALL_BODY_BYTES).is_some());
         drop(unsent);
         assert!(reserve(SMALL_BODY_BYTES + 1).is_some());

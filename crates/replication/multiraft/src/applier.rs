@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
-use raftsearch_runtime::{BoxFuture, Pool};
+use raftsearch_runtime::{BoxFuture, MemoryUse, Pool, Reservation};
 
 use crate::driver::Command;
 use crate::log::LogEntry;
@@ -20,8 +20,12 @@ use crate::{Configuration, GroupId, Pressure, ReplicaHandle, StateMachine};
 
 /// A batch up to this size is applied on the shared workers, which saves two thread hand-offs.
 const MAX_INLINE_BATCH_BYTES: u64 = 32 << 10;
+/// The same for the state that its entries read.
+const MAX_INLINE_STATE_BYTES: u64 = 128 << 10;
 /// A longer backlog is published in several batches.
 const MAX_BATCH_BYTES: u64 = 2 << 20;
+/// What applying a batch that leaves the shared workers is expected to allocate.
+const BATCH_MEMORY_BYTES: u64 = 32 << 20;
 const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint's data must fit into one WAL record.
@@ -135,28 +139,49 @@ impl Applier {
         Ok(None)
     }
 
-    async fn apply_batch(&mut self, mut machine: Machine, entries: Vec<LogEntry>) -> anyhow::Result<Machine> {
+    async fn apply_batch(&mut self, mut machine: Machine, mut entries: Vec<LogEntry>) -> anyhow::Result<Machine> {
         let first_index = self.applied.index + 1;
-        for entry in &entries {
+        let is_small = entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES;
+        let costs = entries.iter().filter(|entry| entry.is_command()).map(|entry| machine.estimate_cost(&entry.data));
+        let is_inline = is_small && costs.sum::<u64>() <= MAX_INLINE_STATE_BYTES;
+        let pool = if self.is_catching_up() { Pool::Background } else { Pool::Compute };
+        let outputs;
+        if is_inline {
+            outputs = apply_entries(&mut machine, first_index, &entries);
+        } else {
+            let _memory = self.reserve_batch_memory().await;
+            let job = move || (apply_entries(&mut machine, first_index, &entries), machine, entries);
+            (outputs, machine, entries) = self.shared.runtime.run_blocking(pool, job).await;
+        }
+        let outputs = outputs?;
+        for entry in &entries[..outputs.len()] {
             self.applied = Position { index: self.applied.index + 1, term: entry.term };
             if entry.is_configuration {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
             }
         }
-        let pool = if self.is_catching_up() { Pool::Background } else { Pool::Compute };
-        let outputs;
-        if entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES {
-            outputs = apply_entries(&mut machine, first_index, &entries);
-        } else {
-            let job = move || (apply_entries(&mut machine, first_index, &entries), machine);
-            (outputs, machine) = self.shared.runtime.run_blocking(pool, job).await;
-        }
-        let outputs = outputs?;
         self.announce_applied();
         for (sender, result) in self.handle.update_tail(|tail| tail.remove_published(outputs)) {
             let _ = sender.send(result);
         }
         Ok(machine)
+    }
+
+    /// Limits how many costly batches a node applies at once. They also wait while the state machines hold twice their
+    /// share of memory and a build is about to free some.
+    async fn reserve_batch_memory(&mut self) -> Option<Reservation> {
+        let memory = &self.shared.runtime.memory;
+        while !self.must_stop() && self.handle.get_group() != GroupId::METADATA {
+            let is_full =
+                memory.get_used_bytes(MemoryUse::Memtables) > 2 * memory.get_share_bytes(MemoryUse::Memtables);
+            if !(is_full && memory.get_used_bytes(MemoryUse::Builds) > 0)
+                && let Ok(reservation) = memory.try_reserve(MemoryUse::Entries, BATCH_MEMORY_BYTES)
+            {
+                return Some(reservation);
+            }
+            self.shared.runtime.sleep(PRESSURE_POLL_INTERVAL).await;
+        }
+        None
     }
 
     fn announce_applied(&self) {
@@ -249,12 +274,15 @@ fn open_state_machine(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> 
     Ok(machine)
 }
 
-/// Applies and publishes `entries`, and returns one output for each.
+/// Applies and publishes the first of `entries`, until the batch is full, and returns one output for each.
 fn apply_entries(machine: &mut Machine, first_index: LogIndex, entries: &[LogEntry]) -> anyhow::Result<Vec<Bytes>> {
     let mut outputs = Vec::with_capacity(entries.len());
     for (index, entry) in (first_index..).zip(entries) {
         outputs.push(if entry.is_command() { machine.apply(index, &entry.data)? } else { Bytes::new() });
+        if machine.is_batch_full() {
+            break;
+        }
     }
-    machine.publish(first_index + entries.len() as u64 - 1);
+    machine.publish(first_index + outputs.len() as u64 - 1);
     Ok(outputs)
 }

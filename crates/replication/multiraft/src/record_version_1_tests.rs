@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_fixtures::Fixtures;
+use raftsearch_fixture::Fixtures;
 
 use crate::record::{EntryHeader, HardState, ReplicaRecord, StoredCheckpoint, WalRecord, encode_value};
 use crate::{Checkpoint, Configuration, GroupId, Member, Target};

@@ -45,6 +45,16 @@ pub trait StateMachine: Send {
     /// any distance. An error means that the local state is damaged: the replica is then rebuilt from a peer.
     fn apply(&mut self, index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes>;
 
+    /// Returns about how many bytes of state applying `data` would read. A costly batch leaves the shared workers.
+    fn estimate_cost(&self, _data: &Bytes) -> u64 {
+        0
+    }
+
+    /// Returns whether the current batch has done so much work that it should be published, and the pressure be read.
+    fn is_batch_full(&self) -> bool {
+        false
+    }
+
     /// Makes all entries through `applied_index` visible to the reader. It ends each batch, including a batch that has
     /// only entries of Raft's own.
     fn publish(&mut self, applied_index: LogIndex);

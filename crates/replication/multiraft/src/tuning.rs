@@ -92,6 +92,15 @@ impl Tuning {
         }
     }
 
+    /// Returns a copy whose cached and unapplied entries fit a node with `limit_bytes` of memory.
+    pub fn fit_memory(&self, limit_bytes: u64) -> Self {
+        Self {
+            entry_cache_bytes: self.entry_cache_bytes.min(limit_bytes / 64),
+            max_node_unapplied_bytes: self.max_node_unapplied_bytes.min(limit_bytes / 32),
+            ..self.clone()
+        }
+    }
+
     /// Returns the number of ticks that cover `duration`, at least 1.
     pub(crate) fn count_ticks(&self, duration: Duration) -> u64 {
         (duration.as_nanos().div_ceil(self.heartbeat_interval.as_nanos().max(1)) as u64).max(1)

@@ -87,6 +87,7 @@ pub(crate) struct Changes {
     latest_patches: Box<[AtomicU32]>,
     deletions: ChunkedArray<Deletion, 7>,
     patches: ChunkedArray<OnceLock<Patch>, 5>,
+    patch_bytes: AtomicU64,
 }
 
 impl Changes {
@@ -100,6 +101,7 @@ impl Changes {
             latest_patches: zeroed_slice_box(row_capacity as usize),
             deletions: ChunkedArray::default(),
             patches: ChunkedArray::default(),
+            patch_bytes: AtomicU64::new(0),
         }
     }
 
@@ -121,10 +123,17 @@ impl Changes {
     pub fn append_patch(&self, index: u32, row: u32, metadata: Metadata, version: LogIndex) {
         let latest = &self.latest_patches[row as usize];
         let parsed = ParsedRow::new(&metadata);
+        let byte_count = size_of::<Patch>() + metadata.as_json().len() + parsed.get_heap_bytes();
+        self.patch_bytes.store(self.get_patch_bytes() + byte_count as u64, Relaxed);
         self.iterate_signature_bitmaps(parsed.get_signature()).for_each(|bitmap| set_bit(bitmap, row));
         self.patches.set_value(index, Patch { row, previous: latest.load(Relaxed), version, metadata, parsed });
         latest.store(index + 1, Release);
         set_bit(&self.patched_rows, row);
+    }
+
+    /// Returns the heap bytes of all patches.
+    pub fn get_patch_bytes(&self) -> u64 {
+        self.patch_bytes.load(Relaxed)
     }
 
     /// Returns the rows of the deletions at `indexes`.

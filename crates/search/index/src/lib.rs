@@ -29,6 +29,7 @@ mod fetch;
 mod files;
 mod hashing;
 mod history;
+mod memory;
 mod memtable;
 mod posting;
 mod retention;

@@ -70,7 +70,7 @@ pub(crate) struct StoredRow<'a> {
 
 impl Snapshot {
     pub fn from_memtable(memtable: Memtable) -> Self {
-        let changes = Changes::new(memtable.get_capacity(), 1);
+        let changes = Changes::new(memtable.get_table_rows(), 1);
         Self {
             source: Source::Memtable(Arc::new(Shared { rows: memtable, changes, is_checkpointed: false.into() })),
             counts: Counts::default(),

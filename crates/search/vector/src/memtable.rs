@@ -1,7 +1,7 @@
 //! The vectors of a memtable.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
@@ -15,16 +15,23 @@ use crate::space::{ABSENT_COMPONENT, VectorSpace, filter_present};
 // The blocks of one scan must be contiguous.
 const _: () = assert!(FIRST_CHUNK_ROWS.is_multiple_of(MAX_SCAN_BLOCKS));
 
+/// A list becomes sparse when its rows without a vector take this many bytes, and are three quarters of its rows.
+const MAX_PADDING_BYTES: usize = 256 << 10;
+
 /// An append-only list of optional vectors. Searches read it without locks while rows are appended.
 ///
 /// Each row gets its byte row at once, and its codes when its block is complete. Only a search that matches a large
 /// share of the rows uses the codes. A memtable has no center.
+///
+/// A sparse list stores nothing but a slot number for a further row without a vector, and is searched exactly.
 // The fields that every search reads come first, to share a cache line.
 #[repr(C)]
 pub struct MemtableVectors {
     space: VectorSpace,
     /// Whether every row has a valid byte row. It is cleared before the first other row is appended.
     is_bounded: AtomicBool,
+    /// The number of rows when the list became sparse. Earlier rows are their own slots in `vectors`.
+    dense_row_count: AtomicU32,
     byte_rows: AppendBuffer<u8>,
     /// Empty under cosine, where every norm is 1.
     norms: AppendBuffer<f32>,
@@ -33,6 +40,8 @@ pub struct MemtableVectors {
     block_norms: AppendBuffer<f32>,
     one_bit_codes: AppendBuffer<Line>,
     two_bit_codes: AppendBuffer<Line>,
+    /// The slot in `vectors` of each later row.
+    sparse_slots: AppendBuffer<u32>,
     scratch: Mutex<Scratch>,
 }
 
@@ -41,6 +50,7 @@ struct Scratch {
     residual: Vec<f32>,
     byte_row: Vec<u8>,
     block: Vec<Line>,
+    absent_count: usize,
 }
 
 impl MemtableVectors {
@@ -52,6 +62,8 @@ impl MemtableVectors {
             byte_rows: AppendBuffer::new(space.padded_dimensions),
             norms: AppendBuffer::new(1),
             vectors: AppendBuffer::new(space.dimensions),
+            dense_row_count: AtomicU32::new(u32::MAX),
+            sparse_slots: AppendBuffer::new(1),
             scratch: Mutex::default(),
             block_norms: AppendBuffer::new(BLOCK_ROWS),
             one_bit_codes: AppendBuffer::new(CodeWidth::OneBit.get_block_lines(space.padded_dimensions)),
@@ -66,7 +78,13 @@ impl MemtableVectors {
     pub fn push_row(&self, vector: Option<&[f32]>) -> u32 {
         let space = &self.space;
         vector.inspect(|vector| space.check_length(vector));
-        let Scratch { residual, byte_row, block } = &mut *self.scratch.lock();
+        let Scratch { residual, byte_row, block, absent_count } = &mut *self.scratch.lock();
+        let dense_row_count = self.dense_row_count.load(Ordering::Relaxed);
+        if dense_row_count != u32::MAX {
+            // The last dense row has no vector.
+            let slot = vector.map_or(dense_row_count - 1, |vector| self.vectors.push_row(vector));
+            return dense_row_count + self.sparse_slots.push_row(&[slot]);
+        }
         residual.clear();
         byte_row.clear();
         byte_row.resize(space.padded_dimensions, ABSENT_BYTE);
@@ -96,6 +114,13 @@ impl MemtableVectors {
                 || self.push_block(row as usize + 1 - BLOCK_ROWS..row as usize + 1, block),
             );
         }
+        if vector.is_none() {
+            *absent_count += 1;
+            if *absent_count * size_of_val(&residual[..]) >= MAX_PADDING_BYTES && *absent_count * 4 > row as usize * 3 {
+                self.is_bounded.store(false, Ordering::Relaxed);
+                self.dense_row_count.store(row + 1, Ordering::Relaxed);
+            }
+        }
         row
     }
 
@@ -120,7 +145,15 @@ impl MemtableVectors {
 
     /// Returns the vector of `row` as it was written, or `None` if the row has none or does not exist.
     pub fn get_vector(&self, row: u32) -> Option<&[f32]> {
-        self.vectors.get_row(row).and_then(filter_present)
+        self.get_stored_vector(row).and_then(filter_present)
+    }
+
+    #[inline(always)]
+    fn get_stored_vector(&self, row: u32) -> Option<&[f32]> {
+        match row.checked_sub(self.dense_row_count.load(Ordering::Relaxed)) {
+            None => self.vectors.get_row(row),
+            Some(index) => self.vectors.get_row(self.sparse_slots.get_row(index)?[0]),
+        }
     }
 
     /// Starts loading the fields that a search reads.
@@ -144,7 +177,7 @@ impl MemtableVectors {
     /// Returns the vector of `row` or the marker of its absence.
     #[inline(always)]
     pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
-        self.vectors.get_row(row).ok_or_else(|| create_row_error(row as usize))
+        self.get_stored_vector(row).ok_or_else(|| create_row_error(row as usize))
     }
 
     #[inline(always)]

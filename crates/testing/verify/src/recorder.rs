@@ -96,7 +96,9 @@ impl Recorder {
         target.extend(operation.if_version.map(|version| format!("&if_version={version}")));
         match &operation.change {
             Change::Put(content) => Request::new(Method::PUT, target, json::encode_content(content)),
-            Change::Patch(content) => Request::new(Method::PATCH, target, json::encode_content(content)),
+            Change::Patch(_) | Change::PatchWithRemovals { .. } => {
+                Request::new(Method::PATCH, target, json::encode_change(&operation.change))
+            }
             Change::Delete => Request::new(Method::DELETE, target, ""),
         }
     }

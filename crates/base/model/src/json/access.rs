@@ -20,6 +20,7 @@ pub struct KeyRequestJson<'a> {
     /// The names that requests may use for their collection; by default all.
     collections: Option<Vec<String>>,
     /// The tenants; by default all.
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifiers")]
     tenants: Option<Vec<String>>,
     /// A filter that every document which the key reads must match.
     #[serde(borrow)]

@@ -107,8 +107,10 @@ pub fn decode_scroll_page(body: &[u8]) -> Result<(Vec<Document>, Option<String>)
 #[schema(as = MultiGetRequest)]
 pub struct MultiGetRequestJson {
     /// Required exactly in a multi-tenant collection.
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     tenant: Option<String>,
     /// The ids.
+    #[serde(deserialize_with = "super::strings::deserialize_identifiers")]
     ids: Vec<String>,
     /// The deadline in milliseconds; by default 5000.
     timeout_ms: Option<u64>,

@@ -12,10 +12,10 @@ use super::value::decode_bounded_object;
 use super::vector::VectorJson;
 use crate::json_tree::DuplicateKeys;
 use crate::limits::MAX_METADATA_BYTES;
-use crate::{Content, Document, DocumentKey, Metadata, Result};
+use crate::{Change, Content, Document, DocumentKey, Metadata, Result};
 
 /// The text, vector and metadata of a document. Each is optional.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(as = Content)]
 pub struct ContentJson<'a> {
@@ -35,15 +35,30 @@ pub struct ContentJson<'a> {
 impl<'a> ContentJson<'a> {
     pub(super) fn new(content: &'a Content) -> Self {
         Self {
-            text: content.text.as_ref().map(|text| TextJson(Cow::Borrowed(text))),
+            text: content.text.as_ref().map(TextJson::new),
             vector: content.vector.as_deref().map(|vector| VectorJson(vector.into())),
             metadata: Some(serde_json::from_str(content.metadata.as_json()).expect("metadata holds a JSON object")),
         }
     }
 
+    pub(super) fn from_change(change: &'a Change) -> Option<Self> {
+        let mut json = Self::new(change.get_content()?);
+        json.text.iter_mut().for_each(|text| text.null_fields = change.get_removed_fields().to_vec());
+        Some(json)
+    }
+
+    pub(super) fn into_patch(mut self) -> Result<Change> {
+        let removed_fields = self.text.as_mut().map(|text| std::mem::take(&mut text.null_fields)).unwrap_or_default();
+        let content = self.into_content()?;
+        if removed_fields.is_empty() {
+            return Ok(Change::Patch(content));
+        }
+        Ok(Change::PatchWithRemovals { content: Box::new(content), removed_fields })
+    }
+
     pub(super) fn into_content(self) -> Result<Content> {
         Ok(Content {
-            text: self.text.map(|text| text.0.into_owned()),
+            text: self.text.map(|text| text.text.into_owned()),
             vector: self.vector.map(|vector| vector.0.into_owned()),
             metadata: self.metadata.map(|json| decode_metadata(json.get())).transpose()?.unwrap_or_default(),
         })
@@ -94,7 +109,17 @@ pub fn encode_content(content: &Content) -> Vec<u8> {
     encode(&ContentJson::new(content))
 }
 
-/// Decodes the body of a put or patch.
+/// Encodes the body of the single write of `change`.
+pub fn encode_change(change: &Change) -> Vec<u8> {
+    ContentJson::from_change(change).map(|json| encode(&json)).unwrap_or_default()
+}
+
+/// Decodes the body of a patch.
+pub fn decode_patch(body: &[u8]) -> Result<Change> {
+    decode::<ContentJson>(body)?.into_patch()
+}
+
+/// Decodes the body of a put.
 pub fn decode_content(body: &[u8]) -> Result<Content> {
     decode::<ContentJson>(body)?.into_content()
 }

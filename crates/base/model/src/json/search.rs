@@ -26,6 +26,7 @@ use crate::{Consistency, FieldWeights, HighlightOptions, Operator, Result, Searc
 pub struct SearchRequestJson<'a> {
     /// Required exactly in a multi-tenant collection.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     tenant: Option<Cow<'a, str>>,
     /// The keyword query. Its terms are ORed, and any string is valid.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -86,6 +87,7 @@ pub struct SearchRequestJson<'a> {
     field_weights: Option<FieldWeights>,
     /// The id of a document whose vector stands for `vector`. That document is no hit.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     similar_to: Option<String>,
     /// The lowest score in the vector ranking.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -25,45 +25,60 @@ const MAX_LOADED_LINES: usize = 16;
 pub enum TextSchema {
     /// One unnamed string.
     Plain(String),
-    /// Named strings.
-    Fields(BTreeMap<String, String>),
+    /// Named strings. A put omits a field that is null, and a patch removes it.
+    Fields(BTreeMap<String, Option<String>>),
 }
 
 /// A [`Text`] in the form that [`TextSchema`] describes. It must be serialized with a [`TextFormatter`].
 #[derive(Debug)]
-pub(super) struct TextJson<'a>(pub Cow<'a, Text>);
+pub(super) struct TextJson<'a> {
+    pub text: Cow<'a, Text>,
+    /// The names of the fields that are null.
+    pub null_fields: Vec<String>,
+}
+
+impl<'a> TextJson<'a> {
+    pub fn new(text: &'a Text) -> Self {
+        Self { text: Cow::Borrowed(text), null_fields: Vec::new() }
+    }
+}
 
 impl Serialize for TextJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &*self.0 {
+        match &*self.text {
             Text::Plain(text) => LongString(text).serialize(serializer),
-            Text::Fields(fields) => serializer.collect_map(fields.iter().map(|(name, text)| (name, LongString(text)))),
+            Text::Fields(fields) => {
+                let fields = fields.iter().map(|(name, text)| (name, Some(LongString(text))));
+                serializer.collect_map(fields.chain(self.null_fields.iter().map(|name| (name, None))))
+            }
         }
     }
 }
 
 impl<'de> Deserialize<'de> for TextJson<'_> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(TextVisitor).map(|text| Self(Cow::Owned(text)))
+        deserializer.deserialize_any(TextVisitor)
     }
 }
 
 struct TextVisitor;
 
 impl<'de> Visitor<'de> for TextVisitor {
-    type Value = Text;
+    type Value = TextJson<'static>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a string or an object of strings")
     }
 
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Text, E> {
-        Ok(Text::Plain(text.to_owned()))
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        Ok(TextJson { text: Cow::Owned(Text::Plain(text.to_owned())), null_fields: Vec::new() })
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Text, A::Error> {
-        let fields = BTreeMap::<String, String>::deserialize(de::value::MapAccessDeserializer::new(map))?;
-        Ok(Text::Fields(fields.into_iter().collect()))
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
+        let fields = BTreeMap::<String, Option<String>>::deserialize(de::value::MapAccessDeserializer::new(map))?;
+        let null_fields = fields.iter().filter(|(_, text)| text.is_none()).map(|(name, _)| name.clone()).collect();
+        let fields = fields.into_iter().filter_map(|(name, text)| Some((name, text?))).collect();
+        Ok(TextJson { text: Cow::Owned(Text::Fields(fields)), null_fields })
     }
 }
 
@@ -90,7 +105,7 @@ pub(super) fn append_string(text: &str, output: &mut Vec<u8>) {
 }
 
 pub(super) fn append_text(text: Option<&Text>, output: &mut Vec<u8>) {
-    append(&text.map(|text| TextJson(Cow::Borrowed(text))), output);
+    append(&text.map(TextJson::new), output);
 }
 
 /// Writes compact JSON, and the bytes of a [`LongString`] as a string.

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::document::ContentJson;
 use super::error::ErrorResponseJson;
-use super::parse::{append, decode, encode, format_tenant, parse_tenant, strip_byte_order_mark};
+use super::parse::{append, decode, format_tenant, parse_tenant, strip_byte_order_mark};
 use super::text::{TextJson, TextSchema};
 use super::value::check_value_count;
 use super::vector::VectorJson;
@@ -33,9 +33,11 @@ enum OperationKind {
 pub struct BulkLineJson<'a> {
     /// By default `put`.
     op: Option<OperationKind>,
+    #[serde(deserialize_with = "super::strings::deserialize_identifier")]
     id: Cow<'a, str>,
     /// Required exactly in a multi-tenant collection.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     tenant: Option<Cow<'a, str>>,
     /// The version that the document must have; 0 means that it must not exist.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -101,11 +103,12 @@ pub struct BulkResponseJson {
 
 /// Appends `operation` to the body of a bulk request.
 pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
-    let (kind, ContentJson { text, vector, metadata }) = match &operation.change {
-        Change::Put(content) => (OperationKind::Put, ContentJson::new(content)),
-        Change::Patch(content) => (OperationKind::Patch, ContentJson::new(content)),
-        Change::Delete => (OperationKind::Delete, ContentJson { text: None, vector: None, metadata: None }),
+    let kind = match operation.change {
+        Change::Put(_) => OperationKind::Put,
+        Change::Patch(_) | Change::PatchWithRemovals { .. } => OperationKind::Patch,
+        Change::Delete => OperationKind::Delete,
     };
+    let ContentJson { text, vector, metadata } = ContentJson::from_change(&operation.change).unwrap_or_default();
     let (id, tenant) = (operation.key.id.as_str().into(), format_tenant(&operation.key.tenant));
     let if_version = operation.if_version;
     append(&BulkLineJson { op: Some(kind), id, tenant, if_version, text, vector, metadata }, body);
@@ -115,12 +118,13 @@ pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
 /// Decodes one line of a bulk request.
 pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
     check_value_count(line)?;
+    let line = &*super::replace_lone_surrogates(line);
     let BulkLineJson { op, id, tenant, if_version, text, vector, metadata } = decode(line)?;
-    let content = ContentJson { text, vector, metadata }.into_content()?;
+    let content = ContentJson { text, vector, metadata };
     let change = match op.unwrap_or_default() {
-        OperationKind::Put => Change::Put(content),
-        OperationKind::Patch => Change::Patch(content),
-        OperationKind::Delete if content == Default::default() => Change::Delete,
+        OperationKind::Put => Change::Put(content.into_content()?),
+        OperationKind::Patch => content.into_patch()?,
+        OperationKind::Delete if content.into_content()? == Default::default() => Change::Delete,
         OperationKind::Delete => {
             return Err(Error::invalid_request("`op` is \"delete\", which takes no `text`, `vector` or `metadata`"));
         }
@@ -154,12 +158,20 @@ pub fn encode_bulk_response(outcomes: Vec<Result<WriteResult>>) -> Vec<u8> {
         newest.index = newest.index.max(token.index);
     }
     let errors = outcomes.iter().any(Result::is_err);
-    let items = outcomes.into_iter().map(|outcome| match outcome {
-        Ok(result) => BulkItemJson::Committed(result.into()),
-        Err(error) => BulkItemJson::Failed(error.into()),
-    });
-    let tokens = newest_tokens.values().map(ToString::to_string).collect();
-    encode(&BulkResponseJson { errors, items: items.collect(), tokens })
+    // This writes a `BulkResponseJson` without holding all of its items at once.
+    let mut output = format!(r#"{{"errors":{errors},"items":["#).into_bytes();
+    for (index, outcome) in outcomes.into_iter().enumerate() {
+        output.extend((index > 0).then_some(b','));
+        let item = match outcome {
+            Ok(result) => BulkItemJson::Committed(result.into()),
+            Err(error) => BulkItemJson::Failed(error.into()),
+        };
+        append(&item, &mut output);
+    }
+    output.extend(br#"],"tokens":"#);
+    append(&newest_tokens.values().map(ToString::to_string).collect::<Vec<_>>(), &mut output);
+    output.push(b'}');
+    output
 }
 
 /// Decodes the response to a bulk request into the outcomes of its lines.

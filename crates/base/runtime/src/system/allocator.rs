@@ -5,7 +5,7 @@
 //! that the thread has touched last. See `journal/allocator.md`.
 #![allow(unsafe_code)]
 
-use std::alloc::{GlobalAlloc, Layout};
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
@@ -24,6 +24,15 @@ const MAX_STACK_BLOCKS: usize = 256;
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// With mimalloc's own delay of 1 s, each memtable and each segment build pays for page faults and zeroing again.
 const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+
+/// A block of this size has a mapping of its own, which is unmapped when it is freed. mimalloc would keep it for
+/// [`PURGE_DELAY_MS`], and its address range, which counts toward `RLIMIT_DATA`, forever.
+const MIN_MAPPED_BYTES: usize = 32 << 20;
+
+#[inline(always)]
+fn select_backend(size: usize) -> &'static dyn GlobalAlloc {
+    if size < MIN_MAPPED_BYTES { &MiMalloc } else { &System }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct SizeClass {
@@ -139,16 +148,16 @@ pub(super) fn release_free_memory(is_process_idle: bool) {
 /// The global allocator of a process that serves requests. Only the threads of executors keep freed blocks.
 pub struct Allocator;
 
-// SAFETY: every block comes from mimalloc, with a layout that depends only on the caller's and is at least as large and
+// SAFETY: a block's backend and layout depend only on the caller's layout, and the block is at least as large and
 // as aligned. A block is on one thread's stack only between its deallocation and its next allocation.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::from_layout(layout);
         // SAFETY: neither layout has the size zero.
-        class
-            .and_then(pop_block)
-            .unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::get_layout)) })
+        class.and_then(pop_block).unwrap_or_else(|| unsafe {
+            select_backend(layout.size()).alloc(class.map_or(layout, SizeClass::get_layout))
+        })
     }
 
     #[inline]
@@ -157,7 +166,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller gives up the block, which was allocated with the layout of `class`, or else with `layout`.
         unsafe {
             if !class.is_some_and(|class| push_block(class, block)) {
-                MiMalloc.dealloc(block, class.map_or(layout, SizeClass::get_layout));
+                select_backend(layout.size()).dealloc(block, class.map_or(layout, SizeClass::get_layout));
             }
         }
     }
@@ -168,7 +177,9 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: a block of the class has at least `layout.size()` bytes, and neither layout has the size zero.
         unsafe {
             let block = class.and_then(pop_block).inspect(|block| block.write_bytes(0, layout.size()));
-            block.unwrap_or_else(|| MiMalloc.alloc_zeroed(class.map_or(layout, SizeClass::get_layout)))
+            block.unwrap_or_else(|| {
+                select_backend(layout.size()).alloc_zeroed(class.map_or(layout, SizeClass::get_layout))
+            })
         }
     }
 
@@ -178,8 +189,10 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             match (SizeClass::from_layout(layout), SizeClass::from_layout(new_layout)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_size),
-                (class, new_class) if class == new_class => block,
+                (None, None) if (layout.size() < MIN_MAPPED_BYTES) == (new_size < MIN_MAPPED_BYTES) => {
+                    select_backend(new_size).realloc(block, layout, new_size)
+                }
+                (Some(class), Some(new_class)) if class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);
                     if !new_block.is_null() {
@@ -236,6 +249,22 @@ mod tests {
             Allocator.dealloc(block, layout);
         }
         assert_eq!(pop_block(class), None);
+    }
+
+    #[test]
+    fn a_block_keeps_its_content_between_backends() {
+        let mut layout = Layout::new::<u8>();
+        // SAFETY: the block has at least one byte, and is passed with its current layout.
+        unsafe {
+            let mut block = Allocator.alloc(layout);
+            block.write(7);
+            for size in [1 << 20, MIN_MAPPED_BYTES, 2 * MIN_MAPPED_BYTES, MIN_MAPPED_BYTES - 1, 8] {
+                (block, layout) = (Allocator.realloc(block, layout, size), Layout::array::<u8>(size).unwrap());
+                block.add(size - 1).write(1);
+                assert_eq!(block.read(), 7);
+            }
+            Allocator.dealloc(block, layout);
+        }
     }
 
     #[test]

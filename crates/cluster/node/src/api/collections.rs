@@ -99,6 +99,7 @@ impl Context<'_> {
                         FormatVersion::V2 => Analyzer::CURRENT_VERSION,
                     };
                     let collection = plan_collection(&state, id, name, request.clone(), analyzer_version, is_alive)?;
+                    super::capacity::check_replica_memory(&member.runtime.memory, &state, &collection)?;
                     let command = Command::CreateCollection { collection, base_index: state.index };
                     if member.propose_command(command, deadline).await? == Outcome::Done {
                         return Ok(());

@@ -22,6 +22,7 @@ impl Node {
         if let Some(filter) = &key.grant.filter {
             coordinator.resolve_filter(filter, coordinator.get_cluster_version())?;
         }
+        super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
         loop {
             let base_index = context.member.catalog.get_state().index;
             let command = Command::CreateKey { key: Box::new(key.clone()), base_index };

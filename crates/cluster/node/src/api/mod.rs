@@ -1,6 +1,7 @@
 //! The operations of the public interface.
 
 mod aliases;
+mod capacity;
 mod cluster;
 mod collections;
 mod data;

@@ -6,6 +6,7 @@ mod comparison;
 mod controller;
 mod formats;
 mod maintenance;
+mod memory;
 mod readiness;
 mod reconciler;
 mod registration;
@@ -28,6 +29,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             controller::control_cluster(member),
             maintenance::report_configurations(member),
             maintenance::maintain_replicas(member),
+            memory::reclaim_memtables(member),
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
             scrub::scrub_replicas(member),

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, MemoryUse};
+use raftsearch_shard::ShardReader;
 
 use super::{DroppedError, Service};
 use crate::catalog::LocalReplica;
@@ -37,6 +38,13 @@ impl Service {
     }
 
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
+        let memory = &self.runtime.memory;
+        if memory.get_used_bytes(MemoryUse::Memtables) > memory.get_share_bytes(MemoryUse::Memtables)
+            && let Some(reader) = handle.get_reader().and_then(|reader| reader.downcast_ref::<ShardReader>())
+            && reader.lacks_memory(&entry, memory)
+        {
+            return Err(Refusal::Overloaded);
+        }
         let entry = match handle.get_group() {
             GroupId::METADATA => {
                 raftsearch_metadata::Command::decode(&entry, FormatVersion::LATEST).is_ok().then_some(entry)

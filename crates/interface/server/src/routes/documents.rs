@@ -8,9 +8,7 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
-use raftsearch_model::{
-    Action, Change, Content, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult,
-};
+use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
 use raftsearch_node::Access;
 use raftsearch_runtime::Pool;
 use serde::Deserialize;
@@ -106,11 +104,11 @@ impl WriteTarget {
         self,
         state: &ServerState,
         mut body: RequestBody,
-        create_change: fn(Content) -> Change,
+        decode: fn(&[u8]) -> Result<Change>,
     ) -> ApiResult {
         state.node.check_admission(&self.collection, &self.key.tenant, Access::Write)?;
-        let content = body.parse(&state.bodies, json::decode_content).await?;
-        self.write(state, create_change(content)).await
+        let change = body.parse(&state.bodies, decode).await?;
+        self.write(state, change).await
     }
 
     async fn write(self, state: &ServerState, change: Change) -> ApiResult {
@@ -126,17 +124,18 @@ impl WriteTarget {
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
 pub(super) async fn put_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
-    target.write_content(&state, body, Change::Put).await
+    target.write_content(&state, body, |bytes| json::decode_content(bytes).map(Change::Put)).await
 }
 
-/// Merges metadata into a document, and replaces its text and vector where they are given.
+/// Merges metadata keys and named text fields into a document.
 ///
+/// `null` removes a key or a field. A `text` that is a string, and a `vector`, replace the stored ones.
 /// The text of a document that has a vector changes only together with `vector`. `vector` alone needs `if_version`.
 #[utoipa::path(patch, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
 pub(super) async fn patch_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
-    target.write_content(&state, body, Change::Patch).await
+    target.write_content(&state, body, json::decode_patch).await
 }
 
 /// Deletes a document. The result is `deleted` or `not_found`.
@@ -187,7 +186,7 @@ pub(super) async fn write_bulk(
     QueryParameters(query): QueryParameters<BulkQuery>,
     headers: HeaderMap,
     mut body: RequestBody,
-) -> ApiResult {
+) -> ApiResult<Bytes> {
     caller.authorize_collection(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(parse_write_options(query.timeout_ms, &headers)?);
     let lines = body.parse_lines(&state.bodies).await?;
@@ -210,7 +209,7 @@ pub(super) async fn write_bulk(
         let items = line_errors.into_iter().filter_map(|error| error.map(Err).or_else(|| outcomes.next()));
         json::encode_bulk_response(items.collect())
     };
-    Ok(JsonBody(state.bodies.run_job(Pool::Bulk, byte_count, encode_response).await))
+    Ok(body.into_response(state.bodies.run_job(Pool::Bulk, byte_count, encode_response).await))
 }
 
 /// Refuses to store a document whose later deletion a client or a proxy could send to another route.

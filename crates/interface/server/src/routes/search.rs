@@ -51,8 +51,8 @@ pub(crate) async fn serve_plain_search(
 ) -> Result<Response, ApiError> {
     let (mut parts, body) = request.into_parts();
     let caller = Caller::from_request_parts(&mut parts, state).await?;
-    drop(parts);
-    run_search(state, caller, collection, RequestBody::receive(body, state).await?).await
+    let headers = { parts }.headers;
+    run_search(state, caller, collection, RequestBody::receive(headers, body, state).await?).await
 }
 
 async fn run_search(

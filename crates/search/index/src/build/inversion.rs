@@ -64,7 +64,7 @@ impl Inversion {
         // In a segment, a dictionary follows the last list, and readers rely on those bytes.
         inverter.lists.extend([0; SECTION_ALIGNMENT]);
         Self {
-            vocabulary: inverter.vocabulary,
+            vocabulary: TermTable { slots: Vec::new(), ..inverter.vocabulary },
             lists: Section::from_bytes(inverter.lists),
             entries: inverter.entries,
             pieces,

@@ -5,11 +5,13 @@
 
 mod hash_sort;
 mod inversion;
+mod memory;
 mod order;
 mod postings;
 mod rows;
 mod terms;
 
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,6 +21,7 @@ use raftsearch_blockfile::ReadScope;
 use raftsearch_model::FormatVersion;
 use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
 
+pub(crate) use memory::MemoryEstimate;
 pub(crate) use order::NO_ROW;
 
 use crate::files::{Directory, SegmentFile, TemporaryFile};
@@ -57,11 +60,12 @@ pub(crate) struct BuiltSegment {
 
 impl Builder {
     /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. Returns `None` soon after
-    /// `is_cancelled` is set.
+    /// `is_cancelled` is set. Fails with [`ErrorKind::OutOfMemory`] if the metadata needs more than `max_column_bytes`.
     pub fn build_segment(
         &self,
         inputs: &[Snapshot],
         compresses_text: bool,
+        max_column_bytes: u64,
         is_cancelled: &AtomicBool,
     ) -> Result<Option<BuiltSegment>> {
         let _scope = ReadScope::enter();
@@ -87,6 +91,9 @@ impl Builder {
                 if is_cancelled() {
                     return Ok(None);
                 }
+                if rows.column_bytes > max_column_bytes {
+                    return Err(io::Error::from(ErrorKind::OutOfMemory).into());
+                }
                 ReadScope::run_step(|| {
                     rows.write_rows(*tenant, partition, start..end.min(start + STEP_ROWS), &mut writer)
                 })?;
@@ -106,8 +113,8 @@ impl Builder {
         vectors.finish(&mut writer)?;
 
         let inversion = Inversion::new(&order, self.analyzer);
-        let terms = MergedTerms::new(&order, &inversion)?;
-        write_vocabulary(&mut writer, &terms.terms)?;
+        let mut terms = MergedTerms::new(&order, &inversion)?;
+        write_vocabulary(&mut writer, &std::mem::take(&mut terms.terms))?;
         writer.begin_section(section::POSTINGS)?;
         let mut postings = PostingsWriter::new(&order, &inversion, &terms);
         for (_, partition) in &mut partitions {

@@ -109,7 +109,7 @@ impl<'a> PostingsWriter<'a> {
         writer.align(SECTION_ALIGNMENT)?;
         partition.dictionary_offset = writer.get_section_length();
         partition.lists_length = (partition.dictionary_offset - lists_offset) as u32;
-        let layout = KeyLayout::new(self.terms.terms.len());
+        let layout = KeyLayout::new(self.terms.term_count);
         partition.bucket_count =
             encode_dictionary(&self.entries, layout, self.order.get_row_count(), &mut self.buckets);
         writer.write_slice(&self.buckets)?;

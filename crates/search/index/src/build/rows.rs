@@ -9,6 +9,7 @@ use raftsearch_blockfile::BlockFileWriter;
 use raftsearch_columns::ColumnsWriter;
 use raftsearch_model::FormatVersion;
 
+use super::memory::estimate_column_bytes;
 use super::order::RowOrder;
 use crate::Result;
 use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
@@ -29,6 +30,8 @@ pub(super) struct RowsWriter<'a> {
     key_slots: Vec<u32>,
     columns: ColumnsWriter,
     record: Vec<u8>,
+    /// The sum of the rows' [`estimate_column_bytes`].
+    pub column_bytes: u64,
 }
 
 impl<'a> RowsWriter<'a> {
@@ -53,6 +56,7 @@ impl<'a> RowsWriter<'a> {
             key_slots: vec![0; row_count + row_count / 2 + 1],
             columns: ColumnsWriter::new(version),
             record: Vec::new(),
+            column_bytes: 0,
         })
     }
 
@@ -93,6 +97,7 @@ impl<'a> RowsWriter<'a> {
             writer.write_all(&self.record)?;
 
             self.columns.push_row(&stored.metadata, snapshot.get_parsed_metadata(input_row));
+            self.column_bytes += estimate_column_bytes(&stored.metadata);
             let hash = HashedKey::new(tenant, stored.id).hash;
             insert_slot(&mut self.key_slots, hash, tagged_slot::encode(hash, row), |&slot| slot == 0);
         }

@@ -21,6 +21,7 @@ pub(super) struct MappedTerm {
 pub(super) struct MergedTerms<'a> {
     /// The terms in ascending order, with their hashes.
     pub terms: Vec<(&'a [u8], u64)>,
+    pub term_count: usize,
     /// For each input segment, by its ordinals. The last element is for the terms of the [`Inversion`].
     pub maps: Vec<Vec<MappedTerm>>,
 }
@@ -52,9 +53,10 @@ impl<'a> MergedTerms<'a> {
     pub fn new(order: &RowOrder<'a>, inversion: &'a Inversion) -> Result<Self, Corruption> {
         let to_unmapped = |hash| MappedTerm { hash, ordinal: 0 };
         let mut maps = Vec::new();
-        let mut input_terms = Vec::new();
         let count_terms =
             |snapshot: &Snapshot| snapshot.as_segment().map_or(0, |segment| segment.vocabulary.get_term_count());
+        let mut input_terms =
+            Vec::with_capacity(order.inputs.iter().map(count_terms).sum::<usize>() + inversion.vocabulary.terms.len());
         let mut live_flags: Vec<_> =
             order.inputs.iter().map(|snapshot| vec![snapshot.counts.deletions == 0; count_terms(snapshot)]).collect();
         for piece in order.pieces.iter().filter(|piece| order.inputs[piece.input].counts.deletions > 0) {
@@ -89,7 +91,7 @@ impl<'a> MergedTerms<'a> {
             }
             mapped.ordinal = terms.len() as u32 - 1;
         }
-        Ok(Self { terms, maps })
+        Ok(Self { term_count: terms.len(), terms, maps })
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use raftsearch_model::ShardId;
-use raftsearch_runtime::Pool;
+use raftsearch_runtime::{MemoryUse, Pool};
 
 use super::CombinedIndex;
 use super::follower::Follower;
@@ -164,11 +164,23 @@ impl SegmentJob {
         runtime.tasks.spawn_blocking(Pool::Background, Box::new(move || self.run()));
     }
 
+    /// The index is disposable, so a build that does not fit the memory budget fails.
+    fn build_segment(&self, inputs: &[Snapshot]) -> crate::Result<Option<crate::build::BuiltSegment>> {
+        let memory = &self.builder.directory.runtime.memory;
+        let estimates = inputs.iter().map(|input| Ok(self.builder.estimate_memory(input, 1)?.total_bytes));
+        let (byte_count, max_bytes) =
+            (estimates.sum::<crate::Result<u64>>()?, memory.get_share_bytes(MemoryUse::Builds));
+        let reservation =
+            (byte_count <= max_bytes).then(|| memory.try_reserve(MemoryUse::Builds, byte_count).ok()).flatten();
+        let _reservation = reservation.ok_or(std::io::Error::from(std::io::ErrorKind::OutOfMemory))?;
+        self.builder.build_segment(inputs, false, max_bytes, &self.is_cancelled)
+    }
+
     fn run(mut self) {
         let views = self.views.split_off(self.views.len().saturating_sub(SHARDS_PER_SEGMENT));
         let inputs: Vec<_> = views.iter().flat_map(|(_, view)| &view.snapshots).cloned().collect();
         let has_rows = inputs.iter().any(|input| input.count_live_rows() > 0);
-        let built = if has_rows { self.builder.build_segment(&inputs, false, &self.is_cancelled) } else { Ok(None) };
+        let built = if has_rows { self.build_segment(&inputs) } else { Ok(None) };
         let Some(combined) = self.combined.upgrade() else { return };
         let mut slot = combined.follower.lock();
         if self.is_cancelled.load(Ordering::Relaxed) {

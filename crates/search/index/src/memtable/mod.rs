@@ -26,6 +26,14 @@ use crate::posting::get_length_class;
 use crate::text::TextLayout;
 use vocabulary::LazyVocabulary;
 
+/// The first memtable of a shard has tables for only this many rows, until it exceeds them or this many bytes.
+pub(crate) const SMALL_TABLE_ROWS: u32 = 16;
+pub(crate) const SMALL_TABLE_BYTES: u64 = 32 << 10;
+const MAX_POSTING_COUNT: u32 = 1 << 20;
+const MAX_PARSED_BYTES: u64 = 8 << 20;
+/// The tokens for which a shard keeps a buffer between rows.
+const RETAINED_KEY_COUNT: usize = 2048;
+
 /// A row as it was inserted.
 pub(crate) struct MemtableRow {
     pub id: CompactString,
@@ -68,6 +76,11 @@ pub(crate) struct Memtable {
     pub vectors: MemtableVectors,
     tenant_count: AtomicU32,
     byte_count: AtomicU64,
+    /// The heap bytes of the rows, without their postings and vectors.
+    row_bytes: AtomicU64,
+    /// The part of them that parsed metadata takes.
+    parsed_bytes: AtomicU64,
+    capacity: u32,
     /// Tagged slots of each key's latest row.
     key_slots: Box<[AtomicU32]>,
     rows: ChunkedArray<OnceLock<MemtableRow>, 5>,
@@ -75,18 +88,23 @@ pub(crate) struct Memtable {
 }
 
 impl Memtable {
-    /// Creates a memtable for at most `capacity` rows, which is at most [`crate::posting::CHUNK_ROWS`].
-    pub fn new(capacity: u32, space: VectorSpace) -> Self {
-        let row_capacity = capacity as usize;
+    /// Creates a memtable for at most `capacity` rows, which is at most [`crate::posting::CHUNK_ROWS`]. Its tables have room for
+    /// `table_rows` of them.
+    pub fn new(capacity: u32, table_rows: u32, space: VectorSpace) -> Self {
+        let table_rows = table_rows.min(capacity);
+        let row_capacity = table_rows as usize;
         Self {
             tenant_slots: zeroed_slice_box(row_capacity * 2),
             tenant_rows: zeroed_slice_box(row_capacity * row_capacity.div_ceil(64)),
             summaries: zeroed_slice_box(row_capacity),
-            tenant_names: (0..capacity).map(|_| OnceLock::new()).collect(),
-            postings: PostingChains::new(capacity),
+            tenant_names: (0..table_rows).map(|_| OnceLock::new()).collect(),
+            postings: PostingChains::new(table_rows),
             vectors: MemtableVectors::new(space),
             tenant_count: AtomicU32::new(0),
             byte_count: AtomicU64::new(0),
+            row_bytes: AtomicU64::new(0),
+            parsed_bytes: AtomicU64::new(0),
+            capacity,
             key_slots: zeroed_slice_box(row_capacity * 2),
             rows: ChunkedArray::default(),
             vocabulary: LazyVocabulary::default(),
@@ -94,7 +112,30 @@ impl Memtable {
     }
 
     pub fn get_capacity(&self) -> u32 {
+        self.capacity
+    }
+
+    pub fn get_table_rows(&self) -> u32 {
         self.summaries.len() as u32
+    }
+
+    /// Returns whether the tables are too small for a row of `byte_count` bytes after `row_count` rows.
+    pub fn needs_larger_tables(&self, row_count: u32, byte_count: usize) -> bool {
+        self.get_table_rows() < self.capacity
+            && (row_count == self.get_table_rows() || self.get_byte_count() + byte_count as u64 > SMALL_TABLE_BYTES)
+    }
+
+    /// Returns whether the postings or the metadata's values make the build as large as one may be. The result depends
+    /// on the rows alone, and seals a memtable from format version 2 on.
+    pub fn has_too_many_entries(&self) -> bool {
+        self.postings.get_posting_count() >= MAX_POSTING_COUNT || self.parsed_bytes.load(Relaxed) >= MAX_PARSED_BYTES
+    }
+
+    /// Returns about how many bytes the memtable holds on the heap.
+    pub fn get_heap_bytes(&self) -> u64 {
+        let table_bytes =
+            size_of_val(&*self.tenant_rows) + self.postings.get_heap_bytes() + self.vectors.get_heap_size();
+        table_bytes as u64 + self.row_bytes.load(Relaxed)
     }
 
     /// Returns the bytes of the rows' keys, text, vectors and metadata.
@@ -126,6 +167,13 @@ impl Memtable {
         });
         let row = self.vectors.push_row(content.vector.as_deref());
         let parsed = ParsedRow::new(&content.metadata);
+        let row_bytes = size_of::<MemtableRow>()
+            + key.id.len()
+            + text.len()
+            + content.metadata.as_json().len()
+            + parsed.get_heap_bytes();
+        self.parsed_bytes.store(self.parsed_bytes.load(Relaxed) + parsed.get_heap_bytes() as u64, Relaxed);
+        self.row_bytes.store(self.row_bytes.load(Relaxed) + row_bytes as u64, Relaxed);
         let summary = &self.summaries[row as usize];
         summary.length.store(length, Relaxed);
         summary.length_class.store(get_length_class(length), Relaxed);
@@ -140,6 +188,9 @@ impl Memtable {
         let word = &self.get_tenant_words(tenant)[row as usize / 64];
         word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);
         self.postings.insert_row(row, &buffers.keys);
+        if buffers.keys.len().max(byte_count / 8) > RETAINED_KEY_COUNT {
+            *buffers = InsertBuffers::default();
+        }
         length
     }
 
@@ -197,7 +248,7 @@ impl Memtable {
     /// Starts loading the fields that a search reads once it has found its tenant.
     #[inline]
     pub fn prefetch_fields(&self) {
-        prefetch_lines(&self.postings, 2);
+        prefetch_lines(&self.postings, 3);
         prefetch_lines(&self.vectors, 3);
     }
 

@@ -44,7 +44,7 @@ pub(crate) struct ChainedPosting {
 pub(crate) struct PostingChains {
     heads: Box<[AtomicU32]>,
     node_count: AtomicU32,
-    nodes: ChunkedArray<Node, 12>,
+    nodes: ChunkedArray<Node, 10>,
 }
 
 impl PostingChains {
@@ -80,6 +80,15 @@ impl PostingChains {
             head.store(node_count, Release);
         }
         self.node_count.store(node_count, Release);
+    }
+
+    pub fn get_posting_count(&self) -> u32 {
+        self.node_count.load(Relaxed)
+    }
+
+    /// Counts half of the last chunk's spare capacity.
+    pub(super) fn get_heap_bytes(&self) -> usize {
+        size_of_val(&*self.heads) + self.get_posting_count() as usize * size_of::<Node>() * 3 / 2
     }
 
     #[inline]

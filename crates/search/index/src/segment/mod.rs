@@ -52,6 +52,7 @@ pub(crate) struct Segment {
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
     evidence: OnceLock<Result<Evidence, Corruption>>,
+    pub format_version: FormatVersion,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the blocks.
     pub file: SegmentFile,
@@ -63,9 +64,9 @@ impl Segment {
         let blocks = file.get_blocks();
         let header = blocks.get_section(section::HEADER)?;
         let Header { version, row_count } = header.read_value(0)?;
-        if !(1..=FormatVersion::LATEST as u32).contains(&version) {
+        let Some(format_version) = u8::try_from(version).ok().and_then(|version| version.try_into().ok()) else {
             return Err(header.create_error(format_args!("segment format version {version} is unknown")));
-        }
+        };
         let (rows, partitions) = (blocks.get_section(section::ROWS)?, blocks.get_section(section::PARTITIONS)?);
         if row_count > MAX_SEGMENT_ROWS || rows.len() != (row_count as usize + 1) * size_of::<RowHeader>() {
             return Err(header.create_error(format_args!("row count {row_count} does not match the row headers")));
@@ -91,6 +92,7 @@ impl Segment {
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
             evidence: OnceLock::new(),
+            format_version,
             blocks,
             file,
         })

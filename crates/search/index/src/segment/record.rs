@@ -44,7 +44,7 @@ pub(crate) struct Record<'a> {
 impl Segment {
     /// Returns the location of the record of `row`.
     #[inline]
-    fn read_record_range(&self, row: u32) -> Result<(usize, usize), Corruption> {
+    pub fn read_record_range(&self, row: u32) -> Result<(usize, usize), Corruption> {
         let headers = self.rows.read_slice::<RowHeader>(row as usize * size_of::<RowHeader>(), 2)?;
         let (start, end) = (headers[0].get_record_offset(), headers[1].get_record_offset());
         Ok((start, end.wrapping_sub(start)))

@@ -1,30 +1,39 @@
 //! Runs builds in the background and installs their segments.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
-use raftsearch_runtime::{Pool, Runtime};
+use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::limiter::Refusal;
 use super::state::{PendingBuild, State};
+use super::steps::plan_step;
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegment, NO_ROW};
-use crate::source::Snapshot;
+use crate::source::{Counts, Snapshot};
 
 /// The delay after the first failure. It doubles with each further one, up to `MAX_RETRY_DELAY`.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// How often a large build asks the limiter again.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
+/// By this much the metadata of a build may exceed its estimate.
+const COLUMN_SLACK_BYTES: u64 = 8 << 20;
 
 impl State {
     pub(super) fn start_build(&self, build: &PendingBuild) {
-        BuildJob { state: self.this.clone(), is_cancelled: build.is_cancelled.clone(), retry_delay: RETRY_DELAY }
-            .spawn(&self.builder.directory.runtime);
+        BuildJob {
+            state: self.this.clone(),
+            is_cancelled: build.is_cancelled.clone(),
+            retry_delay: RETRY_DELAY,
+            sample_factor: 2,
+        }
+        .spawn(&self.builder.directory.runtime);
     }
 
     /// Returns the index of the logical segment that `job` builds, and its build, unless that is cancelled.
@@ -40,14 +49,55 @@ impl State {
         })
     }
 
-    /// Replaces the inputs of `job` by `built`, after repeating on it the changes that they received in the meantime.
-    fn install_segment(&mut self, job: &BuildJob, built: BuiltSegment) -> Result<(), Corruption> {
-        let Some((index, build)) = self.find_build(job) else { return Ok(()) };
-        let inputs = self.get_snapshot_range(index..index + 1);
+    /// Replaces the inputs at `step` among those of `job` by `built`, after repeating on it the changes that they received
+    /// in the meantime. Returns whether the build may need a further step.
+    fn install_segment(
+        &mut self,
+        job: &BuildJob,
+        step: Range<usize>,
+        built: Option<BuiltSegment>,
+    ) -> Result<bool, Corruption> {
+        let Some((index, build)) = self.find_build(job) else { return Ok(false) };
+        let first_input = self.get_snapshot_range(index..index + 1).start;
+        let inputs = first_input + step.start..first_input + step.end;
+        let mut build = build.clone();
+        let output = built
+            .map(|built| {
+                Self::repeat_changes(&self.snapshots[inputs.clone()], &build.input_counts[step.clone()], built)
+            })
+            .transpose()?;
+        let is_last_step = step.len() == build.input_counts.len();
+        build
+            .input_counts
+            .splice(step, output.as_ref().map(|output| Counts { rows: output.counts.rows, ..Counts::default() }));
+        self.replace_snapshots(inputs, output);
+        self.layout.segments[index].build = (!is_last_step).then_some(build);
+        self.is_disk_full = false;
+        self.publish_between_entries();
+        Ok(!is_last_step)
+    }
+
+    /// Ends the build of `job`, whose inputs are all finished files.
+    fn settle_build(&mut self, job: &BuildJob) {
+        let Some((index, build)) = self.find_build(job) else { return };
+        self.layout.segments[index].build =
+            (build.input_counts.len() > 1).then(|| PendingBuild { is_settled: true, ..build.clone() });
+        self.publish_between_entries();
+    }
+
+    fn publish_between_entries(&mut self) {
+        if !self.has_unpublished_changes {
+            self.publish();
+        }
+    }
+
+    fn repeat_changes(
+        inputs: &[Snapshot],
+        input_counts: &[Counts],
+        built: BuiltSegment,
+    ) -> Result<Snapshot, Corruption> {
         let mut output = Snapshot::from_segment(built.segment);
-        for ((input, &counts), row_map) in
-            self.snapshots[inputs.clone()].iter().zip(&build.input_counts).zip(&built.row_maps)
-        {
+        for ((input, &counts), row_map) in inputs.iter().zip(input_counts).zip(&built.row_maps) {
             let map_row = |row: u32| {
                 let new_row = Some(row_map[row as usize]).filter(|&new_row| new_row != NO_ROW);
                 new_row.ok_or_else(|| Corruption::new(format!("live row {row} belongs to no partition")))
@@ -60,13 +110,7 @@ impl State {
                 output.delete_row(map_row(row)?)?;
             }
         }
-        self.replace_snapshots(inputs, Some(output));
-        self.layout.segments[index].build = None;
-        self.is_disk_full = false;
-        if !self.has_unpublished_changes {
-            self.publish();
-        }
-        Ok(())
+        Ok(output)
     }
 }
 
@@ -75,6 +119,8 @@ struct BuildJob {
     state: Weak<Mutex<State>>,
     is_cancelled: Arc<AtomicBool>,
     retry_delay: Duration,
+    /// See [`Builder::estimate_memory`]. It grows whenever a sample has proved too small.
+    sample_factor: u64,
 }
 
 impl BuildJob {
@@ -96,7 +142,7 @@ impl BuildJob {
         self.spawn_after(runtime, delay);
     }
 
-    fn run(self) {
+    fn run(mut self) {
         let Some(state) = self.state.upgrade() else { return };
         let (builder, options, inputs, compresses_text) = {
             let state = state.lock();
@@ -109,6 +155,21 @@ impl BuildJob {
             (builder, state.options.clone(), inputs, build.compresses_text)
         };
         let runtime = &builder.directory.runtime;
+        let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
+        let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
+        let step = match plan_step(&inputs, builder.format_version, share_bytes / 3 * 2, estimate_memory) {
+            Ok(Some(step)) => step,
+            Ok(None) => return state.lock().settle_build(&self),
+            Err(corruption) => return report_corruption(&state, corruption),
+        };
+        // Small builds, one for each thread, take a quarter of the share without waiting for large ones.
+        let memory = if step.memory.total_bytes <= share_bytes / 4 / runtime.tasks.get_parallelism() as u64 {
+            Ok(runtime.memory.charge(MemoryUse::Builds, step.memory.total_bytes))
+        } else {
+            runtime.memory.try_reserve(MemoryUse::Builds, step.memory.total_bytes)
+        };
+        let Ok(memory) = memory else { return self.spawn_after(runtime, ADMISSION_INTERVAL) };
+        let inputs = &inputs[step.inputs.clone()];
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
         // If the free space is unknown, the build's own writes report the problem.
         let space = (output_bytes >= options.large_build_bytes).then(|| builder.directory.get_space().ok()).flatten();
@@ -123,20 +184,33 @@ impl BuildJob {
             }
         };
         let start_time = runtime.now();
-        let result = builder.build_segment(&inputs, compresses_text, &self.is_cancelled).and_then(|built| {
-            let Some(built) = built else { return Ok(()) };
+        let build_step = || {
+            if inputs.iter().all(|input| input.count_live_rows() == 0) {
+                return Ok(state.lock().install_segment(&self, step.inputs, None)?);
+            }
+            let built = builder.build_segment(
+                inputs,
+                compresses_text,
+                step.memory.column_bytes + COLUMN_SLACK_BYTES,
+                &self.is_cancelled,
+            )?;
+            let Some(built) = built else { return Ok(false) };
             metrics::counter!("raftsearch_index_built_rows_total").increment(built.segment.get_row_count().into());
             metrics::counter!("raftsearch_index_built_bytes_total").increment(built.segment.blocks.get_length());
             metrics::histogram!("raftsearch_index_build_seconds").record(runtime.now() - start_time);
-            Ok(state.lock().install_segment(&self, built)?)
-        });
+            Ok(state.lock().install_segment(&self, step.inputs, Some(built))?)
+        };
+        let result = build_step();
+        drop(memory);
         match result {
-            Ok(()) => {}
-            Err(_) if self.is_cancelled.load(Ordering::Relaxed) => {}
-            Err(IndexError::Corruption(corruption)) => {
-                tracing::error!(%corruption, "a segment build found damaged data");
-                state.lock().corruption = Some(corruption);
+            Ok(false) => {}
+            Ok(true) => self.spawn(runtime),
+            Err(IndexError::Io(error)) if error.kind() == ErrorKind::OutOfMemory && error.raw_os_error().is_none() => {
+                self.sample_factor *= 4;
+                self.spawn(runtime);
             }
+            Err(_) if self.is_cancelled.load(Ordering::Relaxed) => {}
+            Err(IndexError::Corruption(corruption)) => report_corruption(&state, corruption),
             Err(error) => {
                 tracing::warn!(%error, "a segment build failed and will be retried");
                 metrics::counter!("raftsearch_index_build_failures_total").increment(1);
@@ -146,6 +220,11 @@ impl BuildJob {
             }
         }
     }
+}
+
+fn report_corruption(state: &Mutex<State>, corruption: Corruption) {
+    tracing::error!(%corruption, "a segment build found damaged data");
+    state.lock().corruption = Some(corruption);
 }
 
 /// Returns about how many bytes the live rows of `input` take in a segment.

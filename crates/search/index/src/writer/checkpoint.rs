@@ -16,7 +16,7 @@ use super::check_content;
 use super::state::{Layout, State};
 use crate::Result;
 use crate::files::{Directory, SegmentFile};
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, SMALL_TABLE_BYTES, SMALL_TABLE_ROWS};
 use crate::posting::CHUNK_ROWS;
 use crate::segment::Segment;
 use crate::source::{Counts, Snapshot, Source};
@@ -94,6 +94,8 @@ impl CheckpointJob {
             segment.file.persist()?;
             files.push(segment.file.get_name().to_owned());
         }
+        let heap_bytes: u64 = self.snapshots.iter().map(Snapshot::count_heap_bytes).sum();
+        let _memory = self.directory.runtime.memory.charge(raftsearch_runtime::MemoryUse::Builds, heap_bytes);
         let sources = self.snapshots.iter().map(save_source).collect::<Result<_, _>>()?;
         let segment_versions = self.layout.segments.iter().map(|segment| segment.format_version).collect();
         let extension = ManifestExtension { segment_versions };
@@ -166,7 +168,7 @@ impl State {
         .map_err(create_error)?;
 
         for source in state.sources {
-            let snapshot = self.restore_source(source)?;
+            let snapshot = self.restore_source(source, SMALL_TABLE_ROWS)?;
             snapshot.mark_checkpointed();
             self.snapshots.push(snapshot);
         }
@@ -185,7 +187,16 @@ impl State {
         Ok(())
     }
 
-    fn restore_source(&mut self, source: SavedSource<'_>) -> Result<Snapshot> {
+    /// Replaces the active memtable by a copy with tables for its whole capacity.
+    pub(super) fn enlarge_memtable(&mut self) -> Result<()> {
+        let index = self.snapshots.len() - 1;
+        let snapshot = self.snapshots[index].clone();
+        self.snapshots[index] = self.restore_source(save_source(&snapshot)?, u32::MAX)?;
+        Ok(())
+    }
+
+    /// A memtable gets tables for `table_rows` rows if those suffice.
+    fn restore_source(&mut self, source: SavedSource<'_>, table_rows: u32) -> Result<Snapshot> {
         let mut snapshot = match source.rows {
             SavedRows::Segment { file_name } => Snapshot::from_segment(Segment::open(
                 SegmentFile::open(&self.builder.directory, file_name)?,
@@ -195,7 +206,10 @@ impl State {
                 if !(documents.len().max(1)..=CHUNK_ROWS as usize).contains(&(capacity as usize)) {
                     return Err(create_error(format_args!("a memtable has capacity {capacity}")).into());
                 }
-                let mut snapshot = Snapshot::from_memtable(Memtable::new(capacity, self.builder.space));
+                let byte_count: usize = documents.iter().map(|document| document.content.get_byte_count()).sum();
+                let is_small = documents.len() <= table_rows as usize && byte_count as u64 <= SMALL_TABLE_BYTES;
+                let table_rows = if is_small { table_rows } else { capacity };
+                let mut snapshot = Snapshot::from_memtable(Memtable::new(capacity, table_rows, self.builder.space));
                 for Document { key, version, content } in documents {
                     check_content(&content, self.builder.space.get_dimensions()).map_err(create_error)?;
                     snapshot.insert_row((&key).into(), content, version, self.builder.analyzer, &mut self.buffers);

@@ -5,6 +5,7 @@ mod checkpoint;
 mod limiter;
 mod policy;
 mod state;
+mod steps;
 
 use std::borrow::Cow;
 use std::path::Path;
@@ -16,7 +17,7 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, FormatVersion, LogIndex, Metadata};
-use raftsearch_runtime::Runtime;
+use raftsearch_runtime::{MemoryUse, Runtime};
 use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
 
 pub use checkpoint::{Checkpoint, CheckpointJob};
@@ -33,6 +34,9 @@ use crate::text::count_text_bytes;
 use crate::{IndexError, IndexReader, Result};
 use policy::Policy;
 use state::{LogicalSegment, State};
+
+/// [`Backlog::High`] begins when pending builds hold a quarter of the memtables' share of memory, or this much.
+const MAX_HIGH_HEAP_BYTES: u64 = 512 << 20;
 
 /// Whether background builds keep up with writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +98,7 @@ impl Index {
             Mutex::new(State {
                 this: this.clone(),
                 reader: IndexReader::new(builder.space, builder.analyzer, builder.directory.clone()),
+                memory: builder.directory.runtime.memory.charge(MemoryUse::Memtables, 0),
                 builder,
                 policy: Policy::new(settings, &options),
                 layout: Default::default(),
@@ -162,6 +167,25 @@ impl Index {
         })
     }
 
+    /// Replaces the metadata, without indexing the text or the vector again. Returns whether the document exists.
+    pub fn set_metadata(&mut self, key: &DocumentKey, metadata: Metadata, version: LogIndex) -> Result<bool> {
+        let mut state = self.lock_intact_state()?;
+        state.record_key(key, true);
+        state.update_metadata(key.into(), version, |_, _| Ok(metadata))
+    }
+
+    /// Returns about how many bytes the document with the [`DocumentKey::compute_hash`] `key_hash` is stored in. Replicas
+    /// may differ in the result.
+    pub fn estimate_document_bytes(&self, key_hash: u64) -> u64 {
+        self.state
+            .lock()
+            .snapshots
+            .iter()
+            .rev()
+            .find_map(|snapshot| snapshot.estimate_document_bytes(key_hash))
+            .unwrap_or(0)
+    }
+
     /// Deletes the document with `key` in constant time. Returns whether it existed.
     pub fn delete(&mut self, key: &DocumentKey) -> Result<bool> {
         let mut state = self.lock_intact_state()?;
@@ -217,7 +241,13 @@ impl Index {
     /// Returns whether background builds keep up.
     pub fn get_backlog(&self) -> Backlog {
         let state = self.state.lock();
-        match state.policy.compute_backlog_level(state.snapshots.iter().filter_map(Snapshot::as_memtable)) {
+        let high_heap_bytes = state.builder.directory.runtime.memory.get_share_bytes(MemoryUse::Memtables) / 4;
+        let heap_level = state.count_pending_heap_bytes() / high_heap_bytes.clamp(1, MAX_HIGH_HEAP_BYTES);
+        match state
+            .policy
+            .compute_backlog_level(state.snapshots.iter().filter_map(Snapshot::as_memtable))
+            .max(heap_level)
+        {
             // The next write must run, because it reports the damage.
             _ if state.corruption.is_some() => Backlog::Normal,
             2.. => Backlog::Full,

@@ -10,13 +10,14 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata};
+use raftsearch_runtime::Reservation;
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
 use crate::build::Builder;
 use crate::hashing::HashedKey;
 use crate::history::{History, Revision};
-use crate::memtable::{InsertBuffers, Memtable};
+use crate::memtable::{InsertBuffers, Memtable, SMALL_TABLE_ROWS};
 use crate::segment::Segment;
 use crate::source::{Counts, Snapshot, find_live_row};
 use crate::{IndexOptions, IndexReader, Result, View};
@@ -30,6 +31,9 @@ pub(super) struct PendingBuild {
     /// It also identifies the build.
     #[serde(skip)]
     pub is_cancelled: Arc<AtomicBool>,
+    /// Whether the inputs are finished files that the memory budget does not allow to merge further.
+    #[serde(skip)]
+    pub is_settled: bool,
 }
 
 /// A segment that the log has called for.
@@ -77,6 +81,8 @@ pub(super) struct State {
     pub revision: Revision,
     pub history: Option<Arc<History>>,
     pub buffers: InsertBuffers,
+    /// The heap bytes of the published snapshots.
+    pub memory: Reservation,
     /// Whether the current entry has changed a document.
     pub is_entry_changed: bool,
     /// The documents that the current entry has put.
@@ -100,19 +106,29 @@ impl State {
         let is_replacement = self.delete(key)?;
         self.entry_put_count += 1;
         self.record_change();
-        let usage = self.layout.memtable.get_or_insert_with(|| {
+        if self.layout.memtable.is_none() {
             let row_count = self.snapshots.iter().map(Snapshot::count_live_rows).sum();
             let capacity = self.policy.get_next_capacity(self.layout.previous_memtable.as_ref(), row_count);
-            self.snapshots.push(Snapshot::from_memtable(Memtable::new(capacity, self.builder.space)));
-            MemtableUsage { capacity, ..MemtableUsage::default() }
-        });
+            let table_rows = if self.layout.previous_memtable.is_none() { SMALL_TABLE_ROWS } else { capacity };
+            self.snapshots.push(Snapshot::from_memtable(Memtable::new(capacity, table_rows, self.builder.space)));
+            self.layout.memtable = Some(MemtableUsage { capacity, ..MemtableUsage::default() });
+        }
+        if let Some(snapshot) = self.snapshots.last()
+            && let Some(memtable) = snapshot.as_memtable()
+            && memtable.needs_larger_tables(snapshot.counts.rows, content.get_byte_count())
+        {
+            self.enlarge_memtable()?;
+        }
+        let usage = self.layout.memtable.as_mut().expect("there is an active memtable");
         let snapshot = self.snapshots.last_mut().expect("the active memtable has a snapshot");
         let length = snapshot.insert_row(key, content, version, self.builder.analyzer, &mut self.buffers);
         usage.row_count += 1;
         usage.byte_count = snapshot.as_memtable().map_or(0, Memtable::get_byte_count);
         usage.size.live_rows += 1;
         usage.size.live_tokens += u64::from(length);
-        if self.policy.is_full(usage) {
+        let has_too_many_entries = self.builder.format_version >= FormatVersion::V2
+            && snapshot.as_memtable().is_some_and(Memtable::has_too_many_entries);
+        if self.policy.is_full(usage) || has_too_many_entries {
             self.seal_memtable(None);
         }
         Ok(is_replacement)
@@ -214,6 +230,7 @@ impl State {
         let Layout { memtable, previous_memtable, .. } = &self.layout;
         let needs_compaction = previous_memtable.is_some_and(|usage| usage.is_bulk())
             || memtable.is_some_and(|usage| self.policy.needs_compaction(&usage));
+        self.memory.resize(self.snapshots.iter().map(Snapshot::count_heap_bytes).sum());
         let snapshots = self.snapshots.iter().cloned().collect();
         let view = View {
             log_index: self.log_index,
@@ -240,8 +257,20 @@ impl State {
         count_snapshots(segments.start)..count_snapshots(segments.end)
     }
 
+    /// Returns the heap bytes that the pending builds will free.
+    pub fn count_pending_heap_bytes(&self) -> u64 {
+        let is_pending = |segment: &LogicalSegment| {
+            std::iter::repeat_n(
+                segment.build.as_ref().is_some_and(|build| !build.is_settled),
+                segment.get_snapshot_count(),
+            )
+        };
+        let snapshots = self.snapshots.iter().zip(self.layout.segments.iter().flat_map(is_pending));
+        snapshots.filter(|&(_, is_pending)| is_pending).map(|(snapshot, _)| snapshot.count_heap_bytes()).sum()
+    }
+
     pub fn has_pending_builds(&self) -> bool {
-        self.layout.segments.iter().any(|segment| segment.build.is_some())
+        self.layout.segments.iter().any(|segment| segment.build.as_ref().is_some_and(|build| !build.is_settled))
     }
 
     /// Replaces the snapshots at `indexes`, and asks for a checkpoint once that would free much disk space.
@@ -312,6 +341,7 @@ impl State {
             input_counts: self.snapshots[snapshots].iter().map(|snapshot| snapshot.counts).collect(),
             compresses_text: self.policy.compresses_text(&size),
             is_cancelled: Arc::default(),
+            is_settled: false,
         };
         self.start_build(&build);
         self.layout.segments.insert(

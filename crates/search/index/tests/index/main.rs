@@ -6,6 +6,7 @@ mod corruption;
 mod generator;
 mod histories;
 mod limits;
+mod memory;
 mod model;
 mod replica;
 mod storage;

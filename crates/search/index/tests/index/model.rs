@@ -40,6 +40,7 @@ impl Model {
                 true
             }),
             Change::Delete => self.documents.remove(key).is_some(),
+            Change::PatchWithRemovals { .. } => unreachable!("only metadata is patched"),
         };
         operations.iter().map(apply_operation).collect()
     }

@@ -6,3 +6,4 @@ mod format;
 mod lists;
 mod recall;
 mod results;
+mod sparse;

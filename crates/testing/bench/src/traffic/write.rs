@@ -89,8 +89,8 @@ impl Driver {
     fn create_write_request(&self, write: &Write) -> Request {
         let (method, body) = match self.corpus.generate_operation(write).change {
             Change::Put(content) => (Method::PUT, encode_content(&content)),
-            Change::Patch(content) => (Method::PATCH, encode_content(&content)),
             Change::Delete => (Method::DELETE, Vec::new()),
+            patch => (Method::PATCH, raftsearch_model::json::encode_change(&patch)),
         };
         Request {
             sender: Sender::Agent,

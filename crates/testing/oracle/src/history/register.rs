@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use raftsearch_model::{Change, Content, Document, ErrorCode, LogIndex, Operation, WriteEffect};
+use raftsearch_model::{Change, Content, Document, ErrorCode, LogIndex, Operation, Text, WriteEffect};
 
 /// A document, or `None` if it does not exist.
 pub(super) type State = Option<Rc<Document>>;
@@ -21,30 +21,50 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
         (Some(expected), Some(document)) => document.version == expected,
     };
     let (content, effect) = match (&operation.change, &state) {
-        (Change::Patch(_), None) => return Err(ErrorCode::NotFound),
+        (Change::Patch(_) | Change::PatchWithRemovals { .. }, None) => return Err(ErrorCode::NotFound),
         _ if !is_expected_version => return Err(ErrorCode::VersionConflict),
         (Change::Delete, _) => return Ok(state.take().map_or(WriteEffect::NotFound, |_| WriteEffect::Deleted)),
         (Change::Put(content), None) => (content.clone(), WriteEffect::Created),
         (Change::Put(content), Some(_)) => (content.clone(), WriteEffect::Updated),
         (Change::Patch(patch), Some(document)) => {
-            (merge_patch(&document.content, patch, operation.if_version.is_some())?, WriteEffect::Updated)
+            (merge_patch(&document.content, patch, operation)?, WriteEffect::Updated)
+        }
+        (Change::PatchWithRemovals { content, .. }, Some(document)) => {
+            (merge_patch(&document.content, content, operation)?, WriteEffect::Updated)
         }
     };
     *state = Some(Rc::new(Document { key: operation.key.clone(), version, content }));
     Ok(effect)
 }
 
-fn merge_patch(old: &Content, patch: &Content, has_if_version: bool) -> Result<Content, ErrorCode> {
+/// Returns whether `operation` is an otherwise valid patch of named fields to an unnamed text. Format version 1 replaces
+/// that text, and version 2 refuses. A history does not show which version applied a write.
+pub(super) fn erases_plain_text(state: &State, operation: &Operation) -> bool {
+    let old_text = state.as_ref().and_then(|document| document.content.text.as_ref());
+    let new_text = operation.change.get_content().and_then(|content| content.text.as_ref());
+    matches!((old_text, new_text), (Some(Text::Plain(text)), Some(Text::Fields(_))) if !text.is_empty())
+        && operation.change.is_patch()
+        && apply_operation(&mut state.clone(), operation, UNKNOWN_VERSION).is_ok()
+}
+
+fn merge_patch(old: &Content, patch: &Content, operation: &Operation) -> Result<Content, ErrorCode> {
     let is_allowed = match (&patch.text, &patch.vector) {
         (Some(_), None) => old.vector.is_none(),
-        (None, Some(_)) => has_if_version,
+        (None, Some(_)) => operation.if_version.is_some(),
         _ => true,
     };
     if !is_allowed {
         return Err(ErrorCode::InvalidRequest);
     }
+    let mut text = patch.text.as_ref().or(old.text.as_ref()).cloned();
+    if let (Some(Text::Fields(fields)), Some(Text::Fields(old_fields))) = (&mut text, &old.text) {
+        fields.extend(old_fields.iter().cloned());
+        fields.sort_by(|left, right| left.0.cmp(&right.0));
+        fields.dedup_by(|later, earlier| later.0 == earlier.0);
+        fields.retain(|(name, _)| !operation.change.get_removed_fields().contains(name));
+    }
     Ok(Content {
-        text: patch.text.as_ref().or(old.text.as_ref()).cloned(),
+        text,
         vector: patch.vector.as_ref().or(old.vector.as_ref()).cloned(),
         metadata: old.metadata.merge_patch(&patch.metadata),
     })
@@ -56,8 +76,7 @@ pub(super) fn is_author(operation: &Operation, document: &Document) -> bool {
     operation.key == document.key
         && match &operation.change {
             Change::Put(content) => content.metadata == *metadata,
-            Change::Patch(patch) => metadata.merge_patch(&patch.metadata) == *metadata,
-            Change::Delete => false,
+            change => change.get_content().is_some_and(|patch| metadata.merge_patch(&patch.metadata) == *metadata),
         }
 }
 

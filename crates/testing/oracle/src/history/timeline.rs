@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use raftsearch_model::{Change, Document, DocumentKey, LogIndex, ShardId};
+use raftsearch_model::{Document, DocumentKey, ErrorCode, LogIndex, ShardId};
 
 use super::order::{Evidence, ShardOrder};
 use super::reads::Read;
-use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state};
+use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state, erases_plain_text};
 use super::writes::{Outcome, Write};
 use super::{History, Verdict, ViolationKind};
 
@@ -141,6 +141,10 @@ impl<'a> Timeline<'a> {
     fn apply_write(&self, state: &State, write: &Write<'_>, version: LogIndex) -> (State, bool) {
         let (mut state, mut is_consistent) = (state.clone(), true);
         for (line, operation) in write.operations.iter().enumerate().filter(|(_, line)| line.key == *self.key) {
+            let is_invalid = matches!(&write.outcome, Outcome::Evaluated(results) if results[line] == Err(ErrorCode::InvalidRequest));
+            if is_invalid && erases_plain_text(&state, operation) {
+                continue;
+            }
             let result = apply_operation(&mut state, operation, version);
             is_consistent &= !matches!(&write.outcome, Outcome::Evaluated(results) if results[line] != result);
         }
@@ -163,7 +167,7 @@ impl<'a> Timeline<'a> {
         write.operations.iter().enumerate().any(|(line, operation)| {
             let has_succeeded = matches!(&write.outcome, Outcome::Evaluated(results) if results[line].is_ok());
             operation.key == *self.key
-                && !matches!(operation.change, Change::Patch(_))
+                && !operation.change.is_patch()
                 && (has_succeeded || operation.if_version.is_none())
         })
     }

@@ -1,0 +1,54 @@
+//! Keeps the memtables of a node within their share of its memory.
+
+use std::cmp::Reverse;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_runtime::MemoryUse;
+use raftsearch_shard::{Command, MIN_RECLAIMED_BYTES};
+
+use super::PROPOSAL_TIMEOUT;
+use crate::member::Member;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Once the memtables and patches fill three quarters of their share, has the largest written to segments, down to half
+/// of it. Replicas seal by the log alone, so the decision travels as an entry, also from a follower.
+pub(super) async fn reclaim_memtables(member: &Member) -> Infallible {
+    let memory = &member.runtime.memory;
+    let share_bytes = memory.get_share_bytes(MemoryUse::Memtables);
+    loop {
+        member.runtime.sleep(CHECK_INTERVAL).await;
+        let mut used_bytes = memory.get_used_bytes(MemoryUse::Memtables);
+        if used_bytes <= share_bytes / 4 * 3 {
+            continue;
+        }
+        let mut candidates = Vec::new();
+        for entry in member.catalog.snapshot.load().entries.values() {
+            for replica in entry.replicas.load().by_shard.iter().flatten() {
+                let view = replica.reader.get_view();
+                let (memtable_bytes, patch_bytes) = (view.count_memtable_bytes(), view.count_patch_bytes());
+                let command = if patch_bytes > memtable_bytes { Command::Purge } else { Command::Compact };
+                // A further entry would restart the build that is about to free the memory.
+                if view.has_pending_builds() {
+                    used_bytes = used_bytes.saturating_sub(memtable_bytes + patch_bytes);
+                } else if memtable_bytes + patch_bytes >= MIN_RECLAIMED_BYTES {
+                    let shard = replica.reader.get_descriptor().shard;
+                    candidates.push((memtable_bytes.max(patch_bytes), entry.clone(), shard, command));
+                }
+            }
+        }
+        candidates.sort_by_key(|candidate| Reverse(candidate.0));
+        let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
+        let mut proposals = Vec::new();
+        for (byte_count, entry, shard, command) in &candidates {
+            if used_bytes > share_bytes / 2 {
+                used_bytes = used_bytes.saturating_sub(*byte_count);
+                proposals.push(member.coordinator.commit_command(&entry.routes, *shard, command, deadline));
+            }
+        }
+        metrics::counter!("raftsearch_memory_reclaims_total").increment(proposals.len() as u64);
+        join_all(proposals).await;
+    }
+}

@@ -1,0 +1,65 @@
+//! Estimates the peak memory of a build.
+
+use raftsearch_blockfile::Corruption;
+use raftsearch_model::Metadata;
+
+use super::Builder;
+use crate::segment::format::section;
+use crate::source::{Snapshot, Source};
+
+/// The arrays that merge the vocabularies and one tenant's dictionaries, with their spare capacity.
+const TERM_BYTES: u64 = 160;
+/// A row's header, origin, key slot and partition.
+const ROW_BYTES: u64 = 128;
+/// A value's entries in the columns' writer.
+const VALUE_BYTES: u64 = 48;
+const BUFFER_BYTES: u64 = 256 << 10;
+const SAMPLE_ROW_COUNT: u32 = 16;
+
+/// The memory that one input adds to a build.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MemoryEstimate {
+    pub total_bytes: u64,
+    /// The part for the values of metadata. It rests on a sample, so the build checks it.
+    pub column_bytes: u64,
+}
+
+/// Returns about how many bytes the columns' writer holds for `metadata`.
+pub(crate) fn estimate_column_bytes(metadata: &Metadata) -> u64 {
+    let json = metadata.as_json();
+    2 * json.len() as u64 + VALUE_BYTES * (1 + json.bytes().filter(|&byte| byte == b',').count() as u64)
+}
+
+impl Builder {
+    /// Returns the memory that `input` adds to a build. A segment's sampled metadata counts `sample_factor` times.
+    pub fn estimate_memory(&self, input: &Snapshot, sample_factor: u64) -> Result<MemoryEstimate, Corruption> {
+        let row_count = u64::from(input.counts.rows);
+        let patches = input.get_changes().iterate_patches(0..input.counts.patches);
+        let mut column_bytes = patches.map(|patch| estimate_column_bytes(&patch.metadata)).sum();
+        let index_bytes = match &input.source {
+            Source::Memtable(memtable) => {
+                let rows = (0..input.counts.rows).map(|row| memtable.rows.get_row(row));
+                column_bytes += rows.map(|row| estimate_column_bytes(&row.metadata)).sum::<u64>();
+                // Every posting may have its own term, and every value its own column.
+                u64::from(memtable.rows.postings.get_posting_count()) * TERM_BYTES + 4 * column_bytes
+            }
+            Source::Segment(segment) => {
+                let stride = input.counts.rows.div_ceil(SAMPLE_ROW_COUNT).max(1);
+                for row in (0..input.counts.rows).step_by(stride as usize) {
+                    column_bytes +=
+                        estimate_column_bytes(&*input.read_metadata(row)?) * u64::from(stride) * sample_factor;
+                }
+                let count_bytes = |name| segment.rows.blocks.get_section(name).map(|section| section.len() as u64);
+                segment.rows.vocabulary.get_term_count() as u64 * TERM_BYTES
+                    + count_bytes(section::TERMS)?
+                    + count_bytes(section::POSTINGS)?
+                    + 8 * count_bytes(section::COLUMNS)?
+            }
+        };
+        let row_bytes = ROW_BYTES + 2 * self.space.get_dimensions() as u64;
+        Ok(MemoryEstimate {
+            total_bytes: BUFFER_BYTES + row_count * row_bytes + index_bytes + column_bytes,
+            column_bytes,
+        })
+    }
+}

@@ -1,0 +1,41 @@
+//! The heap memory of memtables and patches, which is what the budget counts of an index.
+
+use raftsearch_blockfile::ReadScope;
+
+use crate::View;
+use crate::hashing::{HashedKey, HashedTenant};
+use crate::memtable::Memtable;
+use crate::source::{Snapshot, Source};
+
+impl Snapshot {
+    /// Returns the bytes of a memtable's rows and of any source's patches, later ones included.
+    pub fn count_heap_bytes(&self) -> u64 {
+        self.as_memtable().map_or(0, Memtable::get_heap_bytes) + self.get_changes().get_patch_bytes()
+    }
+
+    /// Returns the stored size of the row that probably has the key with `key_hash`.
+    pub fn estimate_document_bytes(&self, key_hash: u64) -> Option<u64> {
+        let _scope = ReadScope::enter();
+        let row = self.guess_row(HashedKey { tenant: HashedTenant::new(""), id: "", hash: key_hash })?;
+        let row_bytes = match &self.source {
+            Source::Memtable(memtable) => {
+                let row = memtable.rows.get_row(row);
+                row.text.len() + row.metadata.as_json().len()
+            }
+            Source::Segment(segment) => segment.rows.read_record_range(row).ok()?.1,
+        };
+        Some((row_bytes + self.get_patch(row).map_or(0, |patch| patch.metadata.as_json().len())) as u64)
+    }
+}
+
+impl View {
+    /// Returns the heap bytes of the memtables, which a compaction frees.
+    pub fn count_memtable_bytes(&self) -> u64 {
+        self.snapshots.iter().filter(|snapshot| snapshot.as_memtable().is_some()).map(Snapshot::count_heap_bytes).sum()
+    }
+
+    /// Returns the heap bytes of the segments' patches, which a purge frees.
+    pub fn count_patch_bytes(&self) -> u64 {
+        self.snapshots.iter().filter(|snapshot| snapshot.as_segment().is_some()).map(Snapshot::count_heap_bytes).sum()
+    }
+}

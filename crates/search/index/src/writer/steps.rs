@@ -1,0 +1,50 @@
+//! Divides a build into steps that fit the memory budget.
+//!
+//! Nearly every build is one step. The segment of a larger one stays in several files, which serve as the inputs of an
+//! unfinished build do. The layout, and so every later decision, is the same either way.
+
+use std::ops::Range;
+
+use raftsearch_blockfile::Corruption;
+use raftsearch_model::FormatVersion;
+
+use crate::build::MemoryEstimate;
+use crate::source::Snapshot;
+
+/// Consecutive inputs that become one file.
+pub(super) struct Step {
+    pub inputs: Range<usize>,
+    pub memory: MemoryEstimate,
+}
+
+/// Returns the first run of `inputs` that fits `max_bytes` and is not one finished file yet. A run has at least one
+/// input. `estimate_memory` returns the memory that an input adds to a build.
+pub(super) fn plan_step(
+    inputs: &[Snapshot],
+    format_version: FormatVersion,
+    max_bytes: u64,
+    estimate_memory: impl Fn(&Snapshot) -> Result<MemoryEstimate, Corruption>,
+) -> Result<Option<Step>, Corruption> {
+    let is_finished = |step: &Step| match &inputs[step.inputs.clone()] {
+        [] => true,
+        [input] => {
+            input.as_segment().is_some_and(|segment| segment.format_version == format_version)
+                && (input.counts.deletions, input.counts.patches) == (0, 0)
+        }
+        _ => false,
+    };
+    let mut step = Step { inputs: 0..0, memory: MemoryEstimate::default() };
+    for (index, input) in inputs.iter().enumerate() {
+        let memory = estimate_memory(input)?;
+        if step.memory.total_bytes + memory.total_bytes <= max_bytes {
+            step.inputs.end += 1;
+            step.memory.total_bytes += memory.total_bytes;
+            step.memory.column_bytes += memory.column_bytes;
+        } else if is_finished(&step) {
+            step = Step { inputs: index..index + 1, memory };
+        } else {
+            break;
+        }
+    }
+    Ok((!is_finished(&step)).then_some(step))
+}

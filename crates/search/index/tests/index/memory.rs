@@ -1,0 +1,91 @@
+//! Builds and back pressure under a small memory budget.
+
+use std::path::Path;
+use std::time::Duration;
+
+use raftsearch_index::{Backlog, Index};
+use raftsearch_model::{Change, Content, DocumentKey, Metadata};
+use raftsearch_runtime::{MemoryBudget, MemoryUse};
+use rand::Rng;
+
+use crate::generator::TENANTS;
+use crate::model::Entry;
+use crate::replica::{DIRECTORY, Replica, Subject, create_settings};
+
+/// Returns the number of segment files in the checkpoint that it reopens.
+fn reopen_with_limit(replica: &mut Replica, limit_bytes: u64) -> usize {
+    let checkpoint = replica.write_checkpoint();
+    replica.host.cut_power();
+    replica.runtime = replica.host.start();
+    replica.runtime.memory = MemoryBudget::new(limit_bytes);
+    let (runtime, options, manifest) =
+        (replica.runtime.clone(), replica.options.clone(), Some(&checkpoint.manifest[..]));
+    replica.index = Index::open(runtime, Path::new(DIRECTORY), &create_settings(), options, manifest).unwrap();
+    checkpoint.files.iter().filter(|name| name.ends_with(".segment")).count()
+}
+
+fn create_metadata_write(id: &str, create_change: fn(Content) -> Change, json: String) -> Entry {
+    let content = Content { metadata: Metadata::from_stored_json(json), ..Content::default() };
+    Entry::Write(vec![(DocumentKey::new(TENANTS[0], id), create_change(content))])
+}
+
+#[test]
+fn merges_that_exceed_the_budget_leave_more_files_with_the_same_documents() {
+    let mut extra_file_count = 0;
+    for seed in 0..24 {
+        let limit_bytes = (1 + seed % 8) << 20;
+        let (mut limited, mut unlimited) = (Subject::new(seed, 5), Subject::new(seed, 5));
+        for step in 0..200 {
+            if step % 30 == 0 {
+                reopen_with_limit(&mut limited.replica, limit_bytes);
+                limited.check_view();
+            }
+            let entry = if step == 199 { Entry::Purge } else { limited.generator.draw_entry() };
+            limited.apply_entry(&entry);
+            unlimited.apply_entry(&entry);
+            limited.replica.advance_time(Duration::from_millis(limited.generator.random.random_range(0..90)));
+        }
+        let [limited, unlimited] = [limited, unlimited].map(|mut subject| {
+            subject.replica.finish_builds();
+            subject.check_view();
+            let view = subject.replica.get_view();
+            assert_eq!(
+                (view.count_patch_bytes(), subject.replica.runtime.memory.get_used_bytes(MemoryUse::Builds)),
+                (0, 0)
+            );
+            let (digest, file_count) =
+                (view.compute_digest().unwrap(), reopen_with_limit(&mut subject.replica, 4 << 30));
+            subject.replica.finish_builds();
+            (digest, file_count, subject.replica.write_checkpoint().files)
+        });
+        assert_eq!((limited.0, limited.2), (unlimited.0, unlimited.2), "seed {seed}");
+        extra_file_count += limited.1 - unlimited.1;
+    }
+    assert!(extra_file_count > 0);
+}
+
+#[test]
+fn a_merge_finishes_although_its_sample_misses_the_large_metadata() {
+    let mut subject = Subject::new(1, 64);
+    for id in 0..128 {
+        let values = "0,".repeat(if id == 1 || id == 2 { 190_000 } else { 0 });
+        subject.apply_entry(&create_metadata_write(&id.to_string(), Change::Put, format!(r#"{{"k":[{values}0]}}"#)));
+        subject.replica.finish_builds();
+    }
+    assert_eq!(reopen_with_limit(&mut subject.replica, 4 << 30), 1);
+    subject.check_view();
+}
+
+#[test]
+fn patches_that_outrun_their_builds_stop_the_apply() {
+    let mut subject = Subject::new(1, 64);
+    reopen_with_limit(&mut subject.replica, 256 << 20);
+    subject.apply_entry(&create_metadata_write("1", Change::Put, format!(r#"{{"k":"{}"}}"#, "x".repeat(1_000_000))));
+    for views in 0..8 {
+        assert_ne!(subject.replica.index.get_backlog(), Backlog::Full);
+        subject.apply_entry(&create_metadata_write("1", Change::Patch, format!(r#"{{"views":{views}}}"#)));
+    }
+    assert_eq!(subject.replica.index.get_backlog(), Backlog::Full);
+    subject.replica.finish_builds();
+    assert_eq!(subject.replica.runtime.memory.get_used_bytes(MemoryUse::Memtables), 0);
+}

@@ -1,0 +1,171 @@
+//! Sends seeded requests at the documented limits to real nodes, and checks their memory and work.
+//!
+//! A round creates a collection, sends steps of concurrent requests, restarts a node and drops the collection. It fails
+//! if a node exits, stalls, exceeds its memory, or uses more CPU time than its input accounts for.
+#![cfg(target_os = "linux")]
+
+mod nodes;
+mod requests;
+mod values;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use reqwest::Method;
+
+use nodes::{CpuTime, Nodes};
+use requests::{Generator, Request, SEARCH_TIMEOUT_MS};
+
+/// The CPU seconds that a node may use for each byte of input: to answer and apply a step, and for a round's builds.
+const MAX_FOREGROUND_SECONDS_PER_BYTE: f64 = 2e-6;
+const MAX_BACKGROUND_SECONDS_PER_BYTE: f64 = 4e-6;
+/// The CPU seconds that any step may use, and the part of a core that a node may use while it waits.
+const FIXED_SECONDS: f64 = 1.0;
+const IDLE_LOAD: f64 = 0.1;
+
+/// The settings of a run.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Options {
+    /// The `raftsearch` binary.
+    #[arg(long)]
+    pub binary: PathBuf,
+    /// The seed of the first round. Each further round has the next one.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The least number of rounds.
+    #[arg(long, default_value_t = 1)]
+    pub rounds: u64,
+    /// Further rounds begin for this many seconds.
+    #[arg(long, default_value_t = 0)]
+    pub seconds: u64,
+    /// The steps of a round.
+    #[arg(long, default_value_t = 40)]
+    pub steps: usize,
+    /// The number of nodes.
+    #[arg(long, default_value_t = 3)]
+    pub nodes: usize,
+    /// Each node's `--memory-limit` and `RLIMIT_DATA`.
+    #[arg(long, default_value_t = 2048)]
+    pub memory_mib: u64,
+    /// The size of the largest request.
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u8).range(1..=32))]
+    pub body_mib: u8,
+}
+
+/// What a run has seen.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// The number of responses by kind of request and status. Status 0 is a connection that was closed during the upload.
+    pub response_counts: BTreeMap<&'static str, BTreeMap<u16, u64>>,
+    /// The greatest resident size of a node.
+    pub peak_mib: u64,
+    /// The greatest ratio of CPU time to its bound.
+    pub peak_work_ratio: f64,
+}
+
+/// Runs the rounds, and prints a line for each step.
+pub fn run(options: &Options) -> Result<Report> {
+    let mut run = Run { options, nodes: Nodes::start(options)?, report: Report::default(), stored_bytes: 0 };
+    let start = Instant::now();
+    for round in (0..).take_while(|&round| round < options.rounds || start.elapsed().as_secs() < options.seconds) {
+        let seed = options.seed + round;
+        run.run_round(seed).with_context(|| format!("the round with seed {seed} failed"))?;
+    }
+    Ok(run.report)
+}
+
+struct Run<'a> {
+    options: &'a Options,
+    nodes: Nodes,
+    report: Report,
+    /// The input of the round's writes.
+    stored_bytes: usize,
+}
+
+impl Run<'_> {
+    fn run_round(&mut self, seed: u64) -> Result<()> {
+        let mut generator = Generator::new(seed, usize::from(self.options.body_mib) << 20);
+        let (creation, start_times) = (generator.create_collection(), self.nodes.read_cpu_times()?);
+        println!("seed {seed}: {}", creation.body);
+        self.stored_bytes = 0;
+        if self.run_step(&[creation], None)? == [413] {
+            return Ok(());
+        }
+        for _ in 0..self.options.steps {
+            self.run_step(&generator.sample_step(), Some(&generator.path))?;
+        }
+        let bound = FIXED_SECONDS + self.stored_bytes as f64 * MAX_BACKGROUND_SECONDS_PER_BYTE;
+        self.check_usage("builds", &start_times, |time| time.background, bound)?;
+        self.nodes.restart_node(1 + seed % self.options.nodes as u64)?;
+        self.nodes.wait_until_applied(&generator.path)?;
+        self.nodes.wait_until(Method::DELETE, &generator.path, |json| json["error"]["code"] == "collection_not_found")
+    }
+
+    /// Sends `requests` to node 1 at once, waits until they are applied in `collection`, and returns their statuses.
+    fn run_step(&mut self, requests: &[Request], collection: Option<&str>) -> Result<Vec<u16>> {
+        let (start, start_times) = (Instant::now(), self.nodes.read_cpu_times()?);
+        let (http, url) = (&self.nodes.http, &self.nodes.cluster.get_url(1));
+        let send = |request: &Request| -> Result<(u16, u64)> {
+            match http
+                .request(request.method.clone(), format!("{url}{}", request.path))
+                .body(request.body.clone())
+                .send()
+            {
+                Ok(mut response) => Ok((response.status().as_u16(), response.copy_to(&mut std::io::sink())?)),
+                Err(error) if error.is_timeout() || error.is_connect() => Err(error.into()),
+                Err(_) => Ok((0, 0)),
+            }
+        };
+        let responses: Result<Vec<_>> = std::thread::scope(|scope| {
+            let threads: Vec<_> = requests.iter().map(|request| scope.spawn(|| send(request))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("sending does not panic")).collect()
+        });
+        let sizes: Vec<_> =
+            requests.iter().take(8).map(|request| format!("{} {}", request.kind, request.body.len())).collect();
+        let subject = sizes.join(", ");
+        self.nodes.cluster.check_processes().context(subject.clone())?;
+        collection.map_or(Ok(()), |path| self.nodes.wait_until_applied(path)).context(subject.clone())?;
+        let mut bound = FIXED_SECONDS + start.elapsed().as_secs_f64() * IDLE_LOAD;
+        let mut statuses = Vec::new();
+        for (request, (status, response_bytes)) in requests.iter().zip(responses.context(subject.clone())?) {
+            *self.report.response_counts.entry(request.kind).or_default().entry(status).or_default() += 1;
+            statuses.push(status);
+            let mut byte_count = request.body.len() + request.implied_bytes;
+            match request.kind {
+                "search" | "filter" | "highlight" | "facets" => {
+                    bound += 2.0 * SEARCH_TIMEOUT_MS as f64 / 1000.0;
+                    byte_count += response_bytes as usize / 16;
+                }
+                "export" | "scroll" | "digest" | "mget" => {
+                    byte_count += self.stored_bytes + response_bytes as usize / 16
+                }
+                _ => self.stored_bytes += byte_count,
+            }
+            bound += byte_count as f64 * MAX_FOREGROUND_SECONDS_PER_BYTE;
+        }
+        let subject = format!("{subject}: {:?} after {:.1?}", &statuses[..sizes.len()], start.elapsed());
+        self.check_usage(&subject, &start_times, |time| time.foreground, bound)?;
+        Ok(statuses)
+    }
+
+    /// Fails if a node has exceeded its memory, or the time that `select_time` returns has grown by more than `bound`.
+    fn check_usage(
+        &mut self,
+        subject: &str,
+        start_times: &[CpuTime],
+        select_time: fn(&CpuTime) -> f64,
+        bound: f64,
+    ) -> Result<()> {
+        let (times, peak_mib) = (self.nodes.read_cpu_times()?, self.nodes.read_peak_mib()?);
+        let seconds =
+            times.iter().zip(start_times).map(|(end, start)| select_time(end) - select_time(start)).fold(0.0, f64::max);
+        let summary = format!("{subject}; {seconds:.2} of {bound:.2} CPU seconds; peak of {peak_mib} MiB");
+        println!("  {summary}");
+        self.report.peak_mib = self.report.peak_mib.max(peak_mib);
+        self.report.peak_work_ratio = self.report.peak_work_ratio.max(seconds / bound);
+        ensure!(seconds <= bound && peak_mib <= self.options.memory_mib, "a node exceeded a bound: {summary}");
+        Ok(())
+    }
+}
