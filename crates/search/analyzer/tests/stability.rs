@@ -1,6 +1,6 @@
-//! Version 1 of each analyzer must give the same output in every release.
+//! Each version of each analyzer must give the same output in every release.
 //!
-//! If a dependency update changes a hash here, keep the old dependency for version 1 and add a new analyzer version.
+//! If a dependency update changes a hash here, keep the old dependency for that version and add a new analyzer version.
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use xxhash_rust::xxh3::Xxh3;
@@ -71,4 +71,20 @@ fn names_terms_positions_and_offsets_are_unchanged_for_mixed_text() {
         hasher.update(analyzer.analyze_query(&text).join(" ").as_bytes());
     }
     assert_eq!(hasher.digest(), 9_171_119_457_443_641_664);
+}
+
+#[test]
+fn version_2_is_unchanged_for_mixed_text_and_every_character() {
+    let (mut hasher, mut scratch) = (Xxh3::new(), Scratch::default());
+    let mut hash_text = |name: &str, text: &str| {
+        Analyzer::new(name, 2).unwrap().tokenize(text, &mut scratch, |token| {
+            hasher.update(token.term.as_bytes());
+            hasher.update(&token.position.to_le_bytes());
+            hasher.update(&[token.kind as u8, token.is_identifier.into()]);
+        });
+    };
+    Analyzer::list_names().for_each(|name| hash_text(name, MIXED_TEXT));
+    let texts = ('\0'..=char::MAX).map(|character| format!("a{character}b 1{character}2\n"));
+    hash_text("standard", &texts.collect::<String>());
+    assert_eq!(hasher.digest(), 6_040_492_990_471_314_258);
 }

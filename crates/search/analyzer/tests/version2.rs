@@ -55,7 +55,7 @@ fn html_is_read_as_its_visible_text_and_link_targets() {
 fn plain_text_with_angle_brackets_loses_nothing() {
     for text in [
         "Dana <dana@x.example> and <a@x.example> wrote <https://x.example/?a=1&copy=2>; AT&T &notes;",
-        "if a<b and c>d then x < 3 <3 List<Object>",
+        "if a<b and c>d then x < 3 <3 List<Object>, if x<b then y=2 and c>d",
         "the <table> and <script> tags <!-- break --> here <b",
     ] {
         assert_eq!(list_tokens("standard", 2, text), list_tokens("standard", 2, &text.replace(['<', '>', ';'], " ")));
@@ -92,6 +92,8 @@ fn a_document_has_an_identifier_in_any_format_but_not_a_similar_one() {
         ("+1 (202) 555-0143 24 hours", "202.555.0143", true),
         ("+44 (0)20 7946 0958", "020 7946 0958", true),
         ("+44 (0)20 7946 0958", "+442079460958", true),
+        ("001-202-555-0143x12", "2025550143", true),
+        ("0049 30 7654321", "030 7654321", true),
         ("ORD-12345-2 ORD-123456 ORD 12345", "ORD-12345", false),
         ("a.jo.doe@x.example jodoe@x.example jo_doe@x.example jo.doe@x.example.org", "jo.doe@x.example", false),
         ("10.11.1.1 10.1.11.10", "10.1.11.1", false),

@@ -45,7 +45,13 @@ fn visit_german_parts(word: &str, visit: &mut dyn FnMut(&str, bool)) {
     let ranked_splits = splits.filter(|(first, _)| !GERMAN_PARTICLES.contains(first)).filter_map(|(first, last)| {
         let (base, ending) = last.split_at(find_first_segment(last).len());
         let is_last_known = base.len() >= 3 && GERMAN_ENDINGS.contains(&ending) && is_german_word(base);
-        let is_first_known = first.len() <= max_first_length && is_german_word(first);
+        let is_first_known = match first.split_at_checked(max_first_length) {
+            None | Some((_, "")) => is_german_word(first),
+            // The dictionary lacks most compounds, such as "Passwort".
+            Some((head, rest)) => {
+                rest.len() >= 4 && is_german_word(rest) && is_german_word(head) && !GERMAN_PARTICLES.contains(&head)
+            }
+        };
         let known_bytes = usize::from(is_first_known) * first.len() + usize::from(is_last_known) * base.len();
         let are_both_known = is_first_known && is_last_known;
         let is_plausible = known_bytes.min(first.len()).min(last.len()) >= MIN_DISTINCTIVE_BYTES;

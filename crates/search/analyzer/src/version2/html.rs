@@ -102,7 +102,7 @@ fn decode_reference(text: &str) -> Option<(usize, String)> {
 
 #[derive(Default)]
 struct Markup {
-    /// Whether the text has an end tag, a line break, a paragraph, an attribute value or a document type.
+    /// Whether the text has an end tag, a line break, a paragraph, a tag that starts with an attribute value or a document type.
     is_html: bool,
     /// The ascending ranges that a reader does not see, and whether a word continues across each.
     ranges: Vec<(Range<usize>, bool)>,
@@ -118,9 +118,10 @@ struct Tag {
     start: usize,
     is_element: bool,
     is_inline: bool,
-    is_break: bool,
+    /// Whether prose has no such tag, as it may have `<b then y=2 and c>`.
+    proves_html: bool,
     hides_content: bool,
-    has_attribute: bool,
+    attribute_count: usize,
     has_value: bool,
     is_link: bool,
     is_in_link_target: bool,
@@ -143,7 +144,7 @@ impl Tag {
             start,
             is_element: element.is_some() || is_office_element,
             is_inline: element == Some(true),
-            is_break: matches!(name, b"br" | b"hr" | b"p"),
+            proves_html: matches!(name, b"br" | b"hr" | b"p"),
             hides_content: matches!(name, b"script" | b"style"),
             is_link: name == b"a",
             ..Self::default()
@@ -169,16 +170,18 @@ impl Markup {
         match *event {
             CallbackEvent::OpenStartTag { name } => *tag = Tag::new(name, range.start),
             CallbackEvent::AttributeName { name } => {
-                (tag.has_attribute, tag.is_in_link_target) = (true, tag.is_link && name == b"href");
+                tag.attribute_count += 1;
+                tag.is_in_link_target = tag.is_link && name == b"href";
             }
             CallbackEvent::AttributeValue { .. } => {
                 tag.has_value = true;
+                tag.proves_html |= tag.attribute_count == 1;
                 if tag.is_in_link_target {
                     tag.link_target = Some(range);
                 }
             }
-            CallbackEvent::CloseStartTag { .. } if tag.is_element && tag.has_attribute == tag.has_value => {
-                self.is_html |= tag.is_break || tag.has_value;
+            CallbackEvent::CloseStartTag { .. } if tag.is_element && (tag.attribute_count > 0) == tag.has_value => {
+                self.is_html |= tag.proves_html;
                 self.hidden_start = tag.hides_content.then_some(tag.start);
                 self.link_targets.extend(tag.link_target.take());
                 self.ranges.push((tag.start..range.end, tag.is_inline));

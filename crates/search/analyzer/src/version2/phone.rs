@@ -54,7 +54,7 @@ impl Group<'_> {
                     spans.push(Span { words: start..end, text, role: SpanRole::select_searched(is_identifier) })
                 };
                 let mut digits = self.join_words(start..end);
-                if let Some(code_length) = self.find_country_code(start, &digits) {
+                if let Some(code_length) = self.find_country_code(start..end, &digits) {
                     let national = digits[code_length..].trim_start_matches('0').to_owned();
                     if self.get_text(start..end).contains("(0)") {
                         digits.replace_range(code_length.., &national);
@@ -69,16 +69,34 @@ impl Group<'_> {
         }
     }
 
-    /// Returns the length of the country code of the number `digits`, whose first word is at `start`.
-    fn find_country_code(self, start: usize, digits: &str) -> Option<usize> {
-        let is_north_american = self.get_word(start) == "1" && digits.len() == 11;
-        let has_code = is_north_american || (self.get_gap(start).ends_with('+') && self.is_number(start));
+    /// Returns the length of the country code at the start of the `digits` of `words`, with the 00 before it.
+    fn find_country_code(self, words: Range<usize>, digits: &str) -> Option<usize> {
+        let is_north_american = self.get_word(words.start) == "1" && digits.len() == 11;
+        let exit_code_length = if digits.starts_with("00") && words.len() >= 3 { 2 } else { 0 };
+        let has_code = is_north_american || exit_code_length > 0 || self.get_gap(words.start).ends_with('+');
+        let digits = &digits[exit_code_length..];
         let first_digits = digits.get(..2).filter(|_| has_code && INTERNATIONAL_DIGITS.contains(&digits.len()))?;
-        Some(match first_digits.parse::<u8>().ok()? {
-            10..=19 | 70..=79 => 1,
-            20 | 27 | 30..=34 | 36 | 39..=41 | 43..=49 | 51..=58 | 60..=66 | 81 | 82 | 84 | 86 | 90..=95 | 98 => 2,
-            _ => 3,
-        })
+        Some(
+            exit_code_length
+                + match first_digits.parse::<u8>().ok()? {
+                    10..=19 | 70..=79 => 1,
+                    20
+                    | 27
+                    | 30..=34
+                    | 36
+                    | 39..=41
+                    | 43..=49
+                    | 51..=58
+                    | 60..=66
+                    | 81
+                    | 82
+                    | 84
+                    | 86
+                    | 90..=95
+                    | 98 => 2,
+                    _ => 3,
+                },
+        )
     }
 
     /// Returns whether `words` look like one number, unlike "2023 2024", "2024-03-15 10" and "12345 67890 24680".

@@ -10,6 +10,7 @@ use super::compounds;
 use super::spans::{Span, SpanRole, count_digits, is_code};
 use crate::folding::{fold_case, fold_spelling, is_optional_vowel_mark};
 use crate::language::Language;
+use crate::unicode::is_letter_or_number;
 use crate::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind, shorten_term};
 
 /// A longer word is not stemmed, so that it fits into one term together with its stem.
@@ -87,13 +88,19 @@ impl<'a, E: FnMut(Token<'_>)> TokenWriter<'a, E> {
         } else {
             self.load_folded_term(TokenKind::Word, &span.text);
         }
+        // The span's words have their own parts.
+        let entries = &mut self.buffers.terms.entries;
+        entries.truncate(
+            entries
+                .iter()
+                .take_while(|(kind, _)| !matches!(kind, TokenKind::Variant | TokenKind::Part | TokenKind::QueryOnly))
+                .count(),
+        );
         self.emit_terms(range, |token| {
             token.word_count = span.words.len() as u32;
-            if matches!(token.kind, TokenKind::Word | TokenKind::StopWord | TokenKind::Unaccented) {
+            if token.kind != TokenKind::Written {
                 token.is_identifier = span.role == SpanRole::Identifier && token.kind == TokenKind::Word;
                 token.kind = if span.role == SpanRole::Indexed { TokenKind::Part } else { TokenKind::Span };
-            } else if token.kind != TokenKind::Written {
-                token.term = "";
             }
         });
     }
@@ -111,14 +118,12 @@ impl<'a, E: FnMut(Token<'_>)> TokenWriter<'a, E> {
         self.buffers.terms.add_form(None, kind, &self.buffers.word);
     }
 
-    /// Emits the loaded terms after `adjust_token`, which drops a token by emptying its term.
+    /// Emits the loaded terms after `adjust_token`.
     fn emit_terms(&mut self, range: Range<usize>, adjust_token: impl Fn(&mut Token<'_>)) {
         for (kind, term) in self.buffers.terms.iterate_terms() {
             let mut token = Token::new(term, kind, self.position, range.clone());
             adjust_token(&mut token);
-            if !token.term.is_empty() {
-                (self.emit)(token);
-            }
+            (self.emit)(token);
         }
     }
 }
@@ -228,7 +233,10 @@ impl WordTerms {
         let mut runs = word.as_bytes().chunk_by(|left, right| is_numeric(left) == is_numeric(right));
         if let (Some(first), Some(_), None) = (runs.next(), runs.next(), runs.next()) {
             let parts = <[&str; 2]>::from(word.split_at(first.len()));
-            parts.iter().filter(|part| part.len() >= 3).for_each(|part| self.add_form(None, TokenKind::Part, part));
+            parts
+                .iter()
+                .filter(|part| part.len() >= 3 && part.starts_with(is_letter_or_number))
+                .for_each(|part| self.add_form(None, TokenKind::Part, part));
         }
     }
 

@@ -6,7 +6,7 @@ use raftsearch_runtime::should_stop;
 use unicode_properties::UnicodeEmoji;
 use unicode_segmentation::UnicodeSegmentation;
 
-use super::spans::{Group, Span, Word};
+use super::spans::{Group, Span, Word, count_digits};
 use super::terms::TokenWriter;
 use crate::folding::is_invisible;
 use crate::normalization::NormalizedText;
@@ -134,6 +134,10 @@ fn find_word_end(text: &str, start: usize) -> usize {
     let is_end = |&(offset, character): &(usize, char)| {
         let (before, after) = (&text[..start + offset], &text[start + offset + character.len_utf8()..]);
         !match character {
+            // The extension of a phone number, as in 555-0143x12.
+            'x' if matches!(before.as_bytes(), [.., b'0'..=b'9', b'-' | b'.', _, _, _, _]) && offset == 4 => {
+                count_digits(&before[start..]) < offset
+            }
             _ if is_letter_or_number(character) => true,
             '\'' | '‘' | '’' | '·' | '׳' | '״' => after.starts_with(is_letter_or_number),
             '.' | ',' => is_number_separator(before.as_bytes(), character, after.as_bytes()),

@@ -154,10 +154,24 @@ fn single_characters_accents_and_emoji_match_in_every_script() {
 
 #[test]
 fn compounds_are_found_by_their_parts() {
-    let texts =
-        json!(["Rechnungsnummer fehlt", "Paket fehlt", "Kreditkartenabrechnungen", "Supportanfrage", "Einstellung"]);
-    let cases =
-        [("Rechnung", "0"), ("Nummern", "0"), ("Kreditkarte", "2"), ("Karte", "2"), ("Support", "3"), ("Stellung", "")];
+    let texts = json!([
+        "Rechnungsnummer fehlt",
+        "Paket fehlt",
+        "Kreditkartenabrechnungen",
+        "Supportanfrage",
+        "Einstellung",
+        "Passwortzurücksetzung"
+    ]);
+    let cases = [
+        ("Rechnung", "0"),
+        ("Nummern", "0"),
+        ("Kreditkarte", "2"),
+        ("Karte", "2"),
+        ("Support", "3"),
+        ("Passwort", "5"),
+        ("Abrechnung", "2"),
+        ("Stellung", ""),
+    ];
     check_searches("german", json!({}), texts, &cases);
     check_searches("dutch", json!({}), json!(["factuurnummer", "pakket"]), &[("facturen", "0"), ("nummer", "0")]);
     check_searches("swedish", json!({}), json!(["leveransadressen", "paket"]), &[("leverans", "0"), ("adress", "0")]);
