@@ -96,7 +96,13 @@ impl ColumnType {
                 return Ok(true);
             }
             Self::List(separator) => {
-                let elements = cell.split(separator).map(str::trim).filter(|element| !element.is_empty());
+                // A data frame writes a list as ['a', 'b'].
+                let (cell, quotes) = match cell.strip_prefix("['").and_then(|cell| cell.strip_suffix("']")) {
+                    Some(cell) => (cell, &['\''][..]),
+                    None => (cell, &[][..]),
+                };
+                let elements = cell.split(separator).map(|element| element.trim().trim_matches(quotes));
+                let elements = elements.filter(|element| !element.is_empty());
                 (append_json(&Vec::from_iter(elements), json), "a list")
             }
             Self::Date(order) => {
@@ -168,6 +174,7 @@ mod tests {
             ("date:mdy", r#"["1/2/24", ""]"#, Some(r#"["2024-01-02"]"#)),
             ("string", "4.10", Some(r#""4.10""#)),
             ("list", r#""vip, late,""#, Some(r#"["vip","late"]"#)),
+            ("list", r#""['vip', 'late']""#, Some(r#"["vip","late"]"#)),
             ("list: ", r#"["vip late", "007"]"#, Some(r#"["vip","late","007"]"#)),
         ] {
             let (_, column_type) = parse_column_type(&format!("c={type_name}")).unwrap();

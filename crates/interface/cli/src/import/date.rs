@@ -29,8 +29,10 @@ static DATE_SHAPE: LazyLock<Regex> = LazyLock::new(|| {
     let (day, name, year) = (r"\d\d?(st|nd|rd|th|\.)?", r"\pL{3,9}\.?", r"\d\d(\d\d)?");
     let numeric = r"\d\d?/\d\d?/\d\d|\d\d?[./-]\d\d?[./-]\d{4}|\d{4}[./-]\d\d?[./-]\d\d?";
     let named = format!(r"{day}[ /-]{name},?[ /-]{year}|{name}[ /-]{day},?[ /-]{year}|\d{{4}}[ /-]{name}[ /-]\d\d?");
-    let time = r"(,?\s+(at\s)?|T)\d\d?:\d\d.*";
-    compile_pattern(&format!(r"^(\pL{{3,9}},? )?(({numeric}|{named})({time})?|\d\d?[.-]\d\d?[.-]\d\d{time})$"))
+    let zone = r"\s?\pL{0,5}([+-][\d:]+)?( \pL{3,5}| \(.*\)|\[.*\])?";
+    let time = format!(r"(,?\s+(at\s)?|T)\d\d?:\d\d[\d:.,]*(\s?[AaPp][Mm])?{zone}");
+    let weekday = r"(?i:(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?),? ";
+    compile_pattern(&format!(r"^({weekday})?(({numeric}|{named})({time})?|\d\d?[.-]\d\d?[.-]\d\d{time})$"))
 });
 
 /// The order of the fields of a date that has only numbers and does not start with a four-digit year.
@@ -56,6 +58,9 @@ pub fn parse_date(cell: &str) -> Option<[Option<Timestamp>; 3]> {
 fn parse_fields(cell: &str) -> Option<[Option<Timestamp>; 3]> {
     let find_hour = |colon| cell[..colon].trim_end_matches(|c: char| c.is_ascii_digit()).len();
     let (date, time) = cell.split_at(cell.find(':').map_or(cell.len(), find_hour));
+    // The name of a zone adds nothing to an offset.
+    let before_name = time.split_once(['[', '(']).map(|(time, _)| time.trim_end());
+    let time = before_name.filter(|time| time.contains(['+', '-', 'Z'])).unwrap_or(time);
     let time = if time.is_empty() { String::new() } else { format!(" {}", time.replace(char::is_whitespace, " ")) };
     let (mut numbers, mut named_month) = (Vec::with_capacity(3), None);
     for word in date.split(|c: char| !c.is_alphanumeric()) {

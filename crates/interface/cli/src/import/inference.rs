@@ -129,6 +129,12 @@ impl ColumnProfile {
         match shape {
             Shape::Number => self.numbers.infer_type(name, counterexample, has_semicolons),
             Shape::Boolean => counterexample.check_absence(name, "boolean or string").map(|()| ColumnType::Boolean),
+            // Such as Jira's `{branch={count=1}}` among cells of `{}`.
+            Shape::Json
+                if counterexample.0.as_ref().is_some_and(|(_, cell)| cell.starts_with('{') && cell.contains('=')) =>
+            {
+                Ok(ColumnType::String)
+            }
             Shape::Json => counterexample.check_absence(name, "json or string").map(|()| ColumnType::Json),
             // Such as the version 2024.1.2.
             Shape::Date if name.contains("version") && !DATE_NAME.is_match(name) => Ok(ColumnType::String),
@@ -275,6 +281,9 @@ mod tests {
             ("c", &["+12025550143"]),
             ("c", &["None", "open", "7"]),
             ("c", &["1.2.24", "50%"]),
+            ("c", &["Sprint 2024-03-01", "before 15/03/2024"]),
+            ("c", &["27/Aug/24 3:00 PM;kim;scan.png"]),
+            ("c", &["{}", "{}", "{branch={count=1}}"]),
             ("app_version", &["4.9", "4.10"]),
             ("fix_version/s", &["4.9", "4.11", "4.11.1"]),
             ("version", &["2024.1.2"]),
@@ -296,6 +305,8 @@ mod tests {
             (&["15.03.2024 10:00:01.5", "2024.3.5"], json!(["2024-03-15T10:00:01.5Z", "2024-03-05"])),
             (&["1 Mar 2024", "", "Sept. 2nd, 2024"], json!(["2024-03-01", null, "2024-09-02"])),
             (&["Friday, March 1, 2024 at 2:05\u{202f}pm"], json!(["2024-03-01T14:05:00Z"])),
+            (&["Fri Mar 01 2024 14:05:11 GMT+0100 (CET)"], json!(["2024-03-01T13:05:11Z"])),
+            (&["2024-03-01T14:05+01:00[Europe/Berlin]"], json!(["2024-03-01T13:05:00Z"])),
             (&["Fri, 01 Mar 2024 14:05:11 -0500"], json!(["2024-03-01T19:05:11Z"])),
         ] {
             assert_eq!(convert_column("c", cells).unwrap(), expected);
