@@ -26,6 +26,31 @@ committed. A single write is a bulk request of one line.
 Only vectors go through orjson, because it writes NaN as null, and null in a patch removes a key. A search's remaining cost
 is httpx. Without `sniffio`, a fifth of an asynchronous request's profile was failing imports of it.
 
+## Concurrent Python calls
+
+500 searches under `asyncio.gather` all failed after 25 s, with the client busy in httpx's pool. A semaphore in front of the
+pool keeps its queue empty. The guess that the pool's own size, 100, would do as the limit was wrong:
+
+| Limit | Seconds for 500 searches, three alternated runs on a busy machine |
+|---:|---|
+| 8 | 1.09, 1.00, 0.79 |
+| **16** | 1.64, 1.34, 1.37 |
+| 32 | 2.46, 2.43, 2.16 |
+| 100 | 6.48, 6.30, 5.59 |
+
+Nearly all of it is the client's CPU time. 16 leaves room for a network's latency and for slow calls. A permit covers one attempt, not
+a call, so that calls which back off from a dead shard do not hold up others. The retry timeout therefore starts at the first failure.
+
+## Proxies
+
+Any response without the API's error body used to count as an unknown outcome, so an import behind nginx's default limit of
+1 MiB retried one request for two minutes. A proxy's 3xx or 4xx is now a refusal. Its 413 cannot simply become `too_large`:
+that ranks as a rejection by the state machine, and hid an earlier attempt's unknown outcome in a test. Bulk writers halve
+their request size after each 413; a fixed small size would slow everybody else and still miss some limit.
+
+Escaping `..` as `%2E%2E` does not help, because a proxy decodes a path before it normalizes it. Such ids travel in the bodies
+of `bulk`, `mget` and `delete_by_query`, which every release has.
+
 ## Import
 
 - **Order.** Concurrent batches let an earlier row overwrite a later one of the same id. One batch at a time is safe but
@@ -43,7 +68,7 @@ rejections: ids that a data frame wrote as `1001.0`, and a `Total` row. A second
 dates saved as a spreadsheet's serial numbers became numbers, and that five spellings of dates were refused although only
 one reading fitted the column. The first now stops the import if the column is named like a date, and the others are read.
 It also showed that `%Y` reads `24` as the year 24. A decimal comma still needs `--type`, because `12,15` may be a list.
-Dates inside JSON Lines stay as they were typed.
+Dates inside JSON Lines stay as they were typed. [import-formats.md](import-formats.md) replaced the sample with a full pass.
 
 ## Export
 

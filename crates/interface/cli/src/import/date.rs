@@ -7,19 +7,20 @@ use regex::Regex;
 
 use super::compile_pattern;
 
+/// The names in English, German, French, Spanish, Portuguese, Italian and Dutch. Exports follow their user's language.
 const MONTH_NAMES: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
+    "january januari jänner janvier enero janeiro gennaio",
+    "february februari février febrero fevereiro febbraio",
+    "march märz mrz mars marzo março maart mrt",
+    "aprile avril abril",
+    "mayo maio maggio mei",
+    "june junio juin junho giugno",
+    "july julio juillet julho luglio",
+    "augustus août agosto",
+    "september septembre septiembre setembro settembre",
+    "october oktober octobre octubre outubro ottobre",
+    "november novembre noviembre novembro",
+    "december dezember décembre diciembre dezembro dicembre",
 ];
 /// As in POSIX, a two-digit year from this one on is in the 20th century.
 const CENTURY_PIVOT: u16 = 69;
@@ -86,9 +87,11 @@ fn parse_fields(cell: &str) -> Option<[Option<Timestamp>; 3]> {
     })
 }
 
+/// Returns the only month that has a name which starts with `word`.
 fn parse_month(word: &str) -> Option<usize> {
-    let is_match = |name: &&str| name.get(..word.len().max(3)).is_some_and(|prefix| prefix.eq_ignore_ascii_case(word));
-    MONTH_NAMES.iter().position(is_match).map(|index| index + 1)
+    let word = (word.len() >= 3).then(|| word.to_lowercase())?;
+    let mut months = (1..).zip(MONTH_NAMES).filter(|(_, names)| names.split(' ').any(|name| name.starts_with(&word)));
+    months.next().filter(|_| months.next().is_none()).map(|(month, _)| month)
 }
 
 /// Parses `cell` in the `strptime` format `format`. Returns a date as `YYYY-MM-DD`, and a time in RFC 3339.
