@@ -77,6 +77,14 @@ impl SearchRequest {
         self.sort.iter().flatten().any(|field| field.get_source() == SortSource::Score)
     }
 
+    /// Removes a blank `text`, as an empty search box sends it, unless the search has nothing else to select by.
+    pub(crate) fn remove_blank_text(mut self) -> Self {
+        if self.has_unranked_purpose() && !self.has_vector_ranking() {
+            self.text.take_if(|text| text.trim().is_empty());
+        }
+        self
+    }
+
     /// Removes a `sort` that names the order which a search with a vector has anyway.
     pub(crate) fn remove_default_sort(mut self) -> Self {
         let is_default = |fields: &mut Vec<SortField>| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Deletion, Document, SearchRequest};
+use raftsearch_model::{Deletion, DeletionPreview, Document, SearchRequest};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
@@ -48,7 +48,15 @@ impl Collection {
         page.await.map(|(documents, cursor)| ScrollPage { documents, cursor })
     }
 
-    /// Deletes the documents of `selection`. After a retry, the count is that of the last attempt.
+    /// Returns what [`Collection::delete_by_query`] would delete, and deletes nothing.
+    pub async fn preview_deletion(&self, selection: SearchRequest) -> Result<DeletionPreview> {
+        let decode_preview = |body: &[u8]| Ok(json::decode_deletion(body)?.preview.unwrap_or_default());
+        let fields = [("dry_run", true.into())];
+        self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &fields, decode_preview).await
+    }
+
+    /// Deletes the documents of `selection` that have every word of its text, whatever its operator.
+    /// After a retry, the count is that of the last attempt.
     pub async fn delete_by_query(&self, selection: SearchRequest) -> Result<Deletion> {
         let deletion =
             self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &[], json::decode_deletion);

@@ -43,7 +43,7 @@ pub(super) fn decode_selection(
 /// Decodes the body of a count, as a search without hits.
 pub fn decode_count_request(body: &[u8]) -> Result<SearchRequest> {
     let request = decode_selection(body, &["consistency", "allow_partial"], 0, DEFAULT_SCAN_TIMEOUT)?;
-    Ok(SearchRequest { track_total_hits: true, ..request })
+    Ok(SearchRequest { track_total_hits: true, ..request }.remove_blank_text())
 }
 
 /// Decodes the body of a scroll, as a search in order of id.
@@ -53,7 +53,7 @@ pub fn decode_scroll_request(body: &[u8]) -> Result<SearchRequest> {
     if request.limit == 0 {
         return Err(Error::invalid_request("`limit` is 0, but a scroll needs at least 1"));
     }
-    Ok(SearchRequest { sort: Some(Vec::new()), ..request })
+    Ok(SearchRequest { sort: Some(Vec::new()), ..request }.remove_blank_text())
 }
 
 /// The answer to a count.

@@ -62,10 +62,6 @@ pub fn decode_deletion_request(body: &[u8]) -> Result<DeletionRequest> {
     fields.remove(DRY_RUN_FIELD);
     let mut selection = decode_selection(&encode(&fields), &[DRY_RUN_FIELD], 0, DEFAULT_DELETION_TIMEOUT)?;
     selection.text_options.operator = operator.unwrap_or(Operator::And);
-    // A search may ignore a blank text, but a deletion must not.
-    if text.is_some() {
-        selection.text.get_or_insert_default();
-    }
     if text.is_none() && filter.is_none() {
         return Err(Error::invalid_request(
             "`text` and `filter` are both missing; to delete every document, give the `filter` {}",

@@ -188,7 +188,10 @@ fn choose_default_consistency(request: &SearchRequest, usual_default: Consistenc
 
 /// Decodes a search and fills in the defaults.
 pub fn decode_search_request(body: &[u8]) -> Result<SearchRequest> {
-    decode::<SearchRequestJson>(body)?.into_request(SearchRequest::default()).map(SearchRequest::remove_default_sort)
+    Ok(decode::<SearchRequestJson>(body)?
+        .into_request(SearchRequest::default())?
+        .remove_blank_text()
+        .remove_default_sort())
 }
 
 /// Returns the `tenant` of a search without decoding the rest, if it is the first field and has no escape.

@@ -39,6 +39,8 @@ async fn session_writes_reads_and_deletes_while_a_node_dies() {
         .unwrap();
     assert_eq!((documents, last_page.cursor), (vec![None, last_page.documents.first().cloned()], None));
     assert_eq!(session.count(selection.clone()).await, Ok(5));
+    let preview = session.preview_deletion(selection.clone()).await.unwrap();
+    assert_eq!(session.count(selection.clone()).await, Ok(preview.matched_count));
     assert_eq!(session.delete_by_query(selection.clone()).await.unwrap().deleted_count, 5);
     assert_eq!(session.delete_tenant("a&b").await.unwrap().deleted_count, 0);
     client.remove_alias("tickets").await.unwrap();

@@ -7,6 +7,37 @@ use super::filters::{find_ids, format_days_ago, load_metadata};
 use crate::harness::{TestCluster, generate_tickets};
 
 #[test]
+fn a_deletion_needs_every_word_and_whole_identifiers_in_both_versions() {
+    for arguments in [vec!["--hold-cluster-version=1".into()], Vec::new()] {
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        let collection = cluster.create_collection(json!({"dimensions": 1, "analyzer": "english"})).remove(0);
+        let texts = [
+            "Mail from John.Smith@gmail.com.",
+            "Mail from jane.doe@gmail.com",
+            "john.smith@example.com asked about gmail.com",
+            "Mail from mary-john.smith@gmail.com",
+            "Parcel not received",
+            "Parcel received",
+            "Order ORD-1234",
+            "Order ORD-1234-B",
+        ];
+        collection.load((1..).zip(texts).map(|(id, text)| json!({"id": id.to_string(), "text": text})));
+        let any_part = json!({"text": "john.smith@gmail.com", "operator": "or"});
+        collection.post("/delete_by_query", any_part).expect_invalid("identifier");
+        for (body, remaining_ids) in [
+            (json!({"text": "john.smith@gmail.com"}), "2 3 4 5 6 7 8"),
+            (json!({"text": "parcel order"}), "2 3 4 5 6 7 8"),
+            (json!({"text": "not received"}), "2 3 4 6 7 8"),
+            (json!({"text": "ORD-1234"}), "2 3 4 6 8"),
+            (json!({"text": "parcel order", "operator": "or"}), "2 3 4"),
+        ] {
+            collection.post("/delete_by_query", body.clone()).expect_success();
+            assert_eq!(find_ids(&collection, "filter", json!({})), remaining_ids, "{body}");
+        }
+    }
+}
+
+#[test]
 fn a_deletion_by_age_spares_recent_documents() {
     let cluster = TestCluster::get_shared();
     let collection =

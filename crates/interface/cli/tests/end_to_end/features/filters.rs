@@ -165,3 +165,13 @@ fn hits_sort_by_id_and_by_score() {
     assert_eq!(get_ids(&search(json!({"search_after": cursor}), json!([{"id": "desc"}])).expect_success()), ["2", "1"]);
     search(json!({"search_after": cursor}), json!([{"priority": "asc"}])).expect_invalid("another `sort`");
 }
+
+#[test]
+fn a_blank_text_leaves_the_selection_to_the_filter() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_metadata(&cluster, json!([{"status": "open"}, {"status": "closed"}]));
+    let body = json!({"text": " ", "filter": {"status": "open"}, "consistency": "linearizable", "timeout_ms": 60_000});
+    assert_eq!(collection.search_ids(body.clone()), ["1"]);
+    assert_eq!(collection.post("/count", body.clone()).expect_success()["count"], 1);
+    assert_eq!(collection.post("/scroll", body).expect_success()["documents"][0]["id"], "1");
+}

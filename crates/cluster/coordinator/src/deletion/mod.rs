@@ -3,13 +3,14 @@
 //! The query is expanded to keys here, page by page, so the log holds only ordinary deletes: hit validation, tokens and
 //! deduplication need no special case, and no entry makes a replica scan its documents.
 
+mod text;
+
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
     Change, Consistency, Deletion, DeletionPreview, DeletionRequest, Error, ErrorCode, Filter, NegationProbe,
     Operation, Result, SearchRequest, Token, WriteEffect,
 };
 use raftsearch_runtime::Instant;
-use raftsearch_textquery::{Role, TextQuery};
 
 use crate::{CollectionRoutes, Coordinator};
 
@@ -35,13 +36,17 @@ impl Coordinator {
             include_fields: Some(Vec::new()),
             ..selection.clone()
         };
-        check_text(routes, &request)?;
+        let verifier = text::prepare_text(&self.runtime, routes, &mut request).await?;
         let mut probes = request.filter.as_ref().map_or(Ok(Vec::new()), Filter::plan_negation_probes)?;
         let mut preview = is_dry_run.then(DeletionPreview::default);
         let mut deleted_count = 0;
         let mut has_written = false;
         loop {
             let response = self.search(routes, &request, deadline).await;
+            if request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
+                request.limit = request.limit.div_ceil(8);
+                continue;
+            }
             let mut response =
                 response.map_err(|error| if has_written { describe_failure(deleted_count, &error) } else { error })?;
             let Some(last_cursor) = response.hits.last_mut().map(|hit| hit.cursor.take()) else {
@@ -49,6 +54,13 @@ impl Coordinator {
                 let tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
                 return Ok(Deletion { deleted_count, preview, tokens });
             };
+            if let Some(verifier) = &verifier {
+                response.hits = verifier.retain_matches(&self.runtime, response.hits).await;
+            }
+            if response.hits.is_empty() {
+                request.search_after = last_cursor;
+                continue;
+            }
             // A deletion that finds nothing is not probed, so that repeating a finished one succeeds.
             self.check_negations(routes, &request.tenant, std::mem::take(&mut probes), deadline).await?;
             if let Some(DeletionPreview { matched_count, sample_ids }) = &mut preview {
@@ -98,20 +110,6 @@ impl Coordinator {
         }
         Ok(())
     }
-}
-
-/// Refuses a text that requires no word, unless it only narrows a filter.
-fn check_text(routes: &CollectionRoutes, request: &SearchRequest) -> Result<()> {
-    let Some(text) = &request.text else { return Ok(()) };
-    let query = TextQuery::parse(routes.analyzer, text, &request.text_options, &routes.settings.field_weights)?;
-    let reason = if query.clauses.is_empty() {
-        "has no searchable word"
-    } else if request.filter.is_none() && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
-        "only excludes words; to delete all other documents, add the `filter` {}"
-    } else {
-        return Ok(());
-    };
-    Err(Error::invalid_request(format!("`text` is \"{text:.64}\", which {reason}")))
 }
 
 /// Any other code would claim that nothing was applied.
