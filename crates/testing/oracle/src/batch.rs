@@ -89,6 +89,8 @@ struct Batch<'a, 'b> {
     term_numbers: HashMap<String, usize>,
     /// For each case, the numbers of its terms.
     case_terms: Vec<Vec<usize>>,
+    /// For each case, the numbers of the identifiers among its terms, if it is hybrid.
+    case_identifiers: Vec<Vec<usize>>,
 }
 
 /// The frequencies of the batch's query terms in one document.
@@ -135,7 +137,12 @@ impl<'a, 'b> Batch<'a, 'b> {
             .map(|case| oracle.analyzer.analyze_query(case.request.text.as_deref().unwrap_or_default()))
             .map(|terms| terms.into_iter().map(&mut number_term).collect())
             .collect();
-        Self { oracle, cases, term_numbers, case_terms }
+        let case_identifiers = cases
+            .iter()
+            .map(|case| case.request.text.as_deref().filter(|_| case.request.is_hybrid()).unwrap_or_default())
+            .map(|text| oracle.analyzer.list_identifiers(text).into_iter().map(&mut number_term).collect())
+            .collect();
+        Self { oracle, cases, term_numbers, case_terms, case_identifiers }
     }
 
     /// Returns the indexes of the cases that cover `document`.
@@ -195,6 +202,11 @@ impl<'a, 'b> Batch<'a, 'b> {
         let keyword_score = statistics.compute_score(frequencies.clone(), counter.length);
         if let Some(score) = keyword_score {
             evaluation.keyword.offer(id, score, || hash_values(frequencies.chain([counter.length])));
+        }
+        for (number, &frequency) in self.case_terms[index].iter().zip(&statistics.document_frequencies) {
+            if self.case_identifiers[index].contains(number) && counter.frequencies[*number] > 0 {
+                evaluation.identifier_frequencies.entry(id.to_string()).or_default().push(frequency as usize);
+            }
         }
         let vector_score = request.vector.as_ref().zip(document.content.vector.as_ref()).map(|(query, vector)| {
             let score = compute_vector_score(self.oracle.metric, query, vector);

@@ -50,6 +50,8 @@ pub struct Evaluation<'a> {
     pub(crate) vector: Ranking,
     /// The live, matching documents that are among the case's hits.
     pub(crate) hit_documents: Vec<ScoredDocument>,
+    /// For each document that has identifiers of a hybrid search, their document frequencies.
+    pub(crate) identifier_frequencies: BTreeMap<String, Vec<usize>>,
 }
 
 /// Returns the windows that a search fuses, up to the first one that holds its page.
@@ -63,13 +65,20 @@ impl<'a> Evaluation<'a> {
     pub(crate) fn new(case: Case<'a>) -> Self {
         let request = case.request;
         let window = iterate_windows(request).last().expect("a search has a window");
-        Self { case, keyword: Ranking::new(window), vector: Ranking::new(window), hit_documents: Vec::new() }
+        Self {
+            case,
+            keyword: Ranking::new(window),
+            vector: Ranking::new(window),
+            hit_documents: Vec::new(),
+            identifier_frequencies: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
         self.keyword.merge(other.keyword);
         self.vector.merge(other.vector);
         self.hit_documents.extend(other.hit_documents);
+        self.identifier_frequencies.extend(other.identifier_frequencies);
     }
 
     /// Returns the exact answer.
@@ -120,6 +129,13 @@ impl<'a> Evaluation<'a> {
         if rank <= self.keyword.window { 1.0 / (k + rank as f64) } else { 0.0 }
     }
 
+    /// Returns what its identifiers add to the fused score of `id`.
+    fn compute_identifier_score(&self, id: &str, is_in_keyword_window: bool) -> f64 {
+        let frequencies = self.identifier_frequencies.get(id).map_or(&[][..], Vec::as_slice);
+        let is_rare = frequencies.iter().any(|&frequency| frequency <= self.case.request.rank_window);
+        if is_rare || is_in_keyword_window { 4.0 * frequencies.len() as f64 } else { 0.0 }
+    }
+
     /// Returns every document among the first `window` of a ranking, best first.
     fn fuse_rankings(&self, window: usize) -> Vec<ExpectedHit> {
         let mut hits = BTreeMap::<&str, ExpectedHit>::new();
@@ -129,6 +145,13 @@ impl<'a> Evaluation<'a> {
                 hit.id.clone_from(&entry.id);
                 hit.score += if self.case.request.is_hybrid() { self.compute_contribution(rank) } else { entry.score };
                 *(if is_keyword { &mut hit.keyword_score } else { &mut hit.vector_score }) = Some(entry.score);
+            }
+        }
+        for id in self.identifier_frequencies.keys() {
+            let is_in_window = hits.get(id.as_str()).is_some_and(|hit| hit.keyword_score.is_some());
+            let score = self.compute_identifier_score(id, is_in_window);
+            if score > 0.0 {
+                hits.entry(id).or_insert_with(|| ExpectedHit { id: id.clone(), ..Default::default() }).score += score;
             }
         }
         let mut hits: Vec<_> = hits.into_values().collect();
@@ -221,10 +244,13 @@ impl<'a> Evaluation<'a> {
         let keyword_ranks = self.keyword.get_possible_ranks(&document.key.id);
         let vector_ranks = self.get_vector_ranks(&document.key.id);
         let keyword_parts = self.list_contributions(&keyword_ranks, *keyword_score, false);
+        let identifier_score = self.compute_identifier_score(&document.key.id, keyword_score.is_some());
         let vector_parts = self.list_contributions(&vector_ranks, *vector_score, !self.is_exact());
         require!(
             *score > 0.0
-                && keyword_parts.iter().any(|left| vector_parts.iter().any(|right| are_close(left + right, *score))),
+                && keyword_parts
+                    .iter()
+                    .any(|left| vector_parts.iter().any(|right| are_close(left + right + identifier_score, *score))),
             "has score {score}, keyword_score {keyword_score:?} and vector_score {vector_score:?}, which do not follow \
              from a keyword rank in {keyword_ranks:?} and a vector rank in {vector_ranks:?}"
         );
@@ -236,13 +262,21 @@ impl<'a> Evaluation<'a> {
         let (Some(first), Some(last)) = (self.case.hits.first(), self.case.hits.last()) else { return Ok(()) };
         let (mut certainly_above_last, mut possibly_above_first) = (Vec::new(), 0);
         // Rounding may move a document into a window, so those just past the windows count too.
-        let ids: BTreeSet<_> = self.keyword.iterate_ids().chain(self.vector.iterate_ids()).collect();
+        let ids: BTreeSet<_> = self
+            .keyword
+            .iterate_ids()
+            .chain(self.vector.iterate_ids())
+            .chain(self.identifier_frequencies.keys().map(String::as_str))
+            .collect();
         for id in ids.into_iter().filter(|id| !self.is_returned(id)) {
             let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(id), self.get_vector_ranks(id));
             let worst_vector_rank = if self.is_exact() { *vector_ranks.end() } else { usize::MAX };
-            let lowest = self.compute_contribution(*keyword_ranks.end()) + self.compute_contribution(worst_vector_rank);
-            let highest =
-                self.compute_contribution(*keyword_ranks.start()) + self.compute_contribution(*vector_ranks.start());
+            let lowest = self.compute_contribution(*keyword_ranks.end())
+                + self.compute_contribution(worst_vector_rank)
+                + self.compute_identifier_score(id, *keyword_ranks.end() <= self.keyword.window);
+            let highest = self.compute_contribution(*keyword_ranks.start())
+                + self.compute_contribution(*vector_ranks.start())
+                + self.compute_identifier_score(id, *keyword_ranks.start() <= self.keyword.window);
             possibly_above_first += usize::from(highest >= first.score);
             if compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt() {
                 certainly_above_last.push(id);

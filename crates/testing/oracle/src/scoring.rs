@@ -29,7 +29,7 @@ pub(crate) fn are_close(left: f64, right: f64) -> bool {
 pub(crate) struct Statistics {
     document_count: u64,
     total_length: u64,
-    document_frequencies: Vec<u64>,
+    pub(crate) document_frequencies: Vec<u64>,
 }
 
 impl Statistics {

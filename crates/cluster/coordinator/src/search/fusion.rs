@@ -8,6 +8,7 @@ use raftsearch_model::{Cursor, Fusion, SearchRequest, ShardId};
 use raftsearch_runtime::HashMap;
 
 use super::Part;
+use super::identifiers::ExactMatch;
 use super::ranking::{Ranked, Rankings, keep_best};
 
 /// A hit whose document is not fetched yet.
@@ -72,6 +73,9 @@ pub(super) fn fuse_rankings(
             None => fused.push(Fused { ranked, keyword_score: None, vector_score: Some(hit.score) }),
         }
     }
+    if !rankings.exact_matches.is_empty() {
+        promote_exact_matches(&mut fused, rankings.exact_matches, request);
+    }
     fused.retain(|hit| !is_excluded(&hit.ranked.candidate.id));
     keep_best(&mut fused, ranks.end, |left, right| left.ranked.compare(&right.ranked));
 
@@ -82,6 +86,24 @@ pub(super) fn fuse_rankings(
         ..PageEntry::new(parts, ranked)
     })
     .collect()
+}
+
+/// Adds more for each identifier than both rankings can add together.
+fn promote_exact_matches<'a>(fused: &mut Vec<Fused<'a>>, matches: &'a [ExactMatch], request: &SearchRequest) {
+    let identifier_score = 2.0 * (request.fusion_weights.keyword + request.fusion_weights.vector);
+    let indexes_by_id: HashMap<_, _> = fused.iter().map(|hit| hit.ranked.candidate.id.as_str()).zip(0..).collect();
+    for &ExactMatch { part_index, ref candidate, identifier_count, is_rare } in matches {
+        let score = identifier_score * identifier_count as f64;
+        match indexes_by_id.get(candidate.id.as_str()).map(|&index: &usize| &mut fused[index]) {
+            Some(hit) if is_rare || hit.keyword_score.is_some() => hit.ranked.score += score,
+            None if is_rare => fused.push(Fused {
+                ranked: Ranked { part_index, candidate, score },
+                keyword_score: None,
+                vector_score: None,
+            }),
+            _ => {}
+        }
+    }
 }
 
 /// Returns what the hit at `index` of `ranking` adds to its document's score.

@@ -8,6 +8,7 @@ mod confirm;
 mod fetch;
 mod fusion;
 mod gather;
+mod identifiers;
 mod paging;
 mod presentation;
 mod query;
@@ -55,6 +56,7 @@ impl SearchMetrics {
 }
 
 /// The response of one node for some shards.
+#[derive(Clone)]
 struct Part {
     node: NodeId,
     /// The searched shards, in ascending order. A candidate's `view` indexes this list and `positions`.
@@ -174,6 +176,10 @@ impl Search<'_> {
         loop {
             self.gather_parts(std::mem::take(&mut inexact_parts)).await?;
             self.check_token_epochs()?;
+            let Some(exact_matches) = self.find_exact_matches().await? else {
+                self.repeat_count += 1;
+                continue;
+            };
             match ranking::merge_parts(&self.parts, self.queries.window) {
                 Merge::Inexact { part_indexes, statistics } => {
                     self.coordinator.search_metrics.inexact_parts.increment(part_indexes.len() as u64);
@@ -184,6 +190,7 @@ impl Search<'_> {
                 }
                 Merge::Exact(mut rankings) => {
                     let (parts, request) = (&self.parts, self.request);
+                    rankings.exact_matches = &exact_matches;
                     if let Some(minimum) = request.min_vector_score {
                         rankings.vector.retain(|hit| hit.score >= minimum);
                     }
@@ -329,6 +336,12 @@ fn list_positions(parts: &[Part]) -> Vec<(ShardId, LogIndex)> {
         parts.iter().flat_map(|part| part.shards.iter().copied().zip(part.positions.iter().copied())).collect();
     positions.sort_unstable();
     positions
+}
+
+/// Returns the index of the part that has `shard`, and that of the shard's view in it.
+fn locate_shard(parts: &[Part], shard: ShardId) -> (usize, u32) {
+    let locate = |(index, part): (usize, &Part)| Some((index, part.shards.binary_search(&shard).ok()? as u32));
+    parts.iter().enumerate().find_map(locate).expect("the parts cover the shard")
 }
 
 impl Part {

@@ -9,7 +9,7 @@ use raftsearch_runtime::HashSet;
 
 use super::fusion::{PageEntry, fuse_rankings};
 use super::ranking::Rankings;
-use super::{Part, list_positions};
+use super::{Part, list_positions, locate_shard};
 
 pub(super) enum Selection {
     Page(Vec<PageEntry>),
@@ -61,15 +61,11 @@ impl Pager {
         let mut page = std::mem::take(self).entries;
         page.drain(..request.offset.min(page.len()));
         if window > request.rank_window {
-            page.iter_mut().for_each(|entry| relocate_entry(parts, entry));
+            // Another replica may have answered for a wider window, and its rows differ.
+            for entry in &mut page {
+                (entry.part_index, entry.row) = (locate_shard(parts, entry.shard).0, RowAddress::UNKNOWN);
+            }
         }
         Selection::Page(page)
     }
-}
-
-/// Points `entry` to the part that now has its shard. That may be another replica, where its row differs.
-fn relocate_entry(parts: &[Part], entry: &mut PageEntry) {
-    let part_index = parts.iter().position(|part| part.get_position(entry.shard).is_some());
-    entry.part_index = part_index.expect("the parts cover the same shards");
-    entry.row = RowAddress::UNKNOWN;
 }

@@ -22,6 +22,8 @@ pub(super) struct QueryBuilder {
     pub window: usize,
     /// The parsed text, unless the search is a plain one.
     pub text: Option<TextQuery>,
+    /// The indexes of the keyword terms whose documents a hybrid search puts first.
+    pub identifiers: Vec<usize>,
     shard_count: usize,
     /// The query that asks for the whole window.
     full_query: Arc<Query>,
@@ -83,11 +85,30 @@ impl QueryBuilder {
             extension: extension.map(Box::new),
             version,
         };
-        Ok(Self { text, ..Self::from_query(routes, query, window) })
+        let mut identifiers = Vec::new();
+        if let (Some(keyword), Some(source)) = (&query.keyword, &request.text)
+            && request.is_hybrid()
+            && !is_sorted
+            && request.fusion_weights.keyword > 0.0
+        {
+            let is_literal = |index: usize| text.as_ref().is_none_or(|text| !text.patterns[index].is_expanded());
+            let find_term = |term: &String| {
+                (0..keyword.terms.len()).find(|&index| keyword.terms[index] == *term && is_literal(index))
+            };
+            identifiers.extend(routes.analyzer.list_identifiers(source).iter().filter_map(find_term));
+        }
+        Ok(Self { text, identifiers, ..Self::from_query(routes, query, window) })
     }
 
     pub fn from_query(routes: &CollectionRoutes, query: Query, window: usize) -> Self {
-        Self { window, text: None, shard_count: routes.shards.len(), full_query: Arc::new(query), short_query: None }
+        Self {
+            window,
+            text: None,
+            identifiers: Vec::new(),
+            shard_count: routes.shards.len(),
+            full_query: Arc::new(query),
+            short_query: None,
+        }
     }
 
     /// Changes how many hits each ranking of a hybrid search must get right.
@@ -122,6 +143,13 @@ impl QueryBuilder {
             vector.limit = limit;
         }
         self.short_query.insert((limit, Arc::new(query))).1.clone()
+    }
+
+    /// Returns the query for only the first `limit` of the keyword ranking under `statistics`.
+    pub fn build_keyword_query(&self, limit: usize, statistics: Statistics) -> Arc<Query> {
+        let query = Query::clone(&self.full_query);
+        let keyword = query.keyword.map(|keyword| KeywordQuery { limit, statistics: Some(statistics), ..keyword });
+        Arc::new(Query { keyword, vector: None, ..query })
     }
 
     /// Returns the query that asks for the whole window under the cluster-wide `statistics`.

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use raftsearch_index::{Bm25, Candidate, Statistics};
 
 use super::Part;
+use super::identifiers::ExactMatch;
 
 /// Covers the rounding errors of the score bound.
 const BOUND_MARGIN: f64 = 1.0 + 1e-9;
@@ -29,6 +30,7 @@ impl Ranked<'_> {
 pub(super) struct Rankings<'a> {
     pub keyword: Vec<Ranked<'a>>,
     pub vector: Vec<Ranked<'a>>,
+    pub exact_matches: &'a [ExactMatch],
 }
 
 pub(super) enum Merge<'a> {
@@ -45,7 +47,8 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
     let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
     let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit);
-    let mut rankings = Rankings { keyword: Vec::with_capacity(window), vector: Vec::with_capacity(window) };
+    let mut rankings =
+        Rankings { keyword: Vec::with_capacity(window), vector: Vec::with_capacity(window), exact_matches: &[] };
     for (part_index, part) in parts.iter().enumerate() {
         let is_scored_globally = *get_provisional_statistics(part) == statistics;
         rankings.keyword.extend(part.candidates.keyword.iter().map(|found| {

@@ -16,6 +16,7 @@ mod format;
 mod format_archive;
 mod harness;
 mod health;
+mod identifiers;
 mod import;
 mod import_formats;
 mod membership;

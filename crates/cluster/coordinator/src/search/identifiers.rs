@@ -1,0 +1,98 @@
+//! Finds the documents that have an identifier of a hybrid search's text, such as an order id or an e-mail address.
+//!
+//! An embedding hardly tells two identifiers apart, and fusion favors what is in both rankings. So these documents
+//! are put first.
+
+use raftsearch_index::{Candidate, KeywordCandidate, RowAddress, Statistics};
+use raftsearch_model::Result;
+
+use super::{Part, Search, list_positions, locate_shard};
+
+/// So large that the IDF of a term in every document is negligible.
+const LOOKUP_DOCUMENT_COUNT: u64 = 1 << 24;
+
+/// Returns how many of the query terms at `identifiers` the document of `found` has.
+fn count_identifiers(found: &KeywordCandidate, identifiers: &[usize]) -> usize {
+    identifiers.iter().filter(|&&term| found.term_frequencies.get(term).is_some_and(|&count| count > 0)).count()
+}
+
+/// A document that has identifiers of the search.
+pub(super) struct ExactMatch {
+    pub part_index: usize,
+    pub candidate: Candidate,
+    pub identifier_count: usize,
+    /// Whether at most `rank_window` documents have one of them. Otherwise only the keyword window's matches count.
+    pub is_rare: bool,
+}
+
+impl Search<'_> {
+    /// Returns the keyword candidates that have an identifier, and every document that has a rare one. Returns `None`,
+    /// and discards the parts, if their views could not be searched again.
+    pub(super) async fn find_exact_matches(&mut self) -> Result<Option<Vec<ExactMatch>>> {
+        if self.queries.identifiers.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        let mut statistics = Statistics::default();
+        self.parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
+        let get_frequency = |statistics: &Statistics, term| {
+            statistics.document_frequencies.get(term).map_or(0, |&count: &u64| count as usize)
+        };
+        let mut rare_terms = self.queries.identifiers.clone();
+        rare_terms.retain(|&term| get_frequency(&statistics, term) <= self.request.rank_window);
+        let is_complete = |part: &Part| {
+            let candidates = &part.candidates.keyword;
+            let has_all_documents = |&term: &usize| {
+                candidates.iter().filter(|found| count_identifiers(found, &[term]) > 0).count()
+                    == get_frequency(&part.candidates.statistics, term)
+            };
+            part.query.keyword.as_ref().is_none_or(|query| candidates.len() < query.limit)
+                || rare_terms.iter().all(has_all_documents)
+        };
+        let mut matches = self.collect_matches(&self.parts, &rare_terms);
+        if self.parts.iter().all(is_complete) {
+            return Ok(Some(matches));
+        }
+
+        // Other words outweigh an identifier. Under statistics in which every document has those words, they do not.
+        let limit = rare_terms.iter().map(|&term| get_frequency(&statistics, term)).sum();
+        let average_length = statistics.total_length.div_ceil(statistics.document_count.max(1));
+        let query = self.queries.build_keyword_query(
+            limit,
+            Statistics {
+                document_count: LOOKUP_DOCUMENT_COUNT,
+                total_length: LOOKUP_DOCUMENT_COUNT * average_length,
+                document_frequencies: (0..statistics.document_frequencies.len())
+                    .map(|term| if rare_terms.contains(&term) { 1 } else { LOOKUP_DOCUMENT_COUNT })
+                    .collect(),
+            },
+        );
+        let parts = std::mem::take(&mut self.parts);
+        self.gather_parts(parts.iter().map(|part| Part { query: query.clone(), ..part.clone() }).collect()).await?;
+        let lookup_parts = std::mem::take(&mut self.parts);
+        if list_positions(&lookup_parts) != list_positions(&parts) {
+            return Ok(None);
+        }
+        self.parts = parts;
+        matches.extend(self.collect_matches(&lookup_parts, &rare_terms));
+        matches.sort_unstable_by(|left, right| left.candidate.id.cmp(&right.candidate.id));
+        matches.dedup_by(|left, right| left.candidate.id == right.candidate.id);
+        Ok(Some(matches))
+    }
+
+    /// Returns the matches among the candidates of `sources`, which have the same views as the search's parts.
+    fn collect_matches(&self, sources: &[Part], rare_terms: &[usize]) -> Vec<ExactMatch> {
+        let mut matches = Vec::new();
+        for source in sources {
+            for found in &source.candidates.keyword {
+                let identifier_count = count_identifiers(found, &self.queries.identifiers);
+                if identifier_count > 0 {
+                    let (part_index, view) = locate_shard(&self.parts, source.shards[found.candidate.view as usize]);
+                    let candidate = Candidate { view, row: RowAddress::UNKNOWN, ..found.candidate.clone() };
+                    let is_rare = count_identifiers(found, rare_terms) > 0;
+                    matches.push(ExactMatch { part_index, candidate, identifier_count, is_rare });
+                }
+            }
+        }
+        matches
+    }
+}

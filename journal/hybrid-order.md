@@ -1,0 +1,43 @@
+# The order of a hybrid search
+
+## Identifiers
+
+Reciprocal rank fusion gives the best keyword hit 1/61, and any document that is in both windows at least 2/110. An
+embedding of `ORD-2024-00250` is near every ticket that mentions an order, so the one right ticket lost to its look-alikes.
+
+| Option | Result |
+|---|---|
+| A higher keyword weight for texts with an identifier | Not built. The next keyword hits share the identifier's parts, and one rank apart differs by 2%, so the vector ranking would still decide |
+| A bonus for keyword candidates that have the whole identifier | Not enough alone: the test's 21 other words outweigh the identifier, and its ticket is not among the candidates |
+| A flag in the peer message, so that nodes always return such documents | Not built. It needs a second collector in the scorer and a message change, for a rare case |
+| **The bonus, and a second request where the statistics prove a document missing** | Chosen. The request passes statistics in which every other word is in every document, so nodes need no change, and filters and phrases still apply |
+
+`benchmarks/relevance.py` appends a generated identifier to each of 1,099 TweetSumm summaries and sends 400 default
+searches per cell, with MiniLM and `standard`. A cell is how often the ticket is first for the identifier alone, after five
+words of another ticket, and after the whole text of another ticket.
+
+| Identifier | Release 0.1.0 | First version of the bonus, with analyzer version 2 |
+|---|---|---|
+| Order id | 1.8% / 4.2% / 0.2% | 100% / 100% / 97.0% |
+| Number | 65.0% / 4.5% / 0% | 100% / 99.8% / 97.5% |
+| Address | 13.2% / 8.5% / 0% | 100% / 100% / 96.5% |
+| Error code | 78.0% / 5.0% / 0% | 100% / 100% / 97.8% |
+| Ticket key | 7.2% / 5.5% / 0% | 99.8% / 99.8% / 97.8% |
+| Phone number | 6.5% / 3.5% / 0.2% | 100% / 99.5% / 98.2% |
+| Hybrid nDCG@10: Banking77, SciFact, TweetSumm, XQuAD | 0.8490, 0.6918, 0.7296, 0.6223 | 0.8484, 0.6949, 0.7295, 0.6235 |
+
+The wrong guess was that SciFact would suffer, because gene names look like identifiers. It gained most.
+
+## Pages
+
+The window was max(50, `limit`), so `limit` changed the first hit, and page 6 was refused. Scores up to a `limit` of 50 had to stay.
+
+| Option | Why not |
+|---|---|
+| A window of `offset` + `limit` | Each page would come from another order |
+| One large fixed window | It changes released scores, and the main job would pay for it |
+| After the windows, the other text matches | One round and exact, but `limit` 200 with a rare word would return 50 hits |
+| After the windows, each document by its better rank, from one deeper search | An approximate ranking's first 50 differ with its depth, so pages could repeat or skip |
+| **Windows of 50, 200, 800, …, each searched in turn on the same views** | Chosen. Every page runs the same series of queries, at up to 1.33 times the cost of the last |
+
+None of the rejected options was built.
