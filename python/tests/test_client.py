@@ -1,11 +1,12 @@
 """The clients against a real cluster."""
 
 import asyncio
+import json
 import os
 import signal
 import ssl
 import subprocess
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, timedelta, timezone
 from pathlib import Path
 
 import httpx
@@ -159,3 +160,42 @@ async def test_untrusted_certificate_is_not_retried(tmp_path: Path) -> None:
             subprocess.run, [BINARY, "search", "c", "a", "--url", url], capture_output=True
         )
     assert b"certificate" in result.stderr and len(handshakes) == 3
+
+
+def test_dates_select_documents_and_a_dry_run_deletes_none(client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    collection = client.open_collection(name)
+    collection.put(1, metadata={"created": datetime(2024, 3, 16, 2, tzinfo=timezone(timedelta(hours=5.5)))})
+    collection.put(2, metadata={"created": np.datetime64("2024-03-16T10:00", "ns")})
+    for bound in (date(2024, 3, 15), datetime(2024, 3, 15, 20, 30), np.datetime64("2024-03-16T09:59")):
+        assert collection.delete_by_query(filter={"created": {"$lte": bound}}, dry_run=True) == 1
+    assert collection.delete_by_query(filter={"created": {"$lt": datetime.now(UTC)}}) == 2
+
+
+@pytest.mark.parametrize("id", ["1", "a/b"])
+def test_none_removes_a_text_field(client: Client, name: str, id: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    collection = client.open_collection(name)
+    collection.put(id, text={"subject": "jam", "draft": "tray"})
+    collection.patch(id, text={"draft": None, "comments": "fixed"})
+    assert collection.scroll().documents[0].text == {"subject": "jam", "comments": "fixed"}
+
+
+def test_integers_beyond_64_bits_stay_exact_in_the_client_and_the_commands(
+    cluster: LocalCluster, client: Client, name: str
+) -> None:
+    def run_command(command: str, *arguments: str, input: str = "") -> str:
+        return subprocess.check_output(
+            [BINARY, command, name, *arguments, "--url", cluster.urls[0]], input=input, text=True
+        )
+
+    client.create_collection(name, 2, shards=1)
+    number = 89014103211118510721
+    run_command(
+        "import", "-", input=json.dumps([{"id": n, "text": ["cut \ud83d"], "sim": number - n} for n in range(2)])
+    )
+    [document] = client.open_collection(name).scroll(filter={"sim": number}).documents
+    assert (document.text, document.metadata) == ("cut \ufffd", {"sim": number})
+    option = f"--filter={json.dumps(document.metadata)}"
+    [hit] = json.loads(run_command("search", "cut", option, "--json", "--consistency=linearizable"))["hits"]
+    assert hit["metadata"] == json.loads(run_command("export", option))["metadata"] == document.metadata

@@ -1,10 +1,12 @@
 //! `raftsearch search`.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use raftsearch_model::{SearchRequest, json};
-use serde_json::{Map, Value};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::connection::{ConnectionArguments, INTERACTIVE_RETRY_TIMEOUT};
 use crate::output::{format_hits, format_table, print_line};
@@ -22,8 +24,8 @@ pub struct Arguments {
     #[arg(long, value_name = "JSON", value_parser = parse_json)]
     vector: Option<Value>,
     /// A metadata filter, such as '{"status": "open"}'.
-    #[arg(long, value_name = "JSON", value_parser = parse_json)]
-    filter: Option<Value>,
+    #[arg(long, value_name = "JSON")]
+    filter: Option<String>,
     /// The most hits to return [default: 10].
     #[arg(long)]
     limit: Option<u64>,
@@ -79,17 +81,23 @@ fn parse_json(text: &str) -> serde_json::Result<Value> {
 }
 
 fn build_request(arguments: &Arguments) -> Result<SearchRequest> {
-    let mut body: Map<String, Value> = json::decode(arguments.request.as_bytes()).context("--request is invalid")?;
+    // The values stay unparsed, because a `Value` would round integers beyond 64 bits.
+    let mut body: BTreeMap<String, Box<RawValue>> =
+        json::decode(arguments.request.as_bytes()).context("--request is invalid")?;
     let fields = [
         ("text", arguments.text.clone().map(Value::from)),
         ("tenant", arguments.tenant.clone().map(Value::from)),
         ("vector", arguments.vector.clone()),
-        ("filter", arguments.filter.clone()),
         ("limit", arguments.limit.map(Value::from)),
         ("offset", arguments.offset.map(Value::from)),
         ("tokens", arguments.tokens.clone().map(Value::from)),
         ("consistency", arguments.consistency.clone().map(Value::from)),
     ];
-    body.extend(fields.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+    for (name, value) in fields.into_iter().filter_map(|(name, value)| Some((name, value?))) {
+        body.insert(name.to_owned(), to_raw_value(&value)?);
+    }
+    if let Some(filter) = &arguments.filter {
+        body.insert("filter".to_owned(), json::decode(filter.as_bytes()).context("--filter is invalid")?);
+    }
     Ok(json::decode_search_request(&json::encode(&body))?)
 }
