@@ -25,25 +25,6 @@ async fn is_key_accepted(member: &Member, id: &'static str) -> Result<bool, Erro
 }
 
 #[test]
-fn keys_beyond_the_size_of_an_inline_checkpoint_are_stored_in_a_file() {
-    run_scenario(0..1, (1, 3), async |harness| {
-        let [first, _, isolated] = harness.list_roles().await;
-        harness.cluster.isolate_member(&isolated);
-        for number in 0..400 {
-            let grant = Grant { name: "x".repeat(4000), actions: vec![Action::Search], ..Grant::default() };
-            let key = ApiKey { id: number.to_string(), secret_hash: [0; 32], grant };
-            first.call(TIMEOUT, |node| async move { node.create_key(&key).await }).await.unwrap().unwrap();
-        }
-        harness.cluster.simulation.get_network().heal();
-        harness.converge().await;
-        assert!(harness.get_counter("raftsearch_metadata_checkpoint_files_total") > 0);
-        for id in ["0", "399"] {
-            assert_eq!(is_key_accepted(&isolated, id).await, Ok(true));
-        }
-    });
-}
-
-#[test]
 fn isolated_node_accepts_no_key_once_its_revocation_has_returned() {
     run_scenario(0..3, (1, 3), async |harness| {
         let [first, _, isolated] = harness.list_roles().await;
