@@ -20,7 +20,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use raftsearch_runtime::system::{Allocator, create_tokio_runtime};
+use raftsearch_runtime::system::{Allocator, LogOutput, create_tokio_runtime};
 use tokio::runtime::{Builder, Runtime};
 
 #[global_allocator]
@@ -71,13 +71,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run_command() {
+    let exit_code = match run_command() {
         Err(error) if !is_closed_output(&error) => {
-            eprintln!("error: {}", describe_error(&error));
+            LogOutput::open().write_line(format!("error: {}\n", describe_error(&error)).into());
             ExitCode::FAILURE
         }
         _ => ExitCode::SUCCESS,
-    }
+    };
+    LogOutput::drain_queue();
+    exit_code
 }
 
 fn run_command() -> Result<()> {

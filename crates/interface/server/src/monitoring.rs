@@ -9,6 +9,7 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use nix::unistd::{SysconfVar, sysconf};
+use raftsearch_runtime::system::LogOutput;
 use raftsearch_runtime::{MemoryBudget, MemoryUse};
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
@@ -47,6 +48,7 @@ impl MetricsRecorder {
         let process_metrics = [
             ("process_cpu_seconds_total", "counter", read_cpu_seconds()),
             ("process_resident_memory_bytes", "gauge", read_resident_bytes()),
+            ("raftsearch_log_dropped_lines_total", "counter", Some(LogOutput::count_dropped_lines() as f64)),
         ];
         for (name, kind, value) in process_metrics {
             if let Some(value) = value {

@@ -1,7 +1,7 @@
-//! The operating system's file system.
+//! The operating system's file system. New files and directories are private to the user.
 
 use std::any::Any;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::SystemTime;
 use std::{fs, io};
@@ -29,7 +29,7 @@ fn add_path(path: &Path) -> impl Fn(io::Error) -> io::Error {
 }
 
 fn open_for_update(path: &Path, options: &mut fs::OpenOptions) -> io::Result<fs::File> {
-    options.read(true).write(true).open(path).map_err(add_path(path))
+    options.read(true).write(true).mode(0o600).open(path).map_err(add_path(path))
 }
 
 impl File for SystemFile {
@@ -87,7 +87,7 @@ impl Disk for SystemDisk {
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir_all(path).map_err(add_path(path))
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(add_path(path))
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

@@ -7,8 +7,10 @@ mod executor;
 #[cfg(target_os = "linux")]
 mod exit;
 mod framing;
+mod log_output;
 mod memory;
 mod network;
+mod resolver;
 mod tasks;
 mod tls;
 
@@ -17,6 +19,7 @@ use std::sync::Arc;
 pub use allocator::Allocator;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
+pub use log_output::LogOutput;
 pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 

@@ -6,6 +6,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::framing::{FramedConnection, Stream};
+use super::resolver::connect_socket;
 use crate::{BoxFuture, Connection, Listener, Network};
 
 pub(super) struct TcpNetwork;
@@ -18,7 +19,7 @@ impl Network for TcpNetwork {
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Connection>>> {
         let address = address.to_owned();
-        Box::pin(async move { create_connection(TcpStream::connect(address).await?) })
+        Box::pin(async move { create_connection(connect_socket(&address).await?) })
     }
 }
 

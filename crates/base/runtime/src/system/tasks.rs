@@ -8,6 +8,7 @@ use std::{io, thread};
 
 use tokio::runtime::Builder;
 
+use super::LogOutput;
 use super::allocator::{delay_purges, disable_thread_cache, enable_thread_cache, release_free_memory};
 use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
@@ -156,7 +157,8 @@ impl Tasks for SystemTasks {
 
     fn abort_process(&self, reason: &str) {
         tracing::error!(reason, "stopping the process");
-        eprintln!("fatal: {reason}");
+        LogOutput::open().write_line(format!("fatal: {reason}\n").into());
+        LogOutput::drain_queue();
         std::process::exit(1);
     }
 }

@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::framing::{FramedConnection, Stream};
+use super::resolver::connect_socket;
 use crate::{BoxFuture, Connection, Listener, Network};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -84,7 +85,7 @@ impl Network for TlsNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Connection>>> {
         let (address, connector) = (address.to_owned(), self.connector.clone());
         Box::pin(async move {
-            let socket = TcpStream::connect(address).await?;
+            let socket = connect_socket(&address).await?;
             socket.set_nodelay(true)?;
             let stream = TlsStream::from(connector.connect(get_peer_name(), socket).await?);
             Ok(Box::new(FramedConnection::new(stream)) as Box<dyn Connection>)

@@ -1,9 +1,10 @@
 //! `raftsearch node`.
 
 mod arguments;
+mod logging;
+mod permissions;
 mod settings_file;
 
-use std::io::IsTerminal;
 use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -13,12 +14,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use raftsearch_credentials::Credentials;
 use raftsearch_node::{Node, StopReason};
-use raftsearch_runtime::system::{create_runtime, set_core_count};
+use raftsearch_runtime::system::{LogOutput, create_runtime, set_core_count};
 use raftsearch_server::MetricsRecorder;
-use tracing_subscriber::EnvFilter;
 
 pub use self::arguments::Arguments;
-use self::arguments::LogFormat;
 pub use self::settings_file::apply_settings_file;
 use crate::signals::StopSignals;
 
@@ -26,6 +25,7 @@ use crate::signals::StopSignals;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    logging::install_panic_hook();
     let credentials = arguments.credentials.as_ref().map(Credentials::new);
     let server_config = arguments.create_server_config(credentials.as_ref())?;
     let node_config = arguments.create_node_config()?;
@@ -40,7 +40,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         runtime.network = Arc::new(credentials.load_peer_network()?);
     }
 
-    initialize_logging(arguments.log_format);
+    logging::initialize_logging(arguments.log_format);
     if let Err(error) = raftsearch_launcher::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit of open files");
     }
@@ -58,6 +58,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (id, http_address) = (node_config.id, arguments.http_addr);
     let listener = raftsearch_server::bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
+    permissions::restrict_access(&node_config.data_directory);
     let node = Node::start(runtime, node_config).await?;
     tracing::info!(id, %http_address, "the node has started");
 
@@ -83,19 +84,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 /// Replaces the process with a new one that has the same id and arguments. Returns only if that fails.
 fn restart_process() -> anyhow::Error {
     tracing::warn!("restarting, because a peer has proved that the data directory was rolled back");
+    LogOutput::drain_queue();
     let error = match std::env::current_exe() {
         Ok(binary) => Command::new(binary).args(std::env::args_os().skip(1)).exec(),
         Err(error) => error,
     };
     anyhow::Error::new(error).context("cannot restart the node; start it again with the same arguments")
-}
-
-/// Logs to the standard error, at the levels that `RUST_LOG` gives.
-fn initialize_logging(format: LogFormat) {
-    let filter = EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env_lossy();
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
 }

@@ -10,6 +10,7 @@ mod collections;
 mod commands;
 mod disks;
 mod documents;
+mod environment;
 mod faults;
 mod features;
 mod format;

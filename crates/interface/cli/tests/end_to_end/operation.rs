@@ -31,7 +31,7 @@ fn flags_override_the_environment_which_overrides_the_file() {
     let search = collection.build_request(Method::POST, "/search").body(r#"{"tenant": "acme", "text": "private"}"#);
     assert_eq!(send(search.header("X-Request-Id", "trace-7")).headers["x-request-id"], "trace-7");
     assert_ne!(collection.get("").headers["x-request-id"], collection.get("").headers["x-request-id"]);
-    let log = cluster.read_log_tail(1);
+    let log = wait_for("the log line", || Some(cluster.read_log_tail(1)).filter(|log| log.contains("slow search")));
     let entry: Value = log.lines().find(|line| line.contains("slow search")).expect(&log).parse().unwrap();
     assert_eq!((&entry["request_id"], &entry["tenant"]), (&json!("trace-7"), &json!("acme")));
     assert!(!log.contains("private"), "{log}");
