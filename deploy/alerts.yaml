@@ -114,6 +114,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} damaged replicas on {{ $labels.instance }} have not been rebuilt from their peers."
+      - alert: RaftsearchReplicasDiffer
+        expr: raftsearch_disputed_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} differ from their peers, and no majority decides."
       - alert: RaftsearchDroppedLogLines
         expr: increase(raftsearch_log_dropped_lines_total[10m]) > 0
         labels: { severity: warning }

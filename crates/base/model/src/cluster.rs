@@ -106,6 +106,8 @@ pub enum HealthCode {
     CheckpointFailing,
     /// A replica is damaged or has diverged, and waits to be rebuilt from a peer.
     ReplicaDamaged,
+    /// Replicas differ, and no majority shows which one is right.
+    ReplicasDiffer,
     /// A node's write-ahead log is not being truncated.
     WalGrowing,
 }

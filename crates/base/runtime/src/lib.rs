@@ -13,6 +13,7 @@ mod disk;
 mod interruption;
 mod memory;
 mod network;
+mod space;
 pub mod system;
 mod tasks;
 
@@ -24,6 +25,7 @@ pub use futures::future::BoxFuture;
 pub use interruption::{CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, should_stop};
 pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
+pub use space::{DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};
 pub use tasks::{Pool, Tasks};
 
 /// A hash map whose iteration order is the same in every run.

@@ -66,7 +66,10 @@ impl Tuning {
     #[allow(clippy::needless_update)]
     pub fn create_for_simulation() -> Self {
         Self {
-            raft: raftsearch_multiraft::Tuning::create_for_small_logs(),
+            raft: raftsearch_multiraft::Tuning {
+                max_reserve_file_bytes: 64 << 10,
+                ..raftsearch_multiraft::Tuning::create_for_small_logs()
+            },
             index: IndexOptions {
                 max_memtable_rows: 6,
                 min_combined_shards: 3,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_index::IndexOptions;
 use raftsearch_metadata::MetadataStateMachine;
-use raftsearch_multiraft::{Checkpoint, GroupId, StateMachine, StateMachineFactory};
+use raftsearch_multiraft::{Checkpoint, EntryClass, GroupId, StateMachine, StateMachineFactory};
 use raftsearch_runtime::{Instant, Runtime};
 use raftsearch_shard::{ShardReader, ShardStateMachine};
 
@@ -53,6 +53,10 @@ impl StateMachineFactory for Factory {
             }
             Box::new(machine)
         })
+    }
+
+    fn classify_entry(&self, data: &[u8]) -> EntryClass {
+        raftsearch_shard::classify_entry(data)
     }
 
     fn verify_file(&self, _group: GroupId, path: &Path) -> anyhow::Result<()> {

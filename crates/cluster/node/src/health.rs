@@ -107,6 +107,7 @@ impl Survey {
             self.list_problem_reasons(HealthCode::CheckpointFailing, |problems| &problems.failing_checkpoint_groups),
         );
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicaDamaged, |problems| &problems.damaged_groups));
+        reasons.extend(self.list_problem_reasons(HealthCode::ReplicasDiffer, |problems| &problems.disputed_groups));
         let mut add_nodes = |code, description: &str, is_affected: &dyn Fn(NodeId) -> bool| {
             let nodes: Vec<_> = self.state.nodes.keys().filter(|&&node| is_affected(node)).collect();
             if !nodes.is_empty() {
@@ -214,6 +215,7 @@ impl Survey {
                 HealthCode::ApplyStalled => "the log is no longer applied",
                 HealthCode::CheckpointFailing => "checkpoints fail",
                 HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
+                HealthCode::ReplicasDiffer => "no majority confirms the replica, which differs from another,",
                 _ => "a replica is down or recovering",
             };
             HealthReason { code, message: format!("{subject}: {problem}") }

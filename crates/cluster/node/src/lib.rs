@@ -60,8 +60,11 @@ struct Lifecycle {
 
 impl Node {
     /// Locks the data directory and listens for peers. It returns before the cluster has formed.
-    pub async fn start(runtime: Runtime, config: NodeConfig) -> anyhow::Result<Self> {
+    pub async fn start(runtime: Runtime, mut config: NodeConfig) -> anyhow::Result<Self> {
+        let disk_budget = raftsearch_runtime::DiskBudget::default();
+        config.tuning.index.disk_budget = disk_budget.clone();
         let recovery = RecoveryConfig {
+            disk_budget,
             node_id: config.id,
             data_directory: config.data_directory.clone(),
             listen_address: config.peer_address.clone(),

@@ -196,7 +196,7 @@ pub(crate) struct EncodedWrite<'a> {
     pub(crate) version: FormatVersion,
     pub(crate) stamp: Stamp,
     key_hashes: &'a [[u8; 8]],
-    body: &'a [u8],
+    pub(crate) body: &'a [u8],
 }
 
 pub(crate) struct DecodedWrite {

@@ -14,6 +14,7 @@ mod attempts;
 mod command;
 mod descriptor;
 mod draft;
+mod entry_class;
 mod idempotency;
 mod operation;
 mod output;
@@ -25,6 +26,7 @@ pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,
 };
 pub use descriptor::ShardDescriptor;
+pub use entry_class::classify_entry;
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::decode_output;
 pub use raftsearch_index::verify_file;

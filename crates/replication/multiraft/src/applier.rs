@@ -30,6 +30,8 @@ const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint's data must fit into one WAL record.
 const MAX_CHECKPOINT_DATA_BYTES: usize = 32 << 20;
+/// The space that is taken from the reserve file for the retry of a checkpoint that found the disk full.
+const CHECKPOINT_RETRY_BYTES: u64 = 2 << 20;
 
 type Machine = Box<dyn StateMachine>;
 
@@ -198,7 +200,17 @@ impl Applier {
         let (shared, configuration) = (self.shared.clone(), self.configuration.clone());
         let Position { index, term } = self.applied;
         self.checkpoint_job = Some(Box::pin(async move {
-            let state = job.await?;
+            let _reclamation = shared.disk_budget.begin_reclamation();
+            let state = job.await;
+            if state.as_ref().is_err_and(is_disk_full) {
+                let job_shared = shared.clone();
+                let claim_space = move || {
+                    let space = job_shared.runtime.disk.get_space(&job_shared.directory);
+                    space.map(|space| job_shared.disk_budget.claim_space(CHECKPOINT_RETRY_BYTES, space))
+                };
+                shared.runtime.run_blocking(Pool::Disk, claim_space).await?;
+            }
+            let state = state?;
             let data_bytes = state.data.len();
             anyhow::ensure!(data_bytes <= MAX_CHECKPOINT_DATA_BYTES, "the checkpoint has {data_bytes} bytes of data");
             if !state.files.is_empty() {

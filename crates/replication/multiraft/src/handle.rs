@@ -66,6 +66,7 @@ pub struct ReplicaHandle {
     pub(crate) is_under_pressure: AtomicBool,
     pub(crate) is_halted: AtomicBool,
     is_damaged: AtomicBool,
+    pub(crate) is_disputed: AtomicBool,
     is_closed: AtomicBool,
     pub(crate) is_checkpoint_requested: AtomicBool,
     pub(crate) is_cleanup_requested: AtomicBool,
@@ -100,6 +101,7 @@ impl ReplicaHandle {
             is_under_pressure: AtomicBool::new(false),
             is_halted: AtomicBool::new(record.is_halted),
             is_damaged: AtomicBool::new(false),
+            is_disputed: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
             is_cleanup_requested: AtomicBool::new(false),
@@ -256,6 +258,11 @@ impl ReplicaHandle {
             self.wake_all();
             self.shared.subscribers.notify(&[self.group], false);
         }
+    }
+
+    /// Records whether the state differs from another replica's while no majority shows which one is right.
+    pub fn set_disputed(&self, is_disputed: bool) {
+        self.is_disputed.store(is_disputed, Relaxed);
     }
 
     /// Visits every command above both `position` and the published applied index, which includes all there that this

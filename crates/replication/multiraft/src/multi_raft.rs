@@ -7,7 +7,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_recovery::{Recovery, RecoveryConfig};
-use raftsearch_runtime::{Instant, Runtime};
+use raftsearch_runtime::{DiskBudget, Instant, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
 use tokio::sync::{mpsc, oneshot};
 
@@ -39,6 +39,7 @@ pub struct Startup {
     runtime: Runtime,
     node: NodeId,
     tuning: Tuning,
+    disk_budget: DiskBudget,
     recovery: raftsearch_recovery::Startup,
 }
 
@@ -47,9 +48,10 @@ impl Startup {
     pub async fn open(runtime: Runtime, config: MultiRaftConfig) -> anyhow::Result<Self> {
         let MultiRaftConfig { mut recovery, tuning } = config;
         recovery.wal.segment_bytes = tuning.wal_segment_bytes;
-        let node = recovery.node_id;
+        recovery.max_reserve_file_bytes = tuning.max_reserve_file_bytes;
+        let (node, disk_budget) = (recovery.node_id, recovery.disk_budget.clone());
         let recovery = raftsearch_recovery::Startup::open(runtime.clone(), recovery).await?;
-        Ok(Self { runtime, node, tuning, recovery })
+        Ok(Self { runtime, node, tuning, disk_budget, recovery })
     }
 
     /// Returns the transport, on which further services may be registered.
@@ -70,6 +72,7 @@ impl Startup {
             node: self.node,
             disk: recovery.get_disk_id(),
             directory: recovery.get_directory().to_owned(),
+            disk_budget: self.disk_budget,
             factory,
             commands,
             proposals,

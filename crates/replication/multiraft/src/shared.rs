@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use raftsearch_model::NodeId;
-use raftsearch_runtime::{HashMap, HashSet, Runtime};
+use raftsearch_runtime::{DiskBudget, HashMap, HashSet, Runtime};
 use tokio::sync::mpsc;
 
 use crate::driver::{Command, NodeProblems, Proposal};
@@ -27,6 +27,7 @@ pub(crate) struct Shared {
     pub node: NodeId,
     pub disk: DiskId,
     pub directory: PathBuf,
+    pub disk_budget: DiskBudget,
     pub factory: Arc<dyn StateMachineFactory>,
     /// The driver's inbox. Proposals and frames hold a [`Reservation`] while they are in it.
     pub commands: mpsc::UnboundedSender<Command>,

@@ -36,6 +36,17 @@ pub enum Pressure {
     PauseApply,
 }
 
+/// How an entry is treated while disk space is short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryClass {
+    /// It adds no data, and may free space, so a full disk accepts it.
+    Maintenance,
+    /// A write of one item, which needs space on a majority only.
+    Write,
+    /// A write of several items, which waits for every live replica.
+    BulkWrite,
+}
+
 /// The deterministic state of one replica.
 ///
 /// All calls come from one task at a time, never from the driver. After a state machine is dropped, its background work
@@ -84,7 +95,7 @@ pub trait StateMachine: Send {
     fn get_reader(&self) -> Reader;
 }
 
-/// Opens the state machines of all groups. Both methods run in blocking jobs.
+/// Opens the state machines of all groups. The methods that take a path run in blocking jobs.
 pub trait StateMachineFactory: Send + Sync {
     /// Opens a state machine at `checkpoint`, or an empty one. `publish` follows at once, with the checkpoint's index.
     ///
@@ -97,6 +108,11 @@ pub trait StateMachineFactory: Send + Sync {
         directory: &Path,
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Box<dyn StateMachine>>;
+
+    /// Returns the class of the entry `data`. The driver calls it while disk space is short.
+    fn classify_entry(&self, _data: &[u8]) -> EntryClass {
+        EntryClass::Write
+    }
 
     /// Verifies every checksum of the checkpoint file at `path`, whose file name may differ from the checkpoint's. It is
     /// called for each received file, and for the local files of a damaged replica.

@@ -31,7 +31,7 @@ fn services_keep_their_ids() {
 fn frame_headers_keep_their_bytes() {
     let headers = (0..5).map(|flag| FrameHeader {
         watermark: std::array::from_fn(|index| index as u8),
-        health: NodeHealth { declines_leadership: flag == 0, is_disk_full: flag == 1 },
+        health: NodeHealth { delays_bulk_writes: false, declines_leadership: flag == 0, is_disk_full: flag == 1 },
         is_idle: flag == 2,
         hears_nothing: flag == 3,
         is_probe: flag == 4,

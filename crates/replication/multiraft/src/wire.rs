@@ -29,6 +29,8 @@ pub(crate) struct NodeHealth {
     /// The node is stopping, or its disk is slow or full.
     pub declines_leadership: bool,
     pub is_disk_full: bool,
+    /// The node must checkpoint or merge before it has space for more bulk writes. Version 1 ignores this bit.
+    pub delays_bulk_writes: bool,
 }
 
 /// The start of a frame.
@@ -53,7 +55,8 @@ impl FrameHeader {
             | u8::from(self.health.is_disk_full) << 1
             | u8::from(self.is_idle) << 2
             | u8::from(self.hears_nothing) << 3
-            | u8::from(self.is_probe) << 4;
+            | u8::from(self.is_probe) << 4
+            | u8::from(self.health.delays_bulk_writes) << 5;
     }
 
     /// Returns the header and the encoded envelopes.
@@ -61,7 +64,11 @@ impl FrameHeader {
         let (&watermark, rest) = frame.split_first_chunk().context("the frame is shorter than a watermark")?;
         let (&[version, status], envelopes) = rest.split_first_chunk().context("the frame has no version")?;
         ensure!(version == WIRE_VERSION, "the frame has version {version}, expected {WIRE_VERSION}");
-        let health = NodeHealth { declines_leadership: status & 1 != 0, is_disk_full: status & 2 != 0 };
+        let health = NodeHealth {
+            declines_leadership: status & 1 != 0,
+            is_disk_full: status & 2 != 0,
+            delays_bulk_writes: status & 32 != 0,
+        };
         let [is_idle, hears_nothing, is_probe] = [4, 8, 16].map(|bit| status & bit != 0);
         Ok((Self { watermark, health, is_idle, hears_nothing, is_probe }, envelopes))
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use raftsearch_model::FormatVersion;
+use raftsearch_runtime::DiskBudget;
 use raftsearch_transport::NodeId;
 use raftsearch_wal::WalConfig;
 
@@ -28,6 +29,10 @@ pub struct RecoveryConfig {
     pub max_founding_version: Option<FormatVersion>,
     /// The sizes of the log's files.
     pub wal: WalConfig,
+    /// The budget of the node's disk, which this crate keeps measuring.
+    pub disk_budget: DiskBudget,
+    /// The largest size of the file that holds space for the recovery from a full disk.
+    pub max_reserve_file_bytes: u64,
 }
 
 impl RecoveryConfig {

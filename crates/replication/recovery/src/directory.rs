@@ -5,6 +5,7 @@
 //! identity-a, identity-b    the disk id, its boots, the genesis and the peers' watermarks
 //! data/                     everything that belongs to the disk id
 //! data/wal/                 the write-ahead log
+//! data/reserve              space for the recovery from a full disk, which nothing reads
 //! quarantine-<disk id>/     the `data` of a rejected disk, which nothing reads
 //! ```
 //!
@@ -19,9 +20,12 @@ use raftsearch_wal::{Record, Wal, WalError};
 
 use crate::identity::{Identity, generate_id};
 use crate::identity_file::IdentityFiles;
+use crate::space::RESERVE_FILE_NAME;
 use crate::{RESERVED_RECORD_KIND, RecoveryConfig, RecoveryError, log};
 
 const DATA_NAME: &str = "data";
+/// A log segment takes at most the disk's capacity divided by this, because space is freed by whole segments.
+const SEGMENT_DIVISOR: u64 = 256;
 
 /// Keeps other processes out of the data directory until it is dropped.
 pub(crate) type DirectoryLock = Box<dyn Any + Send + Sync>;
@@ -61,6 +65,11 @@ pub(crate) fn lock_directory(runtime: &Runtime, directory: &Path) -> Result<Dire
 
 /// Begins a boot on the locked directory, under a new disk id if the old one is rejected or damaged.
 pub(crate) fn open_directory(runtime: &Runtime, config: &RecoveryConfig) -> Result<OpenDirectory, RecoveryError> {
+    // The start may need the space. If the file stays, its next creation truncates it.
+    runtime.disk.remove_file(&config.data_directory.join(DATA_NAME).join(RESERVE_FILE_NAME)).ok();
+    let mut wal_config = config.wal.clone();
+    let max_segment_bytes = runtime.disk.get_space(&config.data_directory)?.total_bytes / SEGMENT_DIVISOR;
+    wal_config.segment_bytes = max_segment_bytes.min(wal_config.segment_bytes.into()) as u32;
     let (mut files, stored) = IdentityFiles::open(runtime, &config.data_directory)?;
     let mut identity = match stored {
         Some(identity) if identity.node_id != config.node_id => {
@@ -80,7 +89,7 @@ pub(crate) fn open_directory(runtime: &Runtime, config: &RecoveryConfig) -> Resu
         runtime.disk.create_directory(&wal_path)?;
         runtime.disk.sync_directory(&data_path)?;
         runtime.disk.sync_directory(&config.data_directory)?;
-        let damage = match Wal::open(runtime, &wal_path, config.wal.clone()) {
+        let damage = match Wal::open(runtime, &wal_path, wal_config.clone()) {
             Ok((wal, records)) => match find_missing_records(&wal, &identity) {
                 None => break (wal, records),
                 Some(damage) => damage,

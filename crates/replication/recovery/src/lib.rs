@@ -34,6 +34,7 @@ mod identity;
 mod identity_file;
 mod log;
 mod recovery;
+mod space;
 mod startup;
 mod state;
 mod version;

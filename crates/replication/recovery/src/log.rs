@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use raftsearch_runtime::Pool;
+use raftsearch_runtime::{Pool, SpaceLevel};
 use raftsearch_transport::NodeId;
 use raftsearch_wal::{Batch, DiskFull, RecordLocation, SegmentInfo, Sequence, WalError};
 
@@ -14,11 +14,11 @@ use crate::RESERVED_RECORD_KIND;
 use crate::boot::Boot;
 use crate::history::BootId;
 use crate::identity::Identity;
+use crate::space::{measure_space, monitor_space};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// The disk counts as full below this much free space, or below a twentieth of a smaller disk. The rest is left for
-/// entries in flight, votes, and the checkpoints that release the log.
-const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
+/// The free space is measured this many times while the log grows by one margin of the disk budget.
+const MEASUREMENTS_PER_MARGIN: u64 = 16;
 
 /// The payload of a record of [`RESERVED_RECORD_KIND`].
 type WatermarkRecord = Vec<(NodeId, BootId, Sequence)>;
@@ -32,8 +32,9 @@ pub struct Log {
 }
 
 impl Log {
-    /// Starts the task that watches the free space and saves watermarks while no batch does.
+    /// Starts the tasks that watch the free space and save watermarks while no batch does.
     pub(crate) fn start(boot: Arc<Boot>) -> Self {
+        boot.runtime.spawn(monitor_space(Arc::clone(&boot)));
         boot.runtime.spawn(run_maintenance(Arc::clone(&boot)));
         Self { boot, release_lock: Arc::default() }
     }
@@ -110,8 +111,8 @@ impl Log {
         self.boot.wal.get_synced_sequence()
     }
 
-    /// Returns whether space is low or an append has just failed, so that proposals should be refused. Small batches,
-    /// such as votes, usually still succeed.
+    /// Returns whether space is low or an append has just failed, so that only deletions should be accepted. Small
+    /// batches usually still succeed.
     pub fn is_disk_full(&self) -> bool {
         self.boot.is_disk_full.load(Ordering::Relaxed)
     }
@@ -149,31 +150,34 @@ fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocati
     if !watermarks.is_empty() {
         batch.push(RESERVED_RECORD_KIND, &[&postcard::to_stdvec(&watermarks).expect("postcard encodes integers")]);
     }
+    let start_position = boot.wal.get_end_position();
     let mut result = boot.wal.append(batch)?;
+    if let Err(DiskFull { batch }) = result {
+        boot.config.disk_budget.release_reserve_file(batch.get_byte_count() as u64);
+        result = boot.wal.append(batch)?;
+        measure_space(boot);
+    }
+    let interval_bytes = boot.config.disk_budget.get_status().margin_bytes / MEASUREMENTS_PER_MARGIN + 1;
+    if boot.wal.get_end_position() / interval_bytes > start_position / interval_bytes {
+        measure_space(boot);
+    }
     match &mut result {
         Ok(locations) => locations.truncate(record_count),
         Err(DiskFull { batch }) => {
             batch.truncate(record_count);
             boot.state.lock().unsaved_peers.extend(peers);
-            boot.is_disk_full.store(true, Ordering::Relaxed);
+            // A throttled node is freeing space, and its budget decides when that has failed.
+            if boot.config.disk_budget.get_status().level != SpaceLevel::Throttled {
+                boot.is_disk_full.store(true, Ordering::Relaxed);
+            }
         }
     }
     Some(result)
 }
 
 async fn run_maintenance(boot: Arc<Boot>) {
-    let available_bytes = metrics::gauge!("raftsearch_disk_available_bytes");
     let mut previous_sequence = 0;
     while boot.state.lock().is_active() {
-        let job_boot = Arc::clone(&boot);
-        let space = boot.runtime.run_blocking(Pool::Log, move || job_boot.runtime.disk.get_space(&job_boot.data_path));
-        if let Ok(space) = space.await {
-            available_bytes.set(space.available_bytes as f64);
-            let is_full = space.available_bytes < MIN_AVAILABLE_BYTES.min(space.total_bytes / 20);
-            if boot.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
-                tracing::warn!(is_full, space.available_bytes, "the free disk space crossed the limit for writes");
-            }
-        }
         let is_log_idle =
             std::mem::replace(&mut previous_sequence, boot.wal.get_synced_sequence()) == previous_sequence;
         if is_log_idle && !boot.state.lock().unsaved_peers.is_empty() {

@@ -169,6 +169,12 @@ impl Wal {
         Ok(())
     }
 
+    /// Removes the released segments that are kept for reuse.
+    pub fn remove_spares(&self) -> io::Result<()> {
+        let _guard = self.release_lock.lock();
+        self.segments.remove_spares()
+    }
+
     /// Returns the segments, oldest first. The last one is being written. Does not block.
     pub fn list_segments(&self) -> Vec<SegmentInfo> {
         let live = self.segments.live.lock();

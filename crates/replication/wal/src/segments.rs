@@ -115,10 +115,15 @@ impl Segments {
     /// Removes the spare files, and lets no segment that begins below `sequence` become one.
     pub fn purge_spares(&self, sequence: Sequence) -> io::Result<()> {
         self.purged_below.store(sequence, Ordering::Relaxed);
+        self.remove_spares()?;
+        self.runtime.disk.sync_directory(&self.directory).map_err(create_sync_error)
+    }
+
+    pub fn remove_spares(&self) -> io::Result<()> {
         while let Some(path) = { self.spares.lock().pop() } {
             self.runtime.disk.remove_file(&path).inspect_err(|_| self.spares.lock().push(path.clone()))?;
         }
-        self.runtime.disk.sync_directory(&self.directory).map_err(create_sync_error)
+        Ok(())
     }
 
     fn create_spare_path(&self) -> PathBuf {

@@ -127,6 +127,8 @@ async fn run_workload(
     injector.finish_drains().await?;
     workload.check_progress().await?;
     if cluster.held_version.is_some() {
+        // The version rightly does not rise while a member does not answer.
+        injector.drain_destroyed_nodes().await?;
         cluster.wait_until_upgraded().await?;
         workload.check_progress().await?;
     }

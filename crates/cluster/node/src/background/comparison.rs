@@ -67,7 +67,9 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
                 }
             }
             let votes = configuration.voters.iter().filter_map(|voter| reports.get(&(group, voter.replica)));
-            match judge_evidence(&evidence, &Vec::from_iter(votes), configuration.voters.len()) {
+            let verdict = judge_evidence(&evidence, &Vec::from_iter(votes), configuration.voters.len());
+            handle.set_disputed(verdict == Verdict::Disputed);
+            match verdict {
                 Verdict::Consistent => {}
                 Verdict::Disputed => disputed_groups.push(group),
                 Verdict::Outvoted => {

@@ -8,6 +8,7 @@ mod formats;
 mod maintenance;
 mod memory;
 mod readiness;
+mod reclamation;
 mod reconciler;
 mod registration;
 mod scrub;
@@ -32,6 +33,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             memory::reclaim_memtables(member),
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
+            reclamation::reclaim_space(member),
             scrub::scrub_replicas(member),
             cache::maintain_block_cache(member),
             comparison::compare_replicas(member),

@@ -3,14 +3,16 @@
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
+use raftsearch_runtime::{SpaceAccount, SpaceLevel, SpaceUsage};
 use raftsearch_wal::Sequence;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::Driver;
 use super::disk_monitor::DiskMonitor;
-use crate::Tuning;
+use super::wal_limits::WalLimits;
 use crate::group::{Group, Horizons, QUIESCENCE_DELAY_TICKS};
 use crate::log_writer::BatchNumber;
+use crate::shared::Shared;
 use crate::wire::NodeHealth;
 
 /// The transfers to preferred leaders that start in one tick. Each delays its group's writes by one election.
@@ -22,8 +24,14 @@ const IDLE_MAINTENANCE_TICKS: u64 = 20;
 /// A group is checkpointed once as many WAL bytes follow its oldest uncovered entry as the node writes in this time at
 /// its present rate. After a bulk load, a restart or a new replica then opens files instead of building them again.
 const CHECKPOINT_INTERVAL_SECONDS: u64 = 120;
-/// That is never fewer bytes than [`Tuning::checkpoint_wal_bytes`] divided by this.
+/// That is never fewer bytes than [`crate::Tuning::checkpoint_wal_bytes`] divided by this.
 const MIN_CHECKPOINT_DIVISOR: u64 = 16;
+/// The disk space that applying an entry is expected to take, as a multiple of its size.
+const STATE_BYTES_PER_ENTRY_BYTE: u64 = 2;
+/// The WAL's file has this much room for writes in flight even if the disk has none.
+const MIN_WRITE_ALLOWANCE_BYTES: u64 = 128 << 10;
+/// One pass writes entries again only up to the free space divided by this.
+const REWRITE_DIVISOR: u64 = 16;
 
 pub(super) struct Maintenance {
     pub is_requested: bool,
@@ -32,8 +40,10 @@ pub(super) struct Maintenance {
     pub purge_position: u64,
     pub sync_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
     disk: DiskMonitor,
+    space_account: SpaceAccount,
     /// The writer's byte count after the last pass that was allowed to write records again.
     rewrite_bytes: Option<u64>,
+    rewrite_tick: u64,
     /// The WAL can be released below the sequence once the batch is durable.
     pending_release: Option<(BatchNumber, Sequence)>,
     cache_bytes: u64,
@@ -56,7 +66,7 @@ struct Gauges {
 }
 
 impl Maintenance {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new(shared: &Shared) -> Self {
         let gauges = Gauges {
             replicas: metrics::gauge!("raftsearch_raft_replicas"),
             leaders: metrics::gauge!("raftsearch_raft_leaders"),
@@ -72,7 +82,9 @@ impl Maintenance {
             tick_delay: metrics::histogram!("raftsearch_raft_tick_delay_seconds"),
             purge_position: 0,
             sync_waiters: Vec::new(),
-            disk: DiskMonitor::new(tuning),
+            disk: DiskMonitor::new(&shared.tuning),
+            space_account: shared.disk_budget.open_account(Default::default()),
+            rewrite_tick: 0,
             rewrite_bytes: None,
             pending_release: None,
             cache_bytes: 0,
@@ -88,6 +100,7 @@ impl Driver {
     pub(super) fn tick(&mut self) {
         self.context.tick += 1;
         self.context.transfer_budget = TRANSFERS_PER_TICK;
+        self.measure_wal();
         self.update_own_health();
         let probed_nodes = std::mem::take(&mut *self.registry.probed_nodes.lock());
         probed_nodes.into_iter().for_each(|node| self.context.peers.probe_node(node));
@@ -114,7 +127,8 @@ impl Driver {
             self.maintenance.write_tick = self.context.tick;
             self.pacing.sample_worker_delay(&self.context.shared.runtime);
         }
-        let is_idle = self.context.tick > self.maintenance.write_tick + QUIESCENCE_DELAY_TICKS;
+        let is_idle = self.context.tick > self.maintenance.write_tick + QUIESCENCE_DELAY_TICKS
+            && !self.context.peers.own_health.delays_bulk_writes;
         let interval = if is_idle { IDLE_MAINTENANCE_TICKS } else { MAINTENANCE_TICKS };
         self.maintenance.is_requested |= self.context.tick.is_multiple_of(interval);
         if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
@@ -137,13 +151,36 @@ impl Driver {
         self.registry.tick_time_ns.store(now.as_nanos(), Release);
     }
 
-    fn update_own_health(&mut self) {
+    fn measure_wal(&mut self) {
         let (context, maintenance) = (&mut self.context, &mut self.maintenance);
         let is_disk_full = context.writer.get_log().is_disk_full();
         let append_ticks = context.writer.count_tick();
         maintenance.disk.record_tick(if is_disk_full { 0 } else { append_ticks }, context.writer.get_written_bytes());
-        let declines_leadership = is_disk_full || maintenance.disk.is_slow() || self.shutdown.is_some();
-        let health = NodeHealth { declines_leadership, is_disk_full };
+        let wal_bytes = context.writer.get_log().get_byte_count();
+        maintenance.space_account.set_usage(SpaceUsage {
+            stored_bytes: wal_bytes,
+            garbage_bytes: wal_bytes,
+            pending_bytes: STATE_BYTES_PER_ENTRY_BYTE * context.shared.unapplied_bytes.load(Relaxed),
+            ..SpaceUsage::default()
+        });
+    }
+
+    fn compute_wal_limits(&self) -> WalLimits {
+        WalLimits::new(&self.context.shared.tuning, &self.context.space, self.context.writer.get_log().get_byte_count())
+    }
+
+    pub(super) fn update_own_health(&mut self) {
+        let space = self.context.shared.disk_budget.get_status();
+        self.context.space = space;
+        let delays_bulk_writes = space.level >= SpaceLevel::Throttled || self.compute_wal_limits().is_exceeded;
+        let context = &mut self.context;
+        let allowance_bytes = context
+            .write_allowance_bytes
+            .unwrap_or((space.free_bytes / 4).max(MIN_WRITE_ALLOWANCE_BYTES).min(space.margin_bytes / 4));
+        context.write_allowance_bytes = (space.level == SpaceLevel::Exhausted).then_some(allowance_bytes);
+        let is_disk_full = context.writer.get_log().is_disk_full();
+        let declines_leadership = is_disk_full || self.maintenance.disk.is_slow() || self.shutdown.is_some();
+        let health = NodeHealth { declines_leadership, is_disk_full, delays_bulk_writes };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;
         }
@@ -170,22 +207,30 @@ impl Driver {
         let end_position = writer.get_log().get_end_position();
         // A full disk gets its space back first from the entries that only lagging followers need.
         let is_disk_full = self.context.peers.own_health.is_disk_full;
-        let limit_bytes = if is_disk_full { tuning.retained_wal_bytes } else { tuning.max_wal_bytes };
+        let limits = self.compute_wal_limits();
+        let limit_bytes = if is_disk_full { limits.retained_bytes } else { limits.max_bytes };
         let running_checkpoint_count = self.groups.values().filter(|group| group.is_checkpoint_running()).count();
         let checkpoint_bytes = (self.maintenance.disk.get_bytes_per_second() * CHECKPOINT_INTERVAL_SECONDS)
-            .clamp(tuning.checkpoint_wal_bytes / MIN_CHECKPOINT_DIVISOR, tuning.checkpoint_wal_bytes);
+            .clamp(tuning.checkpoint_wal_bytes / MIN_CHECKPOINT_DIVISOR, tuning.checkpoint_wal_bytes)
+            .min(limits.checkpoint_bytes);
+        // Nothing else may be written while bulk writes wait.
+        let is_rewrite_urgent = self.context.peers.own_health.delays_bulk_writes
+            && self.context.tick >= self.maintenance.rewrite_tick + QUIESCENCE_DELAY_TICKS;
+        let rewrite_interval_bytes = u64::from(tuning.wal_segment_bytes).min(limits.retained_bytes / 4);
         let purge_position = self.maintenance.purge_position;
         let is_purging = end_position.saturating_sub(writer.get_log().get_byte_count()) < purge_position;
         Horizons {
             checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(purge_position),
-            retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
+            retention_position: end_position.saturating_sub(limits.retained_bytes).max(purge_position),
+            backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
             is_purging,
+            rewrite_budget_bytes: self.context.space.free_bytes / REWRITE_DIVISOR,
             limit_position: end_position.saturating_sub(limit_bytes),
             checkpoint_budget: tuning.max_concurrent_checkpoints.saturating_sub(running_checkpoint_count),
             // Rewritten records must not be the only cause of the next rewrite.
             may_rewrite: writer.is_durable(self.maintenance.pending_release.map_or(0, |(batch, _)| batch))
                 && self.maintenance.rewrite_bytes.is_none_or(|bytes| {
-                    is_purging || writer.get_written_bytes() - bytes >= u64::from(tuning.wal_segment_bytes)
+                    is_purging || is_rewrite_urgent || writer.get_written_bytes() - bytes >= rewrite_interval_bytes
                 }),
             is_cache_full: self.maintenance.cache_bytes > tuning.entry_cache_bytes,
         }

@@ -8,6 +8,7 @@ mod lifecycle;
 mod maintenance;
 mod pacing;
 mod problems;
+mod wal_limits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -68,6 +69,8 @@ impl Driver {
         let context = Context {
             writer: LogWriter::new(shared.runtime.clone(), recovery.get_log().clone()),
             peers: Peers::new(recovery.clone(), tuning),
+            space: shared.disk_budget.get_status(),
+            write_allowance_bytes: None,
             now,
             tick: 0,
             disturbance_tick: 0,
@@ -92,7 +95,7 @@ impl Driver {
             directory_users: HashMap::default(),
             fetches: Fetches::new(&shared, recovery.get_transport().clone()),
             forced_recoveries: BTreeMap::new(),
-            maintenance: Maintenance::new(tuning),
+            maintenance: Maintenance::new(&shared),
             pacing: Pacing::new(tuning.max_batch_interval),
             next_tick_time: now,
             small_wal_tick: 0,
@@ -121,6 +124,9 @@ impl Driver {
             let has_synced = durable_records.is_some();
             for (owner, location) in durable_records.into_iter().flatten() {
                 self.handle_durable_record(owner, location);
+            }
+            if has_synced {
+                self.update_own_health();
             }
             receive_available(&mut inbox.commands, &mut commands);
             commands.drain(..).for_each(|command| self.handle_command(command));
@@ -329,6 +335,7 @@ impl Driver {
             }
         }
         self.start_fetches();
+        self.context.shared.disk_budget.set_queued_log_bytes(self.context.writer.get_pending_bytes());
         self.flush_output(has_synced);
         self.publish_changes();
     }

@@ -1,5 +1,7 @@
 //! Finds what keeps a node's replicas from applying their logs or from truncating them.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
 
 use super::Driver;
@@ -19,6 +21,8 @@ pub struct NodeProblems {
     pub failing_checkpoint_groups: Vec<GroupId>,
     /// The groups whose replica waits to be rebuilt from a peer.
     pub damaged_groups: Vec<GroupId>,
+    /// The groups whose replica differs from another, while no majority shows which one is right.
+    pub disputed_groups: Vec<GroupId>,
     /// Whether the WAL has long been much larger than it should be.
     pub is_wal_growing: bool,
 }
@@ -36,6 +40,7 @@ impl Driver {
         for (&id, group) in &mut self.groups {
             problems.stalled_groups.extend((group.count_stalled_ticks(context) >= timeout_ticks).then_some(id));
             problems.failing_checkpoint_groups.extend(group.is_checkpoint_failing(context).then_some(id));
+            problems.disputed_groups.extend(group.handle.is_disputed.load(Relaxed).then_some(id));
             problems.damaged_groups.extend(group.handle.is_damaged().then_some(id));
         }
         metrics::gauge!("raftsearch_raft_stalled_replicas").set(problems.stalled_groups.len() as f64);

@@ -22,11 +22,15 @@ pub(crate) struct Horizons {
     pub checkpoint_position: u64,
     /// Records below this position are compacted or written again, unless a live follower needs them.
     pub retention_position: u64,
+    /// The same for the entries of a group with many unapplied bytes, which a short disk cannot afford to write twice.
+    pub backlog_retention_position: u64,
     /// Entries below this position are compacted even if a live follower needs them.
     pub limit_position: u64,
     /// The checkpoints that may still start.
     pub checkpoint_budget: usize,
     pub may_rewrite: bool,
+    /// The bytes of entries for whose second copy the disk still has space.
+    pub rewrite_budget_bytes: u64,
     /// Applied entries must not be written again, because they may hold purged data.
     pub is_purging: bool,
     pub is_cache_full: bool,
@@ -238,17 +242,21 @@ impl Group {
     }
 
     /// Writes again what no checkpoint can replace: the replica record, and entries that stay unapplied.
-    fn rewrite_old_records(&mut self, context: &mut Context, horizons: &Horizons, record_position: u64) {
-        let retention_position = horizons.retention_position;
-        if record_position < retention_position {
+    fn rewrite_old_records(&mut self, context: &mut Context, horizons: &mut Horizons, record_position: u64) {
+        if record_position < horizons.retention_position {
             self.write_replica_record(context, false);
         }
+        let has_backlog = self.get_cache_bytes() > context.shared.tuning.max_append_bytes;
+        let retention_position =
+            if has_backlog { horizons.backlog_retention_position } else { horizons.retention_position };
         let first_index = self.checkpoints.newest.index + 1;
         let is_old = |group: &Self| {
             group.raft.store().get_location(first_index).is_some_and(|location| location.position < retention_position)
         };
         let awaits_checkpoint = horizons.is_purging && self.handle.get_applied_index() >= first_index;
         if is_old(self) && !awaits_checkpoint && first_index >= self.raft.store().get_first_cached_index() {
+            let Some(remainder) = horizons.rewrite_budget_bytes.checked_sub(self.get_cache_bytes()) else { return };
+            horizons.rewrite_budget_bytes = remainder;
             self.write_changes(context);
             for (index, entry) in self.raft.store().iter_cached(first_index) {
                 self.write_entry(context, index, entry);

@@ -74,7 +74,7 @@ impl Group {
 
         let commit_index = self.raft.raft_log.committed;
         // Only a leader that has committed in its own term knows the whole committed log.
-        let is_caught_up = commit.term == term && commit_index >= commit.index;
+        let is_caught_up = commit.term == term && commit_index >= commit.index && self.space_refusal_tick.is_none();
         if is_caught_up && self.handle.ready_index.load(Relaxed) == ABSENT && !self.is_removed() {
             self.set_ready_index(context, commit.index);
         }

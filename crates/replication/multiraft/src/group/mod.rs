@@ -13,6 +13,7 @@ mod persistence;
 mod reconfiguration;
 mod replication;
 mod requests;
+mod space;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use raft::{Raft, StateRole};
 use raftsearch_model::LogIndex;
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, SpaceStatus};
 
 use self::compaction::Checkpoints;
 pub(crate) use self::compaction::Horizons;
@@ -59,6 +60,9 @@ pub(crate) struct Context {
     pub shared: Arc<Shared>,
     pub writer: LogWriter,
     pub peers: Peers,
+    pub space: SpaceStatus,
+    /// While the disk is exhausted, the bytes of writes that followers still store, because these were in flight.
+    pub write_allowance_bytes: Option<u64>,
     pub now: Instant,
     pub tick: u64,
     /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.
@@ -135,6 +139,8 @@ pub(crate) struct Group {
     last_progress: (LogIndex, u64),
     /// Whether the evicted entries were requested from the WAL after the replica was damaged.
     has_reloaded_entries: bool,
+    /// The tick at which this follower refused entries for lack of space, unless it has stored any since.
+    space_refusal_tick: Option<u64>,
 }
 
 impl Group {
@@ -179,6 +185,7 @@ impl Group {
             evictable_index: 0,
             last_progress: (0, context.tick),
             has_reloaded_entries: false,
+            space_refusal_tick: None,
         };
         group.dispatch_committed(context);
         group.schedule_first_campaign(context);

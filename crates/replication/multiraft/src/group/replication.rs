@@ -37,6 +37,9 @@ impl Group {
 
     pub(super) fn handle_append(&mut self, context: &mut Context, envelope: Envelope) {
         let Body::Append { previous, .. } = envelope.body else { return };
+        if self.refuses_append(context, &envelope) {
+            return;
+        }
         let log = &self.raft.raft_log;
         // Dropping appends must not stop the tail from draining. The factor leaves room for a leader at its own limit.
         let can_drain = self.handle.get_applied_index() < log.committed || !self.is_log_durable();

@@ -8,7 +8,14 @@ use raftsearch_model::NodeId;
 use super::{Context, Group};
 use crate::driver::{Proposal, ReadSender};
 use crate::wire::{Position, decode_read_context, encode_read_context};
-use crate::{GroupId, Member, ProposeError, ReadError};
+use crate::{EntryClass, ProposeError, ReadError};
+
+pub(super) fn refuse_proposals(context: &Context, proposals: impl Iterator<Item = Proposal>, error: ProposeError) {
+    for proposal in proposals {
+        context.metrics.refused_proposals.increment(1);
+        let _ = proposal.sender.send(Err(error));
+    }
+}
 
 impl Group {
     pub fn enqueue_proposal(&mut self, proposal: Proposal) {
@@ -36,30 +43,11 @@ impl Group {
     }
 
     fn find_refusal(&self, context: &Context) -> Option<ProposeError> {
-        let has_space = |voter: &Member| {
-            if voter.replica == self.raft.id {
-                return !context.peers.own_health.is_disk_full;
-            }
-            context.peers.get_live_member(voter).is_none_or(|peer| !peer.health.is_disk_full)
-        };
-        // The metadata group's few entries use the WAL's reserve, so that the cluster can still be repaired.
-        let needs_space = self.id != GroupId::METADATA;
-        let is_blocked_by_space = needs_space
-            && match self.raft.leader_id {
-                // Full disks may be what keeps the group from electing a leader.
-                raft::INVALID_ID => !self.configuration.has_quorum(has_space),
-                _ => {
-                    self.is_leader()
-                        && (context.peers.own_health.is_disk_full || !self.configuration.has_quorum(has_space))
-                }
-            };
         if !self.has_quorum_contact(context) {
             Some(ProposeError::NoQuorum)
-        } else if is_blocked_by_space {
-            Some(ProposeError::DiskFull)
         } else if !self.is_leader() || self.handle.is_damaged() {
             Some(ProposeError::NotLeader { hint: self.get_leader_hint() })
-        } else if self.handle.is_under_pressure.load(Relaxed) || self.is_backlogged(context, 1) {
+        } else if self.is_backlogged(context, 1) {
             Some(ProposeError::Overloaded)
         } else {
             None
@@ -71,9 +59,19 @@ impl Group {
         if self.proposals.is_empty() || self.raft.lead_transferee.is_some() {
             return;
         }
+        self.refuse_proposals_without_space(context);
         if let Some(error) = self.find_refusal(context) {
-            context.metrics.refused_proposals.increment(self.proposals.len() as u64);
-            return self.proposals.drain(..).for_each(|proposal| drop(proposal.sender.send(Err(error))));
+            return refuse_proposals(context, self.proposals.drain(..), error);
+        }
+        if self.handle.is_under_pressure.load(Relaxed) {
+            // Deletions add nothing to the backlog, and may be what lets its builds fit on the disk.
+            let adds_data = |proposal: &mut Proposal| {
+                context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance
+            };
+            refuse_proposals(context, self.proposals.extract_if(.., adds_data), ProposeError::Overloaded);
+        }
+        if self.proposals.is_empty() {
+            return;
         }
         context.metrics.proposals.increment(self.proposals.len() as u64);
         let (first_index, term) = (self.raft.raft_log.last_index() + 1, self.raft.term);

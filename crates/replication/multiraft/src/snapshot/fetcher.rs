@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use raftsearch_model::{LogIndex, NodeId};
-use raftsearch_runtime::{File, Pool};
+use raftsearch_runtime::{File, Pool, SpaceLevel, SpaceReservation};
 use raftsearch_transport::{Lane, Transport};
 use serde::de::DeserializeOwned;
 
-use super::files::{PARTIAL_SUFFIX, is_plain_file_name, open_partial_file, prepare_incoming_directory};
+use super::files::{
+    PARTIAL_SUFFIX, is_plain_file_name, open_partial_file, prepare_incoming_directory, sum_file_lengths,
+};
 use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_message, encode_message};
 use crate::record::StoredCheckpoint;
 use crate::shared::Shared;
@@ -66,6 +68,7 @@ impl Fetcher {
         let received =
             self.run_on_disk(move || prepare_incoming_directory(&shared, group, checkpoint.get_files())).await?;
         let directory = self.shared.get_incoming_directory(group);
+        let mut missing_files = Vec::new();
         for name in snapshot.checkpoint.get_files() {
             let is_present = match &fetch.local_files {
                 _ if received.contains(name) => self.verify_file(group, directory.join(name)).await.is_ok(),
@@ -74,12 +77,52 @@ impl Fetcher {
                 LocalFiles::Unverified => self.adopt_file(group, name).await.is_ok(),
             };
             if !is_present {
-                self.fetch_file(fetch, source, &directory, name).await.with_context(|| format!("file {name}"))?;
+                missing_files.push(name.as_str());
             }
+        }
+        let _reservation = match self.reserve_space(fetch, source, &snapshot, &missing_files).await? {
+            Some(reservation) => reservation,
+            None => {
+                // Each attempt may cost the source a checkpoint.
+                self.shared.runtime.sleep(self.shared.tuning.quorum_timeout).await;
+                bail!("the disk has no space for {} files", missing_files.len());
+            }
+        };
+        for name in missing_files {
+            self.fetch_file(fetch, source, &directory, name).await.with_context(|| format!("file {name}"))?;
         }
         let disk = self.shared.runtime.disk.clone();
         self.run_on_disk(move || disk.sync_directory(&directory)).await?;
         Ok(snapshot)
+    }
+
+    /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space.
+    async fn reserve_space(
+        &self,
+        fetch: &Fetch,
+        source: NodeId,
+        snapshot: &Snapshot,
+        missing_files: &[&str],
+    ) -> anyhow::Result<Option<SpaceReservation>> {
+        let mut missing_bytes = 0;
+        for &name in missing_files {
+            let operation = Operation::Read { file: name.to_owned(), offset: u64::MAX };
+            missing_bytes += self.call::<Chunk>(fetch, source, operation).await?.file_length;
+        }
+        let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
+        self.run_on_disk(move || {
+            let (disk, budget) = (&*shared.runtime.disk, &shared.disk_budget);
+            let is_replaced = |name: &String| !checkpoint.get_files().contains(name);
+            if budget.get_status().level == SpaceLevel::Exhausted
+                && missing_bytes > sum_file_lengths(disk, &shared.get_group_directory(group), is_replaced)?
+            {
+                return Ok(None);
+            }
+            let is_partial = |name: &String| name.ends_with(PARTIAL_SUFFIX);
+            let received_bytes = sum_file_lengths(disk, &shared.get_incoming_directory(group), is_partial)?;
+            Ok(budget.reserve_space(missing_bytes.saturating_sub(received_bytes), disk.get_space(&shared.directory)?))
+        })
+        .await
     }
 
     async fn lease_snapshot(&self, fetch: &Fetch) -> anyhow::Result<(NodeId, Snapshot)> {

@@ -25,6 +25,16 @@ pub(super) fn list_directory_if_present(disk: &dyn Disk, directory: &Path) -> io
     }
 }
 
+/// Returns the total length of the files in `directory` whose names pass `is_included`.
+pub(super) fn sum_file_lengths(
+    disk: &dyn Disk,
+    directory: &Path,
+    is_included: impl Fn(&String) -> bool,
+) -> io::Result<u64> {
+    let names = list_directory_if_present(disk, directory)?.into_iter().filter(is_included);
+    names.map(|name| disk.open_file(&directory.join(name))?.get_length()).sum()
+}
+
 /// Creates the incoming directory and removes what does not belong to `files`. Returns the names that remain.
 pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files: &[String]) -> io::Result<Vec<String>> {
     let (disk, directory) = (&shared.runtime.disk, shared.get_incoming_directory(group));

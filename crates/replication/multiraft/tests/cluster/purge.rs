@@ -25,15 +25,23 @@ fn a_purge_leaves_no_applied_entry_in_any_wal_file_and_loses_nothing() {
             cluster.create_group(leaderless, &[1, 3], 1);
             cluster.write_many(idle, 1).await;
             cluster.write_many(leaderless, 1).await;
-            for round in 0..300 {
-                let command = [SECRET, &[round as u8, (round >> 8) as u8], &[0; 200]].concat();
-                cluster.get_replica(1, GROUP).propose(command.into()).await.unwrap();
-                cluster.sleep(2).await;
-            }
+            let write_secrets = async |first_round: u32| {
+                for round in first_round..first_round + 300 {
+                    let command = [SECRET, &[round as u8, (round >> 8) as u8], &[0; 200]].concat();
+                    cluster.get_replica(1, GROUP).propose(command.into()).await.unwrap();
+                    cluster.sleep(2).await;
+                }
+            };
+            write_secrets(0).await;
             cluster.get_host(3).kill();
             drop(cluster.propose(1, leaderless, 8));
             for node in [1, 2] {
-                assert!(is_secret_in_wal(cluster, node));
+                // The writes during the first purge may have overwritten the second node's small WAL.
+                if node == 2 {
+                    cluster.wait_until("node 1 leads again", || cluster.list_leaders(GROUP) == [1]).await;
+                    write_secrets(300).await;
+                }
+                assert!(is_secret_in_wal(cluster, node), "node {node} has nothing to purge");
                 let multi_raft = cluster.find_node(node).unwrap();
                 let purge = async move {
                     multi_raft.purge_log().await.unwrap();
@@ -53,7 +61,7 @@ fn a_purge_leaves_no_applied_entry_in_any_wal_file_and_loses_nothing() {
             for (group, nodes) in [(GROUP, &[1, 2, 3][..]), (idle, &[1, 2, 3]), (leaderless, &[1, 3])] {
                 cluster.wait_until_converged(group, nodes).await;
             }
-            assert_eq!(cluster.get_commands(3, GROUP).iter().filter(|(_, data)| data.starts_with(SECRET)).count(), 300);
+            assert_eq!(cluster.get_commands(3, GROUP).iter().filter(|(_, data)| data.starts_with(SECRET)).count(), 600);
         });
     }
 }

@@ -18,9 +18,6 @@ use crate::writer::MAX_SMALL_SHARD_ROWS;
 const SHARDS_PER_CHANGE: u64 = 10;
 /// The changes per maintenance interval that are followed even without searches.
 const MIN_FOLLOWED_CHANGES: u64 = 1000;
-/// The index leaves the disk's capacity divided by this, up to a maximum, to data that cannot be recomputed.
-const RESERVE_DIVISOR: u64 = 16;
-const MAX_RESERVE_BYTES: u64 = 3 << 30;
 /// The maintenance intervals from the start of one build to that of the next.
 const MIN_BUILD_INTERVALS: u32 = 10;
 /// The shards that are merged into one of the first segments, which bounds the memory of merging their vocabularies.
@@ -79,10 +76,8 @@ impl CombinedIndex {
         let max_row_count = views.len() as u64 * MAX_SMALL_SHARD_ROWS;
         // The files are in the directory of one replica. If that has left the node, there is no space.
         let directory = self.follower.lock().as_ref().map(|follower| follower.builder.directory.clone());
-        let space = directory.as_ref().unwrap_or(&views[0].1.directory).get_space().ok();
-        let spare_bytes = space.map_or(0, |space| {
-            space.available_bytes.saturating_sub((space.total_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES))
-        });
+        let has_directory = directory.as_ref().unwrap_or(&views[0].1.directory).get_space().is_ok();
+        let spare_bytes = if has_directory { self.options.disk_budget.get_status().get_spare_bytes() } else { 0 };
         // The merge of the first segments needs their space again.
         let fits = || {
             let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
-use super::limiter::Refusal;
+use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
 use super::steps::plan_step;
 use crate::IndexError;
@@ -20,7 +20,7 @@ use crate::source::{Counts, Snapshot};
 /// The delay after the first failure. It doubles with each further one, up to `MAX_RETRY_DELAY`.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
-/// How often a large build asks the limiter again.
+/// How often a waiting build asks the limiter and the disk budget again.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
 /// By this much the metadata of a build may exceed its estimate.
 const COLUMN_SLACK_BYTES: u64 = 8 << 20;
@@ -157,11 +157,13 @@ impl BuildJob {
         let runtime = &builder.directory.runtime;
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
-        let step = match plan_step(&inputs, builder.format_version, share_bytes / 3 * 2, estimate_memory) {
-            Ok(Some(step)) => step,
-            Ok(None) => return state.lock().settle_build(&self),
-            Err(corruption) => return report_corruption(&state, corruption),
-        };
+        let max_file_bytes = options.disk_budget.get_max_file_bytes();
+        let step =
+            match plan_step(&inputs, builder.format_version, max_file_bytes, share_bytes / 3 * 2, estimate_memory) {
+                Ok(Some(step)) => step,
+                Ok(None) => return state.lock().settle_build(&self),
+                Err(corruption) => return report_corruption(&state, corruption),
+            };
         // Small builds, one for each thread, take a quarter of the share without waiting for large ones.
         let memory = if step.memory.total_bytes <= share_bytes / 4 / runtime.tasks.get_parallelism() as u64 {
             Ok(runtime.memory.charge(MemoryUse::Builds, step.memory.total_bytes))
@@ -171,18 +173,19 @@ impl BuildJob {
         let Ok(memory) = memory else { return self.spawn_after(runtime, ADMISSION_INTERVAL) };
         let inputs = &inputs[step.inputs.clone()];
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
+        let is_large = output_bytes >= options.large_build_bytes;
+        let permit = is_large.then(|| options.build_limiter.admit_build(runtime.tasks.get_parallelism()));
+        if matches!(permit, Some(None)) {
+            return self.spawn_after(runtime, ADMISSION_INTERVAL);
+        }
         // If the free space is unknown, the build's own writes report the problem.
-        let space = (output_bytes >= options.large_build_bytes).then(|| builder.directory.get_space().ok()).flatten();
-        let admit = |space| options.build_limiter.admit_build(output_bytes, space, runtime.tasks.get_parallelism());
-        let _permit = match space.map(admit).transpose() {
-            Ok(permit) => permit,
-            Err(Refusal::Busy) => return self.spawn_after(runtime, ADMISSION_INTERVAL),
+        let space = builder.directory.get_space().ok();
+        let reservation = space.map(|space| options.disk_budget.reserve_space(output_bytes, space));
+        if matches!(reservation, Some(None)) {
+            state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
-            Err(Refusal::NoSpace) => {
-                tracing::warn!(output_bytes, "a segment merge waits for free disk space");
-                return self.retry_later(runtime);
-            }
-        };
+            return self.spawn_after(runtime, ADMISSION_INTERVAL);
+        }
         let start_time = runtime.now();
         let build_step = || {
             if inputs.iter().all(|input| input.count_live_rows() == 0) {
@@ -225,10 +228,4 @@ impl BuildJob {
 fn report_corruption(state: &Mutex<State>, corruption: Corruption) {
     tracing::error!(%corruption, "a segment build found damaged data");
     state.lock().corruption = Some(corruption);
-}
-
-/// Returns about how many bytes the live rows of `input` take in a segment.
-fn estimate_output_bytes(input: &Snapshot) -> u64 {
-    let index_factor = if input.as_memtable().is_some() { 2 } else { 1 };
-    input.get_byte_count() * index_factor * input.count_live_rows() / u64::from(input.counts.rows.max(1))
 }

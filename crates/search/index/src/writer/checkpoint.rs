@@ -10,9 +10,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
+use raftsearch_runtime::DiskBudget;
 use serde::{Deserialize, Serialize};
 
 use super::check_content;
+use super::space::sum_memtable_bytes;
 use super::state::{Layout, State};
 use crate::Result;
 use crate::files::{Directory, SegmentFile};
@@ -72,6 +74,7 @@ enum SavedRows {
 pub struct CheckpointJob {
     format_version: FormatVersion,
     directory: Arc<Directory>,
+    disk_budget: DiskBudget,
     log_index: LogIndex,
     layout: Layout,
     snapshots: Vec<Snapshot>,
@@ -104,6 +107,10 @@ impl CheckpointJob {
         let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
             Manifest::Inline(state)
         } else {
+            if !self.disk_budget.claim_space(state.len() as u64, self.directory.get_space()?) {
+                let message = format!("a state file of {} bytes would leave no disk space for the log", state.len());
+                return Err(io::Error::other(message).into());
+            }
             let name = self.directory.write_state_file(STATE_SECTION, &state)?;
             files.push(name.clone());
             Manifest::File(name)
@@ -142,11 +149,14 @@ fn save_source(snapshot: &Snapshot) -> Result<SavedSource<'_>, Corruption> {
 impl State {
     pub(super) fn begin_checkpoint(&mut self) -> CheckpointJob {
         self.snapshots.iter().for_each(Snapshot::mark_checkpointed);
-        self.obsolete_bytes = 0;
+        self.expiring_bytes += std::mem::take(&mut self.obsolete_bytes);
+        self.saved_memtable_bytes = sum_memtable_bytes(&self.snapshots);
+        self.report_space_usage();
         CheckpointJob {
             format_version: self.builder.format_version,
             request: self.checkpoint_request.swap(false, Ordering::Relaxed).then(|| self.checkpoint_request.clone()),
             directory: self.builder.directory.clone(),
+            disk_budget: self.options.disk_budget.clone(),
             log_index: self.log_index,
             layout: self.layout.clone(),
             snapshots: self.snapshots.clone(),

@@ -4,6 +4,7 @@ mod builds;
 mod checkpoint;
 mod limiter;
 mod policy;
+mod space;
 mod state;
 mod steps;
 
@@ -94,6 +95,7 @@ impl Index {
     pub(crate) fn create_empty(builder: Builder, settings: &CollectionSettings, options: IndexOptions) -> Self {
         let has_history = settings.shards >= options.min_combined_shards;
         let revision = if has_history { builder.directory.runtime.random.generate_u64() } else { 0 };
+        let checkpoint_request = Arc::<AtomicBool>::default();
         let state = Arc::new_cyclic(|this| {
             Mutex::new(State {
                 this: this.clone(),
@@ -111,10 +113,13 @@ impl Index {
                 entry_put_count: 0,
                 last_bulk_index: 0,
                 has_unpublished_changes: false,
+                space_account: options.disk_budget.open_account(checkpoint_request.clone()),
+                saved_memtable_bytes: 0,
                 options,
                 is_disk_full: false,
                 obsolete_bytes: 0,
-                checkpoint_request: Arc::default(),
+                expiring_bytes: 0,
+                checkpoint_request,
                 corruption: None,
             })
         });
@@ -276,7 +281,9 @@ impl Index {
     /// [`CheckpointJob`] may be running. It blocks.
     pub fn remove_unused_files(&mut self, retained_files: &[String]) -> Result<()> {
         let (directory, snapshots) = {
-            let state = self.state.lock();
+            let mut state = self.state.lock();
+            state.expiring_bytes = 0;
+            state.report_space_usage();
             (state.builder.directory.clone(), state.snapshots.clone())
         };
         let segment_files = snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| segment.file.get_name());

@@ -9,6 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use raftsearch_blockfile::BlockCache;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{CollectionSettings, FormatVersion};
+use raftsearch_runtime::DiskBudget;
 use serde::{Deserialize, Serialize};
 
 use super::BuildLimiter;
@@ -61,6 +62,8 @@ pub struct IndexOptions {
     pub build_limiter: BuildLimiter,
     /// Holds the blocks of segments.
     pub block_cache: BlockCache,
+    /// The budget of the node's disk.
+    pub disk_budget: DiskBudget,
 }
 
 impl Default for IndexOptions {
@@ -73,6 +76,7 @@ impl Default for IndexOptions {
             min_combined_shards: 48,
             build_limiter: BuildLimiter::default(),
             block_cache: BlockCache::default(),
+            disk_budget: DiskBudget::default(),
         }
     }
 }
@@ -222,6 +226,14 @@ impl Policy {
     /// Returns whether a segment of `size` is compressed.
     pub fn compresses_text(&self, size: &Size) -> bool {
         size.live_tokens >= self.min_compressed_tokens
+    }
+
+    /// Returns the largest share of a shard with segments of `sizes` that one build may write.
+    pub fn compute_max_build_share(&self, sizes: impl Iterator<Item = Size>) -> f64 {
+        let (row_count, token_count) = sizes.fold((1.0, 1.0), |(rows, tokens), size| {
+            (rows + f64::from(size.live_rows), tokens + size.live_tokens as f64)
+        });
+        (f64::from(self.max_segment_rows) / row_count).min(MAX_SEGMENT_TOKENS as f64 / token_count).min(1.0)
     }
 
     /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.

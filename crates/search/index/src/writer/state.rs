@@ -10,10 +10,11 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata};
-use raftsearch_runtime::Reservation;
+use raftsearch_runtime::{Reservation, SpaceAccount};
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
+use super::space::sum_memtable_bytes;
 use crate::build::Builder;
 use crate::hashing::HashedKey;
 use crate::history::{History, Revision};
@@ -95,6 +96,11 @@ pub(super) struct State {
     pub is_disk_full: bool,
     /// The bytes of the last checkpoint that the state no longer needs.
     pub obsolete_bytes: u64,
+    /// The obsolete bytes at the start of a checkpoint, until their files are removed.
+    pub expiring_bytes: u64,
+    /// The bytes of the present memtables that the last checkpoint has stored.
+    pub saved_memtable_bytes: u64,
+    pub space_account: SpaceAccount,
     /// See [`crate::Index::get_checkpoint_request`].
     pub checkpoint_request: Arc<AtomicBool>,
     /// Damage that a background build found.
@@ -248,6 +254,7 @@ impl State {
             history: self.history.clone(),
         };
         self.reader.view.store(Arc::new(view));
+        self.report_space_usage();
         self.has_unpublished_changes = false;
     }
 
@@ -275,6 +282,8 @@ impl State {
 
     /// Replaces the snapshots at `indexes`, and asks for a checkpoint once that would free much disk space.
     pub fn replace_snapshots(&mut self, indexes: Range<usize>, replacement: Option<Snapshot>) {
+        let saved_snapshots = self.snapshots[indexes.clone()].iter().filter(|snapshot| snapshot.is_checkpointed());
+        self.saved_memtable_bytes = self.saved_memtable_bytes.saturating_sub(sum_memtable_bytes(saved_snapshots));
         let replaced = self.snapshots.splice(indexes, replacement);
         self.obsolete_bytes +=
             replaced.filter(Snapshot::is_checkpointed).map(|snapshot| snapshot.get_byte_count()).sum::<u64>();

@@ -1,4 +1,4 @@
-//! Divides a build into steps that fit the memory budget.
+//! Divides a build into steps that fit the budgets of memory and disk.
 //!
 //! Nearly every build is one step. The segment of a larger one stays in several files, which serve as the inputs of an
 //! unfinished build do. The layout, and so every later decision, is the same either way.
@@ -8,6 +8,7 @@ use std::ops::Range;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::FormatVersion;
 
+use super::space::estimate_output_bytes;
 use crate::build::MemoryEstimate;
 use crate::source::Snapshot;
 
@@ -17,11 +18,12 @@ pub(super) struct Step {
     pub memory: MemoryEstimate,
 }
 
-/// Returns the first run of `inputs` that fits `max_bytes` and is not one finished file yet. A run has at least one
-/// input. `estimate_memory` returns the memory that an input adds to a build.
+/// Returns the first run of `inputs` that fits `max_file_bytes` of disk and `max_bytes` of memory, and is not one
+/// finished file yet. A run has at least one input. `estimate_memory` returns the memory that an input adds to a build.
 pub(super) fn plan_step(
     inputs: &[Snapshot],
     format_version: FormatVersion,
+    max_file_bytes: u64,
     max_bytes: u64,
     estimate_memory: impl Fn(&Snapshot) -> Result<MemoryEstimate, Corruption>,
 ) -> Result<Option<Step>, Corruption> {
@@ -34,14 +36,17 @@ pub(super) fn plan_step(
         _ => false,
     };
     let mut step = Step { inputs: 0..0, memory: MemoryEstimate::default() };
+    let mut file_bytes = 0;
     for (index, input) in inputs.iter().enumerate() {
         let memory = estimate_memory(input)?;
-        if step.memory.total_bytes + memory.total_bytes <= max_bytes {
+        file_bytes += estimate_output_bytes(input);
+        if step.memory.total_bytes + memory.total_bytes <= max_bytes && file_bytes <= max_file_bytes {
             step.inputs.end += 1;
             step.memory.total_bytes += memory.total_bytes;
             step.memory.column_bytes += memory.column_bytes;
         } else if is_finished(&step) {
             step = Step { inputs: index..index + 1, memory };
+            file_bytes = estimate_output_bytes(input);
         } else {
             break;
         }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use raftsearch_runtime::{Disk, DiskSpace, File, FileIdentity};
 
 use super::DiskOperation::{self, Read, Sync, Write};
+use super::State;
 use super::content::Content;
 use super::tree::{Claim, Inode, SharedFile};
-use super::{CAPACITY_BYTES, State};
 use crate::process::Process;
 
 const EIO: i32 = 5;
@@ -253,7 +253,10 @@ impl Disk for Process {
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
         self.call_disk(Read, path, |state| {
             state.tree.find_inode(path)?;
-            Ok(DiskSpace { available_bytes: state.available_bytes.min(CAPACITY_BYTES), total_bytes: CAPACITY_BYTES })
+            Ok(DiskSpace {
+                available_bytes: state.available_bytes.min(state.capacity_bytes),
+                total_bytes: state.capacity_bytes,
+            })
         })
     }
 }

@@ -67,6 +67,7 @@ struct ScheduledCrash {
 struct State {
     tree: Tree,
     available_bytes: u64,
+    capacity_bytes: u64,
     operation_count: u64,
     sync_count: u64,
     failing_operation: Option<DiskOperation>,
@@ -88,6 +89,7 @@ impl SimulatedDisk {
         let state = State {
             tree: Tree::new(),
             available_bytes: CAPACITY_BYTES,
+            capacity_bytes: CAPACITY_BYTES,
             operation_count: 0,
             sync_count: 0,
             failing_operation: None,
@@ -133,6 +135,18 @@ impl SimulatedDisk {
     /// Sets the free space, or restores the default of 64 GiB. Growing a file takes space and removing it frees space.
     pub fn set_available_bytes(&self, available_bytes: Option<u64>) {
         self.state.lock().available_bytes = available_bytes.unwrap_or(CAPACITY_BYTES);
+    }
+
+    /// Resizes the disk, so that all space that its files do not take is free.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        let used_bytes = self.count_used_bytes();
+        let mut state = self.state.lock();
+        (state.capacity_bytes, state.available_bytes) = (capacity_bytes, capacity_bytes.saturating_sub(used_bytes));
+    }
+
+    /// Returns the total length of all files.
+    pub fn count_used_bytes(&self) -> u64 {
+        self.list_files().iter().map(|(_, length)| length).sum()
     }
 
     /// Returns the absolute path and the length of every file.

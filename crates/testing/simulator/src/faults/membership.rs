@@ -48,7 +48,7 @@ impl FaultInjector<'_> {
     }
 
     /// Drains the nodes that have failed for good.
-    pub(super) async fn drain_destroyed_nodes(&self) -> Result<(), String> {
+    pub async fn drain_destroyed_nodes(&self) -> Result<(), String> {
         let members = self.cluster.list_all_members();
         members.iter().filter(|member| member.is_retired.get()).for_each(|member| member.is_leaving.set(true));
         self.finish_drains().await

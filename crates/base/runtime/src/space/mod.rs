@@ -1,0 +1,373 @@
+//! The budget of a node's disk, which the log, the indexes and snapshot transfers share.
+//!
+//! ```text
+//! headroom = free space - what accepted writes will still take - the largest rewrite - 3 margins
+//! ```
+//!
+//! The last two terms are the reserve, with which a node can always log deletions and rewrite a segment without the
+//! deleted documents. See `journal/disk-budget.md`.
+
+mod reserve_file;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{fmt, io};
+
+use parking_lot::Mutex;
+
+use self::reserve_file::ReserveFile;
+use crate::{DiskSpace, Instant, Runtime};
+
+/// The margin, in which all thresholds are counted, is the capacity divided by this.
+const MARGIN_DIVISOR: u64 = 64;
+/// Most of a large file system may hold the data of others.
+const MAX_MARGIN_BYTES: u64 = 64 << 20;
+const FILE_DIVISOR: u64 = 12;
+/// A disk without headroom is full once nothing has been freeing enough space for this long.
+const FULL_DELAY: Duration = Duration::from_secs(2);
+/// What no other file takes from the log, unless the disk is tiny.
+const MIN_LOG_SPACE_BYTES: u64 = 256 << 10;
+/// The reserve file holds the node's stored bytes divided by this.
+const RESERVE_FILE_DIVISOR: u64 = 8;
+const MIN_RESERVE_FILE_BYTES: u64 = 1 << 20;
+
+/// How short of space a node is. Each level includes the measures of the earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SpaceLevel {
+    /// Nothing is restricted.
+    #[default]
+    Ample,
+    /// Replaced files and deleted documents are removed early.
+    Low,
+    /// No headroom is left, so bulk writes wait while space is freed.
+    Throttled,
+    /// Waiting frees no space, so only deletions are accepted.
+    Full,
+    /// Writes that other nodes accept have begun to use up the reserve, so followers stop storing them.
+    Exhausted,
+}
+
+/// The result of the last measurement.
+#[derive(Clone, Copy, Debug)]
+pub struct SpaceStatus {
+    /// The measures that apply.
+    pub level: SpaceLevel,
+    /// The free bytes, including those of the reserve file.
+    pub free_bytes: u64,
+    /// The bytes that further writes may take.
+    pub headroom_bytes: i64,
+    /// The bytes that return once the running merges and the checkpoints after them have ended.
+    pub transient_bytes: u64,
+    /// A small share of the capacity.
+    pub margin_bytes: u64,
+}
+
+impl Default for SpaceStatus {
+    /// A disk of unknown size restricts nothing.
+    fn default() -> Self {
+        Self {
+            level: SpaceLevel::Ample,
+            free_bytes: 1 << 60,
+            headroom_bytes: 1 << 60,
+            transient_bytes: 0,
+            margin_bytes: MAX_MARGIN_BYTES,
+        }
+    }
+}
+
+impl SpaceStatus {
+    /// Returns the bytes that can be written before the level becomes [`SpaceLevel::Low`].
+    pub fn get_spare_bytes(&self) -> u64 {
+        (self.headroom_bytes.max(0) as u64).saturating_sub(2 * self.margin_bytes)
+    }
+
+    /// Returns whether space stays low unless segments are rewritten without their deleted documents.
+    pub fn needs_rewrites(&self) -> bool {
+        self.level >= SpaceLevel::Full
+            || self.headroom_bytes + (self.transient_bytes as i64) < 2 * self.margin_bytes as i64
+    }
+}
+
+/// What one index or the log has on the disk, and expects to write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SpaceUsage {
+    /// The bytes of its files.
+    pub stored_bytes: u64,
+    /// The bytes that accepted writes will add.
+    pub pending_bytes: u64,
+    /// The bytes that rewrites or truncation can free.
+    pub garbage_bytes: u64,
+    /// The bytes that the next checkpoint frees.
+    pub obsolete_bytes: u64,
+    /// The bytes that the running checkpoint frees.
+    pub expiring_bytes: u64,
+    /// The largest file that a merge or a rewrite may have to write before it frees any space.
+    pub rewrite_bytes: u64,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// Each account's usage, and the flag that asks its owner for a checkpoint.
+    accounts: BTreeMap<u64, (SpaceUsage, Arc<AtomicBool>)>,
+    next_account_id: u64,
+    reservation_count: usize,
+    reserved_bytes: u64,
+    /// Whether a reservation has ended since the last measurement.
+    has_finished_work: bool,
+    shortage_start: Option<Instant>,
+    status: SpaceStatus,
+}
+
+impl Ledger {
+    fn sum_usages(&self, get_bytes: fn(&SpaceUsage) -> u64) -> u64 {
+        self.iterate_usages().map(get_bytes).sum()
+    }
+
+    fn iterate_usages(&self) -> impl Iterator<Item = &SpaceUsage> {
+        self.accounts.values().map(|(usage, _)| usage)
+    }
+}
+
+/// Accounts for the space of one node's disk. Clones share the accounts.
+#[derive(Clone, Default)]
+pub struct DiskBudget {
+    ledger: Arc<Mutex<Ledger>>,
+    reserve_file: Arc<ReserveFile>,
+    queued_log_bytes: Arc<AtomicU64>,
+    /// Zero until the first measurement.
+    capacity_bytes: Arc<AtomicU64>,
+}
+
+impl fmt::Debug for DiskBudget {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_status().fmt(formatter)
+    }
+}
+
+fn compute_margin(space: DiskSpace) -> u64 {
+    (space.total_bytes / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES)
+}
+
+impl DiskBudget {
+    /// Returns the result of the last [`Self::record_space`].
+    pub fn get_status(&self) -> SpaceStatus {
+        self.ledger.lock().status
+    }
+
+    /// Returns the size above which a merge writes several files, so that the reserve stays a small share of the disk.
+    pub fn get_max_file_bytes(&self) -> u64 {
+        match self.capacity_bytes.load(Relaxed) {
+            0 => u64::MAX,
+            capacity_bytes => capacity_bytes / FILE_DIVISOR,
+        }
+    }
+
+    /// Takes a measurement of the disk, and returns the new status.
+    pub fn record_space(&self, space: DiskSpace, now: Instant) -> SpaceStatus {
+        self.capacity_bytes.store(space.total_bytes, Relaxed);
+        let mut ledger = self.ledger.lock();
+        let (free_bytes, margin_bytes) = (self.count_free_bytes(space), compute_margin(space));
+        let pending_bytes = ledger.sum_usages(|usage| usage.pending_bytes);
+        let rewrite_bytes = ledger.iterate_usages().map(|usage| usage.rewrite_bytes).max().unwrap_or(0);
+        let transient_bytes =
+            ledger.reserved_bytes + ledger.sum_usages(|usage| usage.obsolete_bytes + usage.expiring_bytes);
+        let headroom_bytes = free_bytes as i64 - (pending_bytes + rewrite_bytes + 3 * margin_bytes) as i64;
+        let final_headroom_bytes =
+            headroom_bytes + (transient_bytes + ledger.sum_usages(|usage| usage.garbage_bytes)) as i64;
+
+        let is_working = std::mem::take(&mut ledger.has_finished_work) || ledger.reservation_count > 0;
+        let is_short = final_headroom_bytes < 0 || (headroom_bytes < 0 && !is_working);
+        ledger.shortage_start = is_short.then(|| ledger.shortage_start.unwrap_or(now));
+        let is_full = ledger.shortage_start.is_some_and(|start| now >= start + FULL_DELAY)
+            || (final_headroom_bytes < 0 && free_bytes + ledger.reserved_bytes < margin_bytes)
+            || (ledger.status.level >= SpaceLevel::Full && headroom_bytes < 0);
+        let mut status =
+            SpaceStatus { level: SpaceLevel::Ample, free_bytes, headroom_bytes, transient_bytes, margin_bytes };
+        if is_full && -final_headroom_bytes > margin_bytes as i64 {
+            status.level = SpaceLevel::Exhausted;
+        } else if is_full {
+            status.level = SpaceLevel::Full;
+        } else if headroom_bytes < 0 {
+            status.level = SpaceLevel::Throttled;
+        } else if status.get_spare_bytes() == 0 {
+            status.level = SpaceLevel::Low;
+        }
+        if status.level >= SpaceLevel::Low {
+            let accounts = ledger
+                .accounts
+                .values()
+                .filter(|(usage, _)| usage.obsolete_bytes > usage.stored_bytes / MARGIN_DIVISOR);
+            accounts.for_each(|(_, checkpoint_request)| checkpoint_request.store(true, Relaxed));
+        }
+        ledger.status = status;
+        status
+    }
+
+    /// Opens an account. `checkpoint_request` is set when space is low and the account has obsolete bytes.
+    pub fn open_account(&self, checkpoint_request: Arc<AtomicBool>) -> SpaceAccount {
+        let mut ledger = self.ledger.lock();
+        let id = ledger.next_account_id;
+        ledger.next_account_id += 1;
+        ledger.accounts.insert(id, (SpaceUsage::default(), checkpoint_request));
+        SpaceAccount { budget: self.clone(), id, usage: SpaceUsage::default() }
+    }
+
+    /// Reserves `byte_count` bytes of `space` for new files, if that leaves two margins to the log and to checkpoints.
+    /// On a full disk, one job at a time may take most of those too, because nothing else frees space.
+    pub fn reserve_space(&self, byte_count: u64, space: DiskSpace) -> Option<SpaceReservation> {
+        let mut ledger = self.ledger.lock();
+        let is_last_resort = ledger.status.level >= SpaceLevel::Full && ledger.reserved_bytes == 0;
+        // Checkpoints store the documents of memtables, which take about half as much space as their segments.
+        let checkpoint_bytes = ledger.sum_usages(|usage| usage.pending_bytes).saturating_sub(byte_count) / 2;
+        let needed_bytes = ledger.reserved_bytes + byte_count;
+        if !is_last_resort && needed_bytes + checkpoint_bytes + 2 * compute_margin(space) > self.count_free_bytes(space)
+        {
+            return None;
+        }
+        let reservation = self.add_reservation(&mut ledger, byte_count);
+        drop(ledger);
+        self.claim_space(needed_bytes, space).then_some(reservation)
+    }
+
+    /// Returns whether `byte_count` bytes leave enough of `space` to log deletions and drops. If so, it takes what is
+    /// missing from the reserve file. It blocks.
+    pub fn claim_space(&self, byte_count: u64, space: DiskSpace) -> bool {
+        let free_bytes = self.count_free_bytes(space);
+        let log_bytes = (free_bytes / 4).max(MIN_LOG_SPACE_BYTES).min(compute_margin(space) / 4);
+        let fits = byte_count + log_bytes <= free_bytes;
+        if fits {
+            // `byte_count` is an estimate.
+            self.release_reserve_file(
+                (byte_count + (byte_count / 4).min(log_bytes / 2)).saturating_sub(space.available_bytes),
+            );
+        }
+        fits
+    }
+
+    fn count_free_bytes(&self, space: DiskSpace) -> u64 {
+        (space.available_bytes + self.reserve_file.get_length()).saturating_sub(self.queued_log_bytes.load(Relaxed))
+    }
+
+    /// Counts the log's unwritten records as used space. A checkpoint frees nothing until the records before its own are
+    /// written, so no other file may take their space.
+    pub fn set_queued_log_bytes(&self, byte_count: u64) {
+        self.queued_log_bytes.store(byte_count, Relaxed);
+    }
+
+    /// Notes, until the result is dropped, that a job runs which is going to free space.
+    pub fn begin_reclamation(&self) -> SpaceReservation {
+        self.add_reservation(&mut self.ledger.lock(), 0)
+    }
+
+    fn add_reservation(&self, ledger: &mut Ledger, byte_count: u64) -> SpaceReservation {
+        ledger.reservation_count += 1;
+        ledger.reserved_bytes += byte_count;
+        SpaceReservation { budget: self.clone(), byte_count }
+    }
+
+    /// Grows the reserve file at `path` toward its share of the stored bytes, up to `max_bytes`. It blocks.
+    pub fn extend_reserve_file(&self, runtime: &Runtime, path: &Path, max_bytes: u64) -> io::Result<()> {
+        let stored_bytes = self.ledger.lock().sum_usages(|usage| usage.stored_bytes);
+        let status = self.get_status();
+        if status.level > SpaceLevel::Low {
+            return Ok(());
+        }
+        let length = (stored_bytes / RESERVE_FILE_DIVISOR + 1).next_multiple_of(MIN_RESERVE_FILE_BYTES);
+        self.reserve_file.extend_file(runtime, path, length.min(max_bytes).min(2 * status.margin_bytes))
+    }
+
+    /// Frees up to `byte_count` bytes of the reserve file. The rest stays out of reach of other programs. It blocks.
+    pub fn release_reserve_file(&self, byte_count: u64) {
+        self.reserve_file.release_space(byte_count);
+    }
+}
+
+/// One user of a [`DiskBudget`]. Dropping it removes its usage.
+pub struct SpaceAccount {
+    budget: DiskBudget,
+    id: u64,
+    usage: SpaceUsage,
+}
+
+impl SpaceAccount {
+    /// Replaces the usage. It takes no lock if `usage` is unchanged.
+    pub fn set_usage(&mut self, usage: SpaceUsage) {
+        if std::mem::replace(&mut self.usage, usage) != usage {
+            self.budget.ledger.lock().accounts.entry(self.id).and_modify(|account| account.0 = usage);
+        }
+    }
+}
+
+impl Drop for SpaceAccount {
+    fn drop(&mut self) {
+        self.budget.ledger.lock().accounts.remove(&self.id);
+    }
+}
+
+/// The space of one running job.
+pub struct SpaceReservation {
+    budget: DiskBudget,
+    byte_count: u64,
+}
+
+impl Drop for SpaceReservation {
+    fn drop(&mut self) {
+        let mut ledger = self.budget.ledger.lock();
+        ledger.reservation_count -= 1;
+        ledger.reserved_bytes -= self.byte_count;
+        ledger.has_finished_work |= self.byte_count > 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SpaceLevel::*;
+    use super::*;
+
+    /// The margin is 100.
+    fn create_space(available_bytes: u64) -> DiskSpace {
+        DiskSpace { available_bytes, total_bytes: 6400 }
+    }
+
+    #[test]
+    fn disk_is_full_only_once_nothing_frees_space() {
+        let (budget, checkpoint_request) = (DiskBudget::default(), Arc::<AtomicBool>::default());
+        let mut account = budget.open_account(checkpoint_request.clone());
+        account.set_usage(SpaceUsage {
+            pending_bytes: 200,
+            rewrite_bytes: 500,
+            obsolete_bytes: 50,
+            ..SpaceUsage::default()
+        });
+        let measure_level = |available_bytes, second| {
+            budget.record_space(create_space(available_bytes), Instant::default() + Duration::from_secs(second)).level
+        };
+        assert_eq!((measure_level(1201, 0), checkpoint_request.load(Relaxed)), (Ample, false));
+        assert_eq!((measure_level(1000, 0), checkpoint_request.load(Relaxed)), (Low, true));
+        let checkpoint = budget.begin_reclamation();
+        assert_eq!([measure_level(999, 1), measure_level(999, 10)], [Throttled, Throttled]);
+        drop(checkpoint);
+        assert_eq!([measure_level(999, 11), measure_level(999, 13)], [Throttled, Full]);
+        assert_eq!([849, 999, 1000].map(|bytes| measure_level(bytes, 14)), [Exhausted, Full, Low]);
+    }
+
+    #[test]
+    fn only_a_full_disk_gives_its_margins_to_one_job() {
+        let (budget, space) = (DiskBudget::default(), create_space(300));
+        let first = budget.reserve_space(60, space).unwrap();
+        assert!(budget.reserve_space(41, space).is_none() && budget.reserve_space(40, space).is_some());
+        drop(first);
+        budget.record_space(create_space(0), Instant::default());
+        let _second = budget.reserve_space(250, space).unwrap();
+        assert!(budget.reserve_space(1, space).is_none());
+    }
+
+    #[test]
+    fn large_file_system_that_is_nearly_full_admits_a_build() {
+        let space = DiskSpace { available_bytes: 4 << 30, total_bytes: 1 << 40 };
+        assert!(DiskBudget::default().reserve_space(1 << 30, space).is_some());
+    }
+}

@@ -1,0 +1,28 @@
+//! Tells the entries that add data from those that a full disk accepts.
+
+use raftsearch_model::{Change, Operation};
+use raftsearch_multiraft::EntryClass;
+
+use crate::command::Entry;
+use crate::{AttemptId, Idempotency};
+
+/// Returns the class of `entry`. It decodes no operation after the first one that is not a delete.
+pub fn classify_entry(entry: &[u8]) -> EntryClass {
+    match Entry::parse(entry) {
+        Some((_, Entry::Write(write))) => classify_write(write.body).unwrap_or(EntryClass::Write),
+        _ => EntryClass::Maintenance,
+    }
+}
+
+fn classify_write(body: &[u8]) -> postcard::Result<EntryClass> {
+    let ((_, _, operation_count), mut remainder) =
+        postcard::take_from_bytes::<(AttemptId, Option<Idempotency>, usize)>(body)?;
+    for _ in 0..operation_count {
+        let operation: Operation;
+        (operation, remainder) = postcard::take_from_bytes(remainder)?;
+        if operation.change != Change::Delete {
+            return Ok(if operation_count == 1 { EntryClass::Write } else { EntryClass::BulkWrite });
+        }
+    }
+    Ok(EntryClass::Maintenance)
+}

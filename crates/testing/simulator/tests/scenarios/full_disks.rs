@@ -1,0 +1,121 @@
+//! Loads onto small disks, and the ways in which full disks get their space back.
+
+use std::ops::Range;
+
+use futures::future::join_all;
+use raftsearch_model::{ErrorCode, HealthCode, NodeId, WriteOptions};
+use raftsearch_runtime::Pool;
+
+use crate::harness::*;
+use crate::loading::*;
+
+const CAPACITY_BYTES: u64 = 6 << 20;
+
+async fn create_collection_on_small_disks(harness: &Harness<'_>, nodes: Range<NodeId>) {
+    nodes.for_each(|node| harness.cluster.get_member(node).host.get_disk().set_capacity(CAPACITY_BYTES));
+    create_load_collection(harness, 8).await;
+    // The nodes measure the new capacity.
+    harness.sleep_millis(500).await;
+}
+
+/// Loads until a batch is refused for lack of space, and returns the number of that batch.
+async fn fill_disks(harness: &Harness<'_>) -> usize {
+    for batch in 0..1000 {
+        if let Err(code) = load_batch(harness, batch).await {
+            assert_eq!(code, ErrorCode::DiskFull);
+            return batch;
+        }
+    }
+    panic!("1000 batches did not fill the disks");
+}
+
+async fn delete_tenants(harness: &Harness<'_>, tenants: Range<usize>) {
+    for tenant in tenants {
+        call_node(harness, async move |node| node.delete_tenant(COLLECTION, tenant.to_string(), TIMEOUT).await)
+            .await
+            .unwrap();
+    }
+}
+
+async fn put_document(harness: &Harness<'_>, id: usize) -> Result<(), ErrorCode> {
+    call_node(harness, move |node| async move {
+        node.write(COLLECTION, create_large_put(id), WriteOptions::default()).await
+    })
+    .await
+    .map(drop)
+}
+
+#[test]
+fn overwrites_that_fit_wait_for_a_follower_with_slow_builds() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        create_collection_on_small_disks(harness, 3..4).await;
+        let latency = std::time::Duration::from_millis(40);
+        harness.cluster.get_member(3).host.set_pool_latency(Pool::Background, latency..=latency);
+        let load = async |first_batch: usize| {
+            for batch in (first_batch..144).step_by(3) {
+                assert_eq!(load_batch(harness, batch % 48).await, Ok(()), "batch {batch}");
+            }
+        };
+        join_all((0..3).map(load)).await;
+        harness.wait_for_health(&[]).await;
+        assert!(harness.cluster.get_member(3).host.get_disk().count_used_bytes() > CAPACITY_BYTES / 3 * 2);
+    });
+}
+
+#[test]
+fn deletions_and_a_purge_free_full_disks() {
+    for nodes in [1..4, 3..4] {
+        run_scenario(0..1, (1, 3), async |harness| {
+            create_collection_on_small_disks(harness, nodes.clone()).await;
+            let refused_batch = fill_disks(harness).await;
+            let expected_codes = [HealthCode::NoWritableMajority, HealthCode::DiskFull];
+            harness.wait_for_health(&expected_codes[usize::from(nodes.start == 3)..]).await;
+            delete_tenants(harness, 0..1).await;
+            call_node(harness, async |node| node.purge(COLLECTION, TIMEOUT).await).await.unwrap();
+            harness.wait_for_health(&[]).await;
+            assert_eq!(load_batch(harness, refused_batch).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn full_follower_stalls_no_single_write_and_catches_up_after_deletions() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        create_collection_on_small_disks(harness, 3..4).await;
+        let first_id = fill_disks(harness).await * BATCH_SIZE;
+        harness.wait_for_health(&[HealthCode::DiskFull]).await;
+        harness.sleep_millis(1000).await;
+        for id in first_id..first_id + 500 {
+            assert_eq!(put_document(harness, id).await, Ok(()));
+        }
+        harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::DiskFull]).await;
+        delete_tenants(harness, 0..TENANT_COUNT / 2).await;
+        harness.wait_for_health(&[]).await;
+    });
+}
+
+#[test]
+fn drop_frees_disks_that_another_program_has_filled() {
+    for restarts_nodes in [false, true] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            create_collection_on_small_disks(harness, 1..4).await;
+            for batch in 0..10 {
+                load_batch(harness, batch).await.unwrap();
+            }
+            harness.sleep_millis(5000).await;
+            // The other program also takes the space that the nodes free by themselves.
+            let hosts = harness.cluster.list_hosts();
+            for _ in 0..50 {
+                hosts.iter().for_each(|host| host.get_disk().set_available_bytes(Some(0)));
+                harness.sleep_millis(100).await;
+            }
+            hosts.iter().filter(|_| restarts_nodes).for_each(|host| host.kill());
+            harness.wait_for_health(&[HealthCode::NoWritableMajority, HealthCode::DiskFull]).await;
+            // Leaders follow the measurement at their next tick.
+            harness.sleep_millis(100).await;
+            assert_eq!(put_document(harness, 0).await, Err(ErrorCode::DiskFull));
+            call_node(harness, async |node| node.drop_collection(COLLECTION).await).await.unwrap();
+            harness.wait_for_health(&[]).await;
+        });
+    }
+}
