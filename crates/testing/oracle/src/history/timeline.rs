@@ -114,6 +114,11 @@ impl<'a> Timeline<'a> {
             for state in states.iter().filter_map(|state| self.apply_fact(state, point.index, point.fact)) {
                 insert_state(&mut next_states, state);
             }
+            if let Fact::Write(write) = point.fact {
+                for state in states.iter().filter_map(|state| self.apply_with_refusals(state, write, point.index)) {
+                    insert_state(&mut next_states, state);
+                }
+            }
             (states, after) = (next_states, point.index);
         }
         self.add_unlocated_effects(&mut states, after, index)?;
@@ -128,6 +133,9 @@ impl<'a> Timeline<'a> {
         while let Some(state) = states.get(number).cloned() {
             for (_, write) in &writes {
                 insert_state(states, self.apply_write(&state, write, UNKNOWN_VERSION).0);
+                if let Some(state) = self.apply_with_refusals(&state, write, UNKNOWN_VERSION) {
+                    insert_state(states, state);
+                }
             }
             if states.len() > MAX_STATE_COUNT {
                 return None;
@@ -149,6 +157,18 @@ impl<'a> Timeline<'a> {
             is_consistent &= !matches!(&write.outcome, Outcome::Evaluated(results) if results[line] != result);
         }
         (state, is_consistent)
+    }
+
+    /// Returns the state after `write` if its patches that would erase plain text were refused, as they are from
+    /// version 2 on. It is `None` if the write's results show what happened.
+    fn apply_with_refusals(&self, state: &State, write: &Write<'_>, version: LogIndex) -> Option<State> {
+        let mut state = (write.outcome == Outcome::Unknown).then(|| state.clone())?;
+        for operation in write.operations.iter().filter(|operation| operation.key == *self.key) {
+            if !erases_plain_text(&state, operation) {
+                apply_operation(&mut state, operation, version).ok();
+            }
+        }
+        Some(state)
     }
 
     /// Returns the state after `fact`, or `None` if `state` contradicts it.
@@ -228,6 +248,9 @@ impl<'a> Timeline<'a> {
                     self.assume_results(&likely, write, index)
                 }
             };
+            if let Fact::Write(write) = fact {
+                is_certain &= self.apply_with_refusals(&likely, write, index).is_none_or(|other| other == state);
+            }
             self.points.push(Point { index, fact, state, is_certain });
         }
     }
