@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use crate::{Clock, Instant, Runtime};
+use crate::working_memory::get_allocated_bytes;
+use crate::{Clock, Instant, MemoryBudget, Runtime, WorkingMemory};
 
 /// The estimated work between two reads of the clock.
 const CHECK_INTERVAL: Duration = Duration::from_micros(50);
@@ -31,6 +32,12 @@ pub enum Interruption {
     /// The job has used up [`JobLimits::time_slice`].
     #[error("the time slice expired")]
     TimeSlice,
+    /// Other searches use the memory that the job needs.
+    #[error("the memory for searches is exhausted")]
+    MemoryExhausted,
+    /// The job needs more than [`WorkingMemory::get_limit_bytes`].
+    #[error("the job exceeds the memory limit of one search")]
+    MemoryLimit,
 }
 
 /// Cancels the jobs that hold its tokens when it is dropped.
@@ -62,6 +69,8 @@ pub struct JobLimits {
     pub time_slice: Option<Duration>,
     /// Lets another thread stop the job.
     pub cancellation: Option<CancellationToken>,
+    /// If set, the job is charged as [`WorkingMemory`] for these bytes and for those that it allocates.
+    pub input_bytes: Option<usize>,
 }
 
 struct Job {
@@ -70,6 +79,14 @@ struct Job {
     limits: JobLimits,
     last_check: Option<Instant>,
     interruption: Option<Interruption>,
+    memory: Option<Box<MemoryMeter>>,
+}
+
+struct MemoryMeter {
+    budget: MemoryBudget,
+    usage: WorkingMemory,
+    /// The result of [`get_allocated_bytes`] at which the usage is 0.
+    origin: usize,
 }
 
 thread_local! {
@@ -113,6 +130,10 @@ impl Job {
         if self.limits.cancellation.as_ref().is_some_and(|token| token.0.load(Relaxed)) {
             return Err(Interruption::Cancelled);
         }
+        if let Some(MemoryMeter { budget, usage, origin }) = self.memory.as_deref_mut() {
+            usage
+                .try_resize(budget, get_allocated_bytes().wrapping_sub(*origin).cast_signed().max(0).cast_unsigned())?;
+        }
         if let Some(time_slice) = &mut self.limits.time_slice {
             let elapsed = now - self.last_check.replace(now).unwrap_or(now);
             // A step that is known to exceed the time slice does not start.
@@ -153,7 +174,11 @@ impl Runtime {
     /// Runs `job` on the calling thread. Returns its result unless [`should_stop`] has returned true to it.
     pub fn run_interruptible<T>(&self, limits: JobLimits, job: impl FnOnce() -> T) -> Result<T, Interruption> {
         let first_interval = limits.time_slice.map_or(CHECK_INTERVAL, |time_slice| time_slice.min(CHECK_INTERVAL));
-        let state = Job { clock: self.clock.clone(), limits, last_check: None, interruption: None };
+        let memory = limits.input_bytes.map(|input_bytes| {
+            let origin = get_allocated_bytes().wrapping_sub(input_bytes);
+            Box::new(MemoryMeter { budget: self.memory.clone(), usage: WorkingMemory::default(), origin })
+        });
+        let state = Job { clock: self.clock.clone(), limits, last_check: None, interruption: None, memory };
         let _scope = JobScope::enter(Some(state), first_interval.as_nanos() as usize);
         let output = job();
         CURRENT_JOB.with_borrow(|state| state.as_ref()?.interruption).map_or(Ok(output), Err)

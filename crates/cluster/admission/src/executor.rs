@@ -19,6 +19,18 @@ pub enum ExecutionError {
     Overloaded,
     /// The search's deadline has passed.
     Deadline,
+    /// The search needs more memory than any one search may use.
+    MemoryLimit,
+}
+
+impl From<Interruption> for ExecutionError {
+    fn from(interruption: Interruption) -> Self {
+        match interruption {
+            Interruption::Deadline | Interruption::Cancelled | Interruption::TimeSlice => Self::Deadline,
+            Interruption::MemoryExhausted => Self::Overloaded,
+            Interruption::MemoryLimit => Self::MemoryLimit,
+        }
+    }
 }
 
 /// One node's threads for searches.
@@ -29,7 +41,6 @@ pub struct SearchExecutor {
     inline: Scheduler,
     offloaded: Scheduler,
     refusals: Counter,
-    expired_time_slices: Counter,
 }
 
 /// Runs the steps of one search.
@@ -55,7 +66,6 @@ impl SearchExecutor {
             offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0)
                 .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
-            expired_time_slices: counter!("raftsearch_search_interruptions_total", "cause" => "time_slice"),
         }
     }
 
@@ -78,42 +88,27 @@ impl<'a> StepRunner<'a> {
     pub fn try_inline<T>(self, step: impl FnOnce() -> T) -> Option<T> {
         let limits = JobLimits { time_slice: Some(self.executor.time_slice), ..JobLimits::default() };
         let result = self.executor.runtime.run_interruptible(limits, step);
-        result.inspect_err(|_| self.executor.expired_time_slices.increment(1)).ok()
+        result.inspect_err(record_interruption).ok()
     }
 
-    /// Runs `step` on [`Pool::Search`]. Dropping the future interrupts it.
+    /// Runs `step` on [`Pool::Search`], and charges it for `input_bytes` and for its allocations. Dropping the future
+    /// interrupts it.
     pub async fn offload<T: Send + 'static>(
         self,
+        input_bytes: usize,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ExecutionError> {
         let _slot = self.acquire_slot(&self.executor.offloaded).await?;
         let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
         let (deadline, cancellation) = (Some(self.deadline), Some(guard.create_token()));
         let job = move || {
-            let limits = JobLimits { deadline, cancellation, ..JobLimits::default() };
+            let limits = JobLimits { deadline, cancellation, time_slice: None, input_bytes: Some(input_bytes) };
             let result = runtime.run_interruptible(limits, || (!should_stop(usize::MAX)).then(step));
-            result.map_err(record_interruption)?.ok_or(ExecutionError::Deadline)
+            result.inspect_err(record_interruption)?.ok_or(ExecutionError::Deadline)
         };
         let runtime = &self.executor.runtime;
         let result = runtime.timeout_at(self.deadline, runtime.run_blocking(Pool::Search, job)).await;
         result.unwrap_or(Err(ExecutionError::Deadline))
-    }
-
-    /// Runs `step`, which may be interrupted once and then called again, on the thread that suits its cost. Returns its
-    /// `state` and its result.
-    pub async fn run_restartable<S: Send + 'static, T: Send + 'static>(
-        self,
-        mut state: S,
-        step: impl Fn(&mut S) -> T + Send + 'static,
-    ) -> Result<(S, T), ExecutionError> {
-        if let Some(output) = self.try_inline(|| step(&mut state)) {
-            return Ok((state, output));
-        }
-        let job = move || {
-            let output = step(&mut state);
-            (state, output)
-        };
-        Box::pin(self.offload(job)).await
     }
 
     async fn acquire_slot(self, scheduler: &'a Scheduler) -> Result<Slot<'a>, ExecutionError> {
@@ -129,11 +124,12 @@ impl<'a> StepRunner<'a> {
     }
 }
 
-fn record_interruption(interruption: Interruption) -> ExecutionError {
-    let (cause, error) = match interruption {
-        Interruption::Deadline | Interruption::TimeSlice => ("deadline", ExecutionError::Deadline),
-        Interruption::Cancelled => ("cancellation", ExecutionError::Deadline),
+fn record_interruption(interruption: &Interruption) {
+    let cause = match interruption {
+        Interruption::Deadline => "deadline",
+        Interruption::Cancelled => "cancellation",
+        Interruption::TimeSlice => "time_slice",
+        Interruption::MemoryExhausted | Interruption::MemoryLimit => "memory",
     };
     counter!("raftsearch_search_interruptions_total", "cause" => cause).increment(1);
-    error
 }

@@ -1,5 +1,7 @@
 //! Removes deleted documents from every node's disk.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, NodeId, Result};
 use raftsearch_runtime::Instant;
@@ -7,6 +9,9 @@ use raftsearch_shard::Command;
 
 use crate::protocol::{LeaderAction, Request, Response};
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+/// The wait before a purge entry is proposed again to a shard whose builds are behind.
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
 
 impl Coordinator {
     /// Commits a purge in every shard, then has each of `nodes` discard its older files and log. These are all nodes
@@ -26,10 +31,16 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<()> {
         let entry = Command::Purge.encode();
-        let proposals = routes
-            .shards
-            .iter()
-            .map(|route| self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline));
+        let proposals = routes.shards.iter().map(async |route| {
+            loop {
+                match self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline).await {
+                    Err(LeaderFailure::Overloaded) if self.runtime.now() + OVERLOAD_BACKOFF < deadline => {
+                        self.runtime.sleep(OVERLOAD_BACKOFF).await
+                    }
+                    result => return result,
+                }
+            }
+        });
         let (mut indexes, mut open_shards) = (Vec::new(), Vec::new());
         for (shard, result) in (0..).zip(join_all(proposals).await) {
             match result {

@@ -67,7 +67,7 @@ pub enum Response {
     Dropped,
     /// The node has no capacity for the request. The request had no effect.
     Overloaded,
-    /// The requested documents exceed the size of a response.
+    /// The requested documents exceed the size of a response, or the search exceeds its memory limit.
     TooLarge,
 }
 

@@ -20,11 +20,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use raftsearch_runtime::MeteredAllocator;
 use raftsearch_runtime::system::{Allocator, LogOutput, create_tokio_runtime};
 use tokio::runtime::{Builder, Runtime};
 
 #[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
+static ALLOCATOR: MeteredAllocator<Allocator> = MeteredAllocator(Allocator);
 
 /// A sharded, replicated document store for hybrid keyword and vector search.
 #[derive(Parser)]

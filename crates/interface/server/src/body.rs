@@ -62,6 +62,11 @@ impl BodyPool {
         self.runtime.run_blocking(pool, job).await
     }
 
+    /// Charges `byte_count` bytes of hits that wait to be encoded.
+    pub fn charge_hits(&self, byte_count: usize) -> Option<Reservation> {
+        (byte_count > SMALL_BODY_BYTES).then(|| self.runtime.memory.charge(MemoryUse::Searches, byte_count as u64))
+    }
+
     /// Reserves the memory of the response to a read until it has been sent, or refuses the read.
     pub fn reserve_response(&self, json: Vec<u8>) -> ApiResult<Bytes> {
         if json.len() <= SMALL_BODY_BYTES {

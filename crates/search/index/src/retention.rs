@@ -1,11 +1,21 @@
 //! The files and the memory that views and search results hold.
 
+use std::sync::Arc;
+
 use raftsearch_columns::FacetCounts;
 
-use crate::source::Snapshot;
+use crate::source::{Snapshot, Source};
 use crate::{Candidate, Candidates, View};
 
 impl View {
+    /// Iterates over the address and the heap bytes of each memtable and segment. Views share those of equal addresses.
+    pub fn iterate_source_sizes(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.snapshots.iter().map(|snapshot| match &snapshot.source {
+            Source::Memtable(memtable) => (Arc::as_ptr(memtable).addr(), snapshot.count_heap_bytes()),
+            Source::Segment(segment) => (Arc::as_ptr(segment).addr(), snapshot.count_heap_bytes()),
+        })
+    }
+
     /// Returns whether the view keeps a file on disk that the same replica's `current` view no longer has.
     pub fn retains_replaced_files(&self, current: &Self) -> bool {
         let mut segments = self.snapshots.iter().filter_map(Snapshot::as_segment);

@@ -12,6 +12,7 @@ use raftsearch_model::{
 };
 use raftsearch_runtime::Instant;
 
+use crate::search::SearchResources;
 use crate::{CollectionRoutes, Coordinator};
 
 /// The ids that a dry run returns.
@@ -36,7 +37,7 @@ impl Coordinator {
             include_fields: Some(Vec::new()),
             ..selection.clone()
         };
-        let verifier = text::prepare_text(&self.runtime, routes, &mut request).await?;
+        let verifier = text::prepare_text(self, routes, &mut request, deadline).await?;
         let mut probes = request.filter.as_ref().map_or(Ok(Vec::new()), Filter::plan_negation_probes)?;
         let mut preview = is_dry_run.then(DeletionPreview::default);
         let mut deleted_count = 0;
@@ -47,15 +48,16 @@ impl Coordinator {
                 request.limit = request.limit.div_ceil(8);
                 continue;
             }
-            let mut response =
-                response.map_err(|error| if has_written { describe_failure(deleted_count, &error) } else { error })?;
+            let describe_error = move |error| if has_written { describe_failure(deleted_count, &error) } else { error };
+            let mut response = response.map_err(describe_error)?;
             let Some(last_cursor) = response.hits.last_mut().map(|hit| hit.cursor.take()) else {
                 let positions = response.positions.into_iter().flatten();
                 let tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
                 return Ok(Deletion { deleted_count, preview, tokens });
             };
             if let Some(verifier) = &verifier {
-                response.hits = verifier.retain_matches(&self.runtime, response.hits).await;
+                let resources = SearchResources::new(self, routes, &request, deadline);
+                response.hits = verifier.retain_matches(&resources, response.hits).await.map_err(describe_error)?;
             }
             if response.hits.is_empty() {
                 request.search_after = last_cursor;

@@ -3,30 +3,33 @@
 use std::sync::Arc;
 
 use raftsearch_model::{Error, Hit, Operator, Result, SearchRequest};
-use raftsearch_runtime::{Pool, Runtime};
+use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_textquery::{Role, SelectionVerifier, TextQuery};
 
-use crate::CollectionRoutes;
+use crate::search::SearchResources;
+use crate::{CollectionRoutes, Coordinator};
 
 /// Tests the hits of an index of analyzer version 1, which has terms neither for stop words nor for whole identifiers.
 pub(super) struct HitVerifier(Arc<SelectionVerifier>);
 
 impl HitVerifier {
-    pub async fn retain_matches(&self, runtime: &Runtime, mut hits: Vec<Hit>) -> Vec<Hit> {
+    pub async fn retain_matches(&self, resources: &SearchResources<'_>, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
         let verifier = self.0.clone();
-        let job = move || {
-            hits.retain_mut(|hit| verifier.matches(hit.document.content.text.take().as_ref()));
-            hits
+        let verify = move |hits: &mut Vec<Hit>, _: &SearchRequest| {
+            let hits = hits.iter().take_while(|_| !should_stop(500));
+            Ok(hits.map(|hit| verifier.matches(hit.document.content.text.as_ref())).collect::<Vec<_>>())
         };
-        runtime.run_blocking(Pool::Bulk, job).await
+        let verdicts = resources.run_step(&mut hits, verify).await?;
+        Ok(hits.into_iter().zip(verdicts).filter_map(|(hit, is_match)| is_match.then_some(hit)).collect())
     }
 }
 
 /// Checks the text of `request` and makes it match strictly. Returns a verifier if the index alone cannot do that.
 pub(super) async fn prepare_text(
-    runtime: &Runtime,
+    coordinator: &Coordinator,
     routes: &CollectionRoutes,
     request: &mut SearchRequest,
+    deadline: Instant,
 ) -> Result<Option<HitVerifier>> {
     let Some(text) = request.text.clone() else { return Ok(None) };
     if request.text_options.operator == Operator::And {
@@ -34,7 +37,7 @@ pub(super) async fn prepare_text(
     }
     let (analyzer, options, has_filter) = (routes.analyzer, request.text_options.clone(), request.filter.is_some());
     let weights = routes.settings.field_weights.clone();
-    let job = move || {
+    let job = move |(): &mut (), _: &SearchRequest| {
         let query = TextQuery::parse(analyzer, &text, &options, &weights)?;
         let reason = if query.clauses.is_empty() {
             "has no searchable word"
@@ -50,7 +53,7 @@ pub(super) async fn prepare_text(
         };
         Err(Error::invalid_request(format!("`text` is \"{text:.64}\", which {reason}")))
     };
-    let verifier = runtime.run_blocking(Pool::Bulk, job).await?;
+    let verifier = SearchResources::new(coordinator, routes, request, deadline).run_step(&mut (), job).await?;
     if verifier.is_some() {
         request.include_fields = Some(vec!["text".into()]);
     }

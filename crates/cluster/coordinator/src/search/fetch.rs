@@ -281,6 +281,7 @@ impl Fetching<'_, '_> {
     ) -> Result<()> {
         let coordinator = self.search.coordinator;
         let Call { node, ref work, .. } = self.calls.sent[call_index];
+        self.search.resources.add_memory(response.as_ref().map_or(0, Response::estimate_byte_count))?;
         let reply = match response {
             Ok(Response::Confirm(reply)) => reply,
             Ok(Response::TooLarge) => return Err(create_response_size_error()),

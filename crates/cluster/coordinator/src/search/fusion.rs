@@ -12,6 +12,7 @@ use super::identifiers::ExactMatch;
 use super::ranking::{Ranked, Rankings, keep_best};
 
 /// A hit whose document is not fetched yet.
+#[derive(Clone)]
 pub(super) struct PageEntry {
     pub part_index: usize,
     pub row: RowAddress,

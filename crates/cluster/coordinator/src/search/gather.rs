@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_admission::Cause;
+use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::Query;
 use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Result, ShardId};
 use raftsearch_runtime::Instant;
 
 use super::calls::{Call, CallState, HedgedCalls};
+use super::resources::describe_execution_error;
 use super::{Part, Search};
 use crate::CallError;
 use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
@@ -39,12 +40,15 @@ struct Gathering<'s, 'a> {
     has_hedged: bool,
     /// Whether a node has refused a request as overloaded.
     was_refused: bool,
+    /// Whether a call to a live node has lasted until the deadline.
+    was_interrupted: bool,
 }
 
 impl Search<'_> {
     /// Completes `self.parts`. Each of `repeated_parts` is first searched again on its views, with its query.
     pub(super) async fn gather_parts(&mut self, repeated_parts: Vec<Part>) -> Result<()> {
         let runtime = &self.coordinator.runtime;
+        self.resources.set_memory(self.parts.iter().map(|part| part.candidates.estimate_byte_count()).sum())?;
         let mut step_deadline = self.compute_step_deadline();
         let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
         let mut gathering = Gathering {
@@ -55,6 +59,7 @@ impl Search<'_> {
             retry_count: 0,
             has_hedged: false,
             was_refused: false,
+            was_interrupted: false,
         };
         if is_first_step {
             gathering.send_usual_requests();
@@ -69,7 +74,7 @@ impl Search<'_> {
                 let is_final = now >= gathering.search.deadline;
                 let mut shards = gathering.list_missing_shards(|_| false);
                 shards.retain(|&shard| is_final || gathering.search.is_optional(shard));
-                gathering.abandon_shards(shards)?;
+                gathering.abandon_shards(shards).map_err(|error| gathering.explain_timeout(error))?;
                 step_deadline = gathering.search.deadline;
                 continue;
             }
@@ -190,6 +195,18 @@ impl Gathering<'_, '_> {
         Ok(())
     }
 
+    fn explain_timeout(&self, mut error: Error) -> Error {
+        let is_searching = |call: &Call<_>| {
+            call.state != CallState::Finished && self.search.coordinator.cluster.is_node_alive(call.node)
+        };
+        if error.code == ErrorCode::ShardsUnreachable
+            && (self.was_interrupted || self.calls.sent.iter().any(is_searching))
+        {
+            error.message += "; a node was still searching, so raise `timeout_ms` or simplify the search";
+        }
+        error
+    }
+
     fn abandon_shards(&mut self, shards: Vec<ShardId>) -> Result<()> {
         self.has_unassigned_shards = true;
         self.search.abandon_shards(shards)
@@ -215,9 +232,14 @@ impl Gathering<'_, '_> {
         let coordinator = self.search.coordinator;
         let Call { node, ref work, .. } = self.calls.sent[call_index];
         match response {
-            Ok(Response::Search(reply)) => self.accept_reply(call_index, reply, now),
+            Ok(Response::Search(reply)) => {
+                self.search.resources.add_memory(reply.candidates.estimate_byte_count())?;
+                self.accept_reply(call_index, reply, now);
+            }
+            Ok(Response::TooLarge) => return Err(describe_execution_error(ExecutionError::MemoryLimit)),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             response => {
+                self.was_interrupted |= now >= self.search.deadline && coordinator.cluster.is_node_alive(node);
                 if !matches!(response, Ok(Response::Overloaded)) {
                     coordinator.health.penalize(node, now);
                 } else if now < self.search.deadline

@@ -5,6 +5,7 @@
 
 use raftsearch_index::{Candidate, KeywordCandidate, RowAddress, Statistics};
 use raftsearch_model::Result;
+use raftsearch_runtime::should_stop;
 
 use super::{Part, Search, list_positions, locate_shard};
 
@@ -39,17 +40,22 @@ impl Search<'_> {
         };
         let mut rare_terms = self.queries.identifiers.clone();
         rare_terms.retain(|&term| get_frequency(&statistics, term) <= self.request.rank_window);
-        let is_complete = |part: &Part| {
-            let candidates = &part.candidates.keyword;
-            let has_all_documents = |&term: &usize| {
-                candidates.iter().filter(|found| count_identifiers(found, &[term]) > 0).count()
-                    == get_frequency(&part.candidates.statistics, term)
+        let (identifiers, step_rare_terms) = (self.queries.identifiers.clone(), rare_terms.clone());
+        let inspect_parts = move |parts: &mut Vec<Part>, _: &_| {
+            let is_complete = |part: &Part| {
+                let candidates = &part.candidates.keyword;
+                let has_all_documents = |&term: &usize| {
+                    !should_stop(2 * candidates.len())
+                        && candidates.iter().filter(|found| count_identifiers(found, &[term]) > 0).count()
+                            == get_frequency(&part.candidates.statistics, term)
+                };
+                part.query.keyword.as_ref().is_none_or(|query| candidates.len() < query.limit)
+                    || step_rare_terms.iter().all(has_all_documents)
             };
-            part.query.keyword.as_ref().is_none_or(|query| candidates.len() < query.limit)
-                || rare_terms.iter().all(has_all_documents)
+            Ok((collect_matches(parts, parts, &identifiers, &step_rare_terms), parts.iter().all(is_complete)))
         };
-        let mut matches = self.collect_matches(&self.parts, &rare_terms);
-        if self.parts.iter().all(is_complete) {
+        let (mut matches, is_complete) = self.resources.run_step(&mut self.parts, inspect_parts).await?;
+        if is_complete {
             return Ok(Some(matches));
         }
 
@@ -67,32 +73,44 @@ impl Search<'_> {
             },
         );
         let parts = std::mem::take(&mut self.parts);
-        self.gather_parts(parts.iter().map(|part| Part { query: query.clone(), ..part.clone() }).collect()).await?;
+        let create_lookup = |part: &Part| Part {
+            node: part.node,
+            shards: part.shards.clone(),
+            positions: Vec::new(),
+            votes: Vec::new(),
+            pin: part.pin.clone(),
+            query: query.clone(),
+            candidates: Default::default(),
+        };
+        self.gather_parts(parts.iter().map(create_lookup).collect()).await?;
         let lookup_parts = std::mem::take(&mut self.parts);
         if list_positions(&lookup_parts) != list_positions(&parts) {
             return Ok(None);
         }
         self.parts = parts;
-        matches.extend(self.collect_matches(&lookup_parts, &rare_terms));
+        let identifiers = self.queries.identifiers.clone();
+        let collect =
+            move |parts: &mut Vec<Part>, _: &_| Ok(collect_matches(parts, &lookup_parts, &identifiers, &rare_terms));
+        matches.extend(self.resources.run_step(&mut self.parts, collect).await?);
         matches.sort_unstable_by(|left, right| left.candidate.id.cmp(&right.candidate.id));
         matches.dedup_by(|left, right| left.candidate.id == right.candidate.id);
         Ok(Some(matches))
     }
+}
 
-    /// Returns the matches among the candidates of `sources`, which have the same views as the search's parts.
-    fn collect_matches(&self, sources: &[Part], rare_terms: &[usize]) -> Vec<ExactMatch> {
-        let mut matches = Vec::new();
-        for source in sources {
-            for found in &source.candidates.keyword {
-                let identifier_count = count_identifiers(found, &self.queries.identifiers);
-                if identifier_count > 0 {
-                    let (part_index, view) = locate_shard(&self.parts, source.shards[found.candidate.view as usize]);
-                    let candidate = Candidate { view, row: RowAddress::UNKNOWN, ..found.candidate.clone() };
-                    let is_rare = count_identifiers(found, rare_terms) > 0;
-                    matches.push(ExactMatch { part_index, candidate, identifier_count, is_rare });
-                }
+/// Returns the matches among the candidates of `sources`, which have the same views as the search's `parts`.
+fn collect_matches(parts: &[Part], sources: &[Part], identifiers: &[usize], rare_terms: &[usize]) -> Vec<ExactMatch> {
+    let mut matches = Vec::new();
+    for source in sources {
+        for found in source.candidates.keyword.iter().take_while(|_| !should_stop(50 + identifiers.len())) {
+            let identifier_count = count_identifiers(found, identifiers);
+            if identifier_count > 0 {
+                let (part_index, view) = locate_shard(parts, source.shards[found.candidate.view as usize]);
+                let candidate = Candidate { view, row: RowAddress::UNKNOWN, ..found.candidate.clone() };
+                let is_rare = count_identifiers(found, rare_terms) > 0;
+                matches.push(ExactMatch { part_index, candidate, identifier_count, is_rare });
             }
         }
-        matches
     }
+    matches
 }

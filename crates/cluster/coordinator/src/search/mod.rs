@@ -5,6 +5,7 @@
 
 mod calls;
 mod confirm;
+mod evaluation;
 mod fetch;
 mod fusion;
 mod gather;
@@ -13,6 +14,7 @@ mod paging;
 mod presentation;
 mod query;
 mod ranking;
+mod resources;
 mod rules;
 mod summary;
 mod tally;
@@ -30,9 +32,10 @@ use raftsearch_model::{
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
-use self::paging::{Pager, Selection};
-use self::query::QueryBuilder;
-use self::ranking::Merge;
+use self::evaluation::{Evaluation, evaluate_parts};
+use self::paging::Pager;
+use self::query::{QueryBuilder, parse_text};
+pub(crate) use self::resources::SearchResources;
 use crate::protocol::{Omission, Pin, Vote};
 use crate::{CollectionRoutes, Coordinator};
 
@@ -56,7 +59,6 @@ impl SearchMetrics {
 }
 
 /// The response of one node for some shards.
-#[derive(Clone)]
 struct Part {
     node: NodeId,
     /// The searched shards, in ascending order. A candidate's `view` indexes this list and `positions`.
@@ -83,6 +85,7 @@ struct Search<'a> {
     routes: &'a CollectionRoutes,
     request: &'a SearchRequest,
     deadline: Instant,
+    resources: SearchResources<'a>,
     queries: QueryBuilder,
     /// The accepted parts. No shard is in two of them.
     parts: Vec<Part>,
@@ -109,8 +112,11 @@ impl Coordinator {
             Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
             None => request.vector.clone(),
         };
+        let (analyzer, weights) = (routes.analyzer, routes.settings.field_weights.clone());
+        let parse = move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, request);
+        let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
         let mut search =
-            self.begin_search(routes, request, QueryBuilder::new(self, routes, request, vector)?, deadline)?;
+            self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
         let mut response = search.find_hits().await?;
         response.hits = search.present_hits(response.hits).await?;
         Ok(search.describe_coverage(response))
@@ -133,6 +139,7 @@ impl Coordinator {
             routes,
             request,
             deadline,
+            resources: SearchResources::new(self, routes, request, deadline),
             queries,
             parts: Vec::new(),
             minimum_indexes: collect_minimum_indexes(routes, request, self.runtime.now())?,
@@ -180,35 +187,25 @@ impl Search<'_> {
                 self.repeat_count += 1;
                 continue;
             };
-            match ranking::merge_parts(&self.parts, self.queries.window) {
-                Merge::Inexact { part_indexes, statistics } => {
+            let window = self.queries.window;
+            let evaluate = move |parts: &mut Vec<Part>, request: &SearchRequest| {
+                let mut pager = pager.clone();
+                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request)?, pager))
+            };
+            let evaluation;
+            (evaluation, pager) = self.resources.run_step(&mut self.parts, evaluate).await?;
+            match evaluation {
+                Evaluation::Inexact { part_indexes, statistics } => {
                     self.coordinator.search_metrics.inexact_parts.increment(part_indexes.len() as u64);
                     let query = self.queries.build_exact_query(statistics);
                     for &index in part_indexes.iter().rev() {
                         inexact_parts.push(Part { query: query.clone(), ..self.parts.swap_remove(index) });
                     }
                 }
-                Merge::Exact(mut rankings) => {
-                    let (parts, request) = (&self.parts, self.request);
-                    rankings.exact_matches = &exact_matches;
-                    if let Some(minimum) = request.min_vector_score {
-                        rankings.vector.retain(|hit| hit.score >= minimum);
-                    }
-                    let selection = match request.is_sorted() {
-                        true => Selection::Page(summary::select_sorted_page(parts, &rankings, request)),
-                        false => pager.select_page(parts, &rankings, self.queries.window, request),
-                    };
-                    let page = match selection {
-                        Selection::Page(page) => page,
-                        Selection::Window(window) => {
-                            inexact_parts = self.change_window(window);
-                            continue;
-                        }
-                    };
-                    let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
-                    let facets = summary::count_facets(parts, &rankings, request)?;
+                Evaluation::Window(window) => inexact_parts = self.change_window(window),
+                Evaluation::Page(page, response) => {
                     if let Some(hits) = self.confirm_page(&page).await? {
-                        return Ok(SearchResponse { hits, total_hits, facets, ..SearchResponse::default() });
+                        return Ok(SearchResponse { hits, ..response });
                     }
                     self.repeat_count += 1;
                 }

@@ -18,7 +18,7 @@ pub(super) enum Selection {
 }
 
 /// The order that the narrower windows of a search have settled.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Pager {
     entries: Vec<PageEntry>,
     /// The views that `entries` are from.

@@ -3,46 +3,43 @@
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Content, HighlightOptions, Hit, JsonTree, Metadata, Result, Text};
-use raftsearch_runtime::Pool;
+use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
 
 use super::Search;
 
-/// Highlighting more text than this, which takes about a millisecond, leaves the workers that serve connections.
-const MAX_INLINE_BYTES: usize = 64 << 10;
-
 impl Search<'_> {
     pub(super) async fn present_hits(&mut self, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
         if let Some(options) = self.request.highlight.clone() {
-            let byte_count: usize =
-                hits.iter().flat_map(|hit| &hit.document.content.text).map(Text::get_byte_count).sum();
             let (analyzer, query) = (self.routes.analyzer, self.queries.text.take().unwrap_or_default());
-            let job = move || highlight_hits(analyzer, &query, &options, hits);
-            let runtime = &self.coordinator.runtime;
-            hits = if byte_count <= MAX_INLINE_BYTES { job() } else { runtime.run_blocking(Pool::Compute, job).await }?;
+            self.resources.run_step(&mut hits, move |hits, _| highlight_hits(analyzer, &query, &options, hits)).await?;
         }
-        if let Some(paths) = &self.request.include_fields {
-            hits.iter_mut().for_each(|hit| retain_fields(&mut hit.document.content, paths));
+        if let Some(paths) = self.request.include_fields.clone() {
+            let remove_fields = move |hits: &mut Vec<Hit>, _: &_| {
+                let contents = hits.iter_mut().map(|hit| &mut hit.document.content);
+                let cost_ns = |content: &Content| (content.metadata.as_json().len() + paths.len()) * 10;
+                contents
+                    .take_while(|content| !should_stop(cost_ns(content)))
+                    .for_each(|content| retain_fields(content, &paths));
+                Ok(())
+            };
+            self.resources.run_step(&mut hits, remove_fields).await?;
         }
         Ok(hits)
     }
 }
 
-fn highlight_hits(
-    analyzer: Analyzer,
-    query: &TextQuery,
-    options: &HighlightOptions,
-    mut hits: Vec<Hit>,
-) -> Result<Vec<Hit>> {
+fn highlight_hits(analyzer: Analyzer, query: &TextQuery, options: &HighlightOptions, hits: &mut [Hit]) -> Result<()> {
     let document_bytes = hits.iter().map(|hit| hit.document.content.get_byte_count()).sum();
     let mut highlighter = Highlighter::new(analyzer, query, options, MAX_RESPONSE_BYTES.saturating_sub(document_bytes));
-    for hit in &mut hits {
+    for hit in hits.iter_mut().take_while(|_| !should_stop(500)) {
         let text = hit.document.content.text.as_ref();
         hit.highlights = Some(text.map(|text| highlighter.highlight_text(text)).transpose()?.unwrap_or_default());
     }
-    Ok(hits)
+    Ok(())
 }
 
+/// It may be repeated after an interruption.
 fn retain_fields(content: &mut Content, paths: &[String]) {
     let paths: Vec<&str> = paths.iter().map(String::as_str).collect();
     if !paths.contains(&"text") {
@@ -63,9 +60,10 @@ fn retain_fields(content: &mut Content, paths: &[String]) {
     }
 }
 
-/// Reduces the `value` of `key` to what the dotted `paths` name, and returns whether anything is left.
+/// Reduces the `value` of `key` to what the dotted `paths` name, and returns whether anything is left. An
+/// interruption keeps the remaining entries.
 fn retain_entry(key: &str, value: &mut JsonTree, paths: &[&str]) -> bool {
-    paths.contains(&key) || retain_children(value, &strip_component(paths, key))
+    should_stop(50 + 5 * paths.len()) || paths.contains(&key) || retain_children(value, &strip_component(paths, key))
 }
 
 fn retain_children(value: &mut JsonTree, paths: &[&str]) -> bool {

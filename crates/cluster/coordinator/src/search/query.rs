@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, VectorQuery};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{Result, SearchRequest, TextOptions};
+use raftsearch_model::{FieldWeights, Result, SearchRequest, TextOptions};
+use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
 use super::rules::check_sort;
@@ -16,6 +18,46 @@ const SHARE_DEVIATIONS: f64 = 3.5;
 const EXTRA_CANDIDATES: f64 = 2.0;
 /// A node scores with its own statistics, so its keyword cutoff needs a wider margin below the window.
 const KEYWORD_LIMIT_FACTOR: usize = 3;
+
+/// The text of a search. See [`QueryBuilder`] for `text` and `identifiers`.
+#[derive(Default)]
+pub(super) struct ParsedText {
+    text: Option<TextQuery>,
+    /// `None` if the search has no text.
+    terms: Option<Vec<String>>,
+    identifiers: Vec<usize>,
+}
+
+fn needs_summary(request: &SearchRequest) -> bool {
+    request.is_sorted() || request.has_aggregations() || request.similar_to.is_some()
+}
+
+pub(super) fn parse_text(
+    analyzer: Analyzer,
+    default_weights: &FieldWeights,
+    request: &SearchRequest,
+) -> Result<ParsedText> {
+    let Some(text) = &request.text else { return Ok(ParsedText::default()) };
+    let needs_parsing = needs_summary(request)
+        || request.highlight.is_some()
+        || request.text_options != TextOptions::default()
+        || !default_weights.is_empty();
+    let query =
+        needs_parsing.then(|| TextQuery::parse(analyzer, text, &request.text_options, default_weights)).transpose()?;
+    let terms: Vec<_> = match &query {
+        Some(query) => query.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
+        None => analyzer.analyze_query(text),
+    };
+    check_limit("the count of distinct terms in `text`", terms.len(), MAX_QUERY_TERMS)?;
+    let mut identifiers = Vec::new();
+    if request.is_hybrid() && !request.is_sorted() && request.fusion_weights.keyword > 0.0 {
+        let is_literal = |index: usize| query.as_ref().is_none_or(|query| !query.patterns[index].is_expanded());
+        let find_term = |term: String| (0..terms.len()).find(|&index| terms[index] == term && is_literal(index));
+        let candidates = analyzer.list_identifiers(text).into_iter().take_while(|_| !should_stop(3 * terms.len()));
+        identifiers.extend(candidates.filter_map(find_term));
+    }
+    Ok(ParsedText { text: query, terms: Some(terms), identifiers })
+}
 
 pub(super) struct QueryBuilder {
     /// How many hits each ranking must get exactly right.
@@ -37,6 +79,7 @@ impl QueryBuilder {
         coordinator: &Coordinator,
         routes: &CollectionRoutes,
         request: &SearchRequest,
+        ParsedText { text, terms, identifiers }: ParsedText,
         vector: Option<Vec<f32>>,
     ) -> Result<Self> {
         let version = coordinator.get_cluster_version();
@@ -48,31 +91,18 @@ impl QueryBuilder {
             (true, true) => request.rank_window.max(page_end),
             _ => page_end,
         };
-        let default_weights = &routes.settings.field_weights;
-        let needs_summary = is_sorted || request.has_aggregations() || request.similar_to.is_some();
-        let needs_parsing = needs_summary
-            || request.highlight.is_some()
-            || request.text_options != TextOptions::default()
-            || !default_weights.is_empty();
-        let parse_text = |text| TextQuery::parse(routes.analyzer, text, &request.text_options, default_weights);
-        let text = request.text.as_deref().filter(|_| needs_parsing).map(parse_text).transpose()?;
-        let terms = match &text {
-            Some(text) => Some(text.patterns.iter().map(|pattern| pattern.term.clone()).collect()),
-            None => request.text.as_deref().map(|text| routes.analyzer.analyze_query(text)),
-        };
-        check_limit("the count of distinct terms in `text`", terms.as_ref().map_or(0, Vec::len), MAX_QUERY_TERMS)?;
-
-        let extension = (needs_summary || text.as_ref().is_some_and(|text| !text.is_plain())).then(|| Extension {
-            text: text.clone(),
-            excluded_id: request.similar_to.clone(),
-            sort: is_sorted.then(|| SortQuery {
-                fields: request.sort.clone().unwrap_or_default(),
-                after: request.search_after.clone(),
-                limit: page_end,
-            }),
-            facet_keys: request.facets.iter().map(|facet| facet.key.clone()).collect(),
-            tenants: None,
-        });
+        let extension =
+            (needs_summary(request) || text.as_ref().is_some_and(|text| !text.is_plain())).then(|| Extension {
+                text: text.clone(),
+                excluded_id: request.similar_to.clone(),
+                sort: is_sorted.then(|| SortQuery {
+                    fields: request.sort.clone().unwrap_or_default(),
+                    after: request.search_after.clone(),
+                    limit: page_end,
+                }),
+                facet_keys: request.facets.iter().map(|facet| facet.key.clone()).collect(),
+                tenants: None,
+            });
         let query = Query {
             tenant: request.tenant.clone(),
             keyword: terms.filter(|_| !is_sorted || request.sorts_by_score()).map(|terms| KeywordQuery {
@@ -85,18 +115,6 @@ impl QueryBuilder {
             extension: extension.map(Box::new),
             version,
         };
-        let mut identifiers = Vec::new();
-        if let (Some(keyword), Some(source)) = (&query.keyword, &request.text)
-            && request.is_hybrid()
-            && !is_sorted
-            && request.fusion_weights.keyword > 0.0
-        {
-            let is_literal = |index: usize| text.as_ref().is_none_or(|text| !text.patterns[index].is_expanded());
-            let find_term = |term: &String| {
-                (0..keyword.terms.len()).find(|&index| keyword.terms[index] == *term && is_literal(index))
-            };
-            identifiers.extend(routes.analyzer.list_identifiers(source).iter().filter_map(find_term));
-        }
         Ok(Self { text, identifiers, ..Self::from_query(routes, query, window) })
     }
 

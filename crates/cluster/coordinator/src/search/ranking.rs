@@ -2,7 +2,8 @@
 
 use std::cmp::Ordering;
 
-use raftsearch_index::{Bm25, Candidate, Statistics};
+use raftsearch_index::{Bm25, Candidate, KeywordCandidate, Statistics};
+use raftsearch_runtime::should_stop;
 
 use super::Part;
 use super::identifiers::ExactMatch;
@@ -49,9 +50,12 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
     let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit);
     let mut rankings =
         Rankings { keyword: Vec::with_capacity(window), vector: Vec::with_capacity(window), exact_matches: &[] };
-    for (part_index, part) in parts.iter().enumerate() {
+    let has_time = |found: &&KeywordCandidate| !should_stop(50 + 2 * found.term_frequencies.len());
+    for (part_index, part) in
+        parts.iter().enumerate().take_while(|(_, part)| !should_stop(50 * part.candidates.vector.len()))
+    {
         let is_scored_globally = *get_provisional_statistics(part) == statistics;
-        rankings.keyword.extend(part.candidates.keyword.iter().map(|found| {
+        rankings.keyword.extend(part.candidates.keyword.iter().take_while(has_time).map(|found| {
             let candidate = &found.candidate;
             let score =
                 if is_scored_globally { candidate.score } else { bm25.score(&found.term_frequencies, found.length) };
@@ -123,10 +127,10 @@ fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit:
     let local_frequencies = part.candidates.statistics.document_frequencies.iter().enumerate();
     // The IDF of a rare term differs most between nodes, but its documents are usually all among the candidates.
     let count_candidates = |term: usize| match part.query.extension {
-        None => {
+        None if !should_stop(2 * candidates.len()) => {
             candidates.iter().filter(|found| found.term_frequencies.get(term).is_some_and(|&count| count > 0)).count()
         }
-        Some(_) => 0,
+        _ => 0,
     };
     let idf_ratio = local_frequencies
         .filter(|&(term, &frequency)| frequency > candidates.len() as u64 || frequency > count_candidates(term) as u64)

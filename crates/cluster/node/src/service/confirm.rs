@@ -84,7 +84,7 @@ impl Service {
         }
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
         let (replicas, pins) = (self.get_replicas(call.collection)?, self.pins.clone());
-        let result = Box::pin(runner.offload(move || build_reply(&replicas, &pins, &call))).await;
+        let result = Box::pin(runner.offload(0, move || build_reply(&replicas, &pins, &call))).await;
         result.unwrap_or_else(|error| Ok(describe_execution_error(error)))
     }
 }

@@ -6,6 +6,7 @@ mod export;
 mod leader;
 mod pins;
 mod purge;
+mod retention;
 mod search;
 mod views;
 
@@ -48,6 +49,7 @@ fn describe_execution_error(error: ExecutionError) -> Response {
     match error {
         // The coordinator's own deadline tells these apart.
         ExecutionError::Overloaded | ExecutionError::Deadline => Response::Overloaded,
+        ExecutionError::MemoryLimit => Response::TooLarge,
     }
 }
 
@@ -76,13 +78,6 @@ impl Service {
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
         };
         response.unwrap_or(Response::Dropped)
-    }
-
-    /// Removes the pins and the exports that have expired.
-    pub fn release_views(&self) {
-        self.pins.remove_expired(self.runtime.now());
-        self.exports.remove_expired(self.runtime.now());
-        metrics::gauge!("raftsearch_search_pins").set(self.pins.count_pins() as f64);
     }
 
     /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has

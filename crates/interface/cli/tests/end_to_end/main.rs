@@ -28,6 +28,7 @@ mod recovery;
 mod relevance;
 mod routes;
 mod search;
+mod search_limits;
 mod system;
 mod upgrade;
 mod verify;

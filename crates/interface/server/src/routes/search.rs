@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
-use raftsearch_model::{Action, Consistency, SearchRequest};
+use raftsearch_model::{Action, Consistency, Hit, SearchRequest};
 use raftsearch_node::Access;
 use raftsearch_runtime::Pool;
 
@@ -73,9 +73,11 @@ async fn run_search(
     let elapsed = start.elapsed();
     let mut response = match result {
         Ok(response) => {
-            let byte_count: usize = response.hits.iter().map(|hit| hit.document.content.get_byte_count()).sum();
+            let byte_count: usize = response.hits.iter().map(count_hit_bytes).sum();
+            let hit_memory = state.bodies.charge_hits(byte_count);
             let encode = move || json::encode_search_response(&response, elapsed);
             let json = state.bodies.run_job(Pool::Compute, byte_count / ENCODED_BYTES_PER_PARSED_BYTE, encode).await;
+            drop(hit_memory);
             state.bodies.reserve_response(json).into_response()
         }
         Err(error) => ApiError::from(error).into_response(),
@@ -84,6 +86,11 @@ async fn run_search(
         response.extensions_mut().insert(LogEntry::SlowSearch { tenant, description: format!("{shape:?}") });
     }
     Ok(response)
+}
+
+fn count_hit_bytes(hit: &Hit) -> usize {
+    let fragments = hit.highlights.iter().flatten().flat_map(|(_, fragments)| fragments);
+    hit.document.content.get_byte_count() + fragments.map(String::len).sum::<usize>()
 }
 
 /// What the log says about a slow search. It leaves out the text, which may be personal data.

@@ -5,6 +5,7 @@ mod concurrency;
 mod corruption;
 mod generator;
 mod histories;
+mod interruption;
 mod limits;
 mod memory;
 mod model;

@@ -1,0 +1,47 @@
+//! Derives a search's page, total and facets from its parts, or decides which parts are searched again.
+
+use raftsearch_index::Statistics;
+use raftsearch_model::{Result, SearchRequest, SearchResponse};
+
+use super::fusion::PageEntry;
+use super::identifiers::ExactMatch;
+use super::paging::{Pager, Selection};
+use super::ranking::{self, Merge, Rankings};
+use super::{Part, summary};
+
+pub(super) enum Evaluation {
+    /// The page, and the response without its hits.
+    Page(Vec<PageEntry>, SearchResponse),
+    /// See [`Merge::Inexact`].
+    Inexact { part_indexes: Vec<usize>, statistics: Statistics },
+    /// See [`Selection::Window`].
+    Window(usize),
+}
+
+/// `window` is the number of hits that each ranking must get right.
+pub(super) fn evaluate_parts(
+    parts: &[Part],
+    exact_matches: &[ExactMatch],
+    window: usize,
+    pager: &mut Pager,
+    request: &SearchRequest,
+) -> Result<Evaluation> {
+    let mut rankings = match ranking::merge_parts(parts, window) {
+        Merge::Inexact { part_indexes, statistics } => return Ok(Evaluation::Inexact { part_indexes, statistics }),
+        Merge::Exact(rankings) => Rankings { exact_matches, ..rankings },
+    };
+    if let Some(minimum) = request.min_vector_score {
+        rankings.vector.retain(|hit| hit.score >= minimum);
+    }
+    let selection = match request.is_sorted() {
+        true => Selection::Page(summary::select_sorted_page(parts, &rankings, request)),
+        false => pager.select_page(parts, &rankings, window, request),
+    };
+    let page = match selection {
+        Selection::Page(page) => page,
+        Selection::Window(window) => return Ok(Evaluation::Window(window)),
+    };
+    let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
+    let facets = summary::count_facets(parts, &rankings, request)?;
+    Ok(Evaluation::Page(page, SearchResponse { total_hits, facets, ..SearchResponse::default() }))
+}

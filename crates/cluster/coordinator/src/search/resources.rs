@@ -1,0 +1,71 @@
+//! Bounds the time and the memory that a search takes on its coordinator.
+
+use parking_lot::Mutex;
+use raftsearch_admission::{ExecutionError, StepRunner};
+use raftsearch_model::{Error, ErrorCode, Result, SearchRequest};
+use raftsearch_runtime::{Instant, MemoryBudget, WorkingMemory};
+
+use crate::{CollectionRoutes, Coordinator};
+
+pub(crate) struct SearchResources<'a> {
+    request: &'a SearchRequest,
+    runner: StepRunner<'a>,
+    budget: &'a MemoryBudget,
+    /// That of the received candidates and documents.
+    memory: Mutex<WorkingMemory>,
+}
+
+impl<'a> SearchResources<'a> {
+    pub fn new(
+        coordinator: &'a Coordinator,
+        routes: &CollectionRoutes,
+        request: &'a SearchRequest,
+        deadline: Instant,
+    ) -> Self {
+        let runner = coordinator.cluster.get_executor().create_runner(routes.first_group, &request.tenant, deadline);
+        Self { request, runner, budget: &coordinator.runtime.memory, memory: Mutex::default() }
+    }
+
+    /// Runs `step` on `state`. If that takes more than a time slice, it is interrupted and called again on another thread.
+    pub async fn run_step<S: Default + Send + 'static, T: Send + 'static>(
+        &self,
+        state: &mut S,
+        step: impl Fn(&mut S, &SearchRequest) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if let Some(result) = self.runner.try_inline(|| step(state, self.request)) {
+            return result;
+        }
+        let (mut moved_state, request) = (std::mem::take(state), Box::new(self.request.clone()));
+        let job = move || (step(&mut moved_state, &request), moved_state);
+        // The job takes over the reservation, because only a search with a single one may exceed the share.
+        let held_bytes = std::mem::take(&mut *self.memory.lock()).get_byte_count();
+        let result;
+        (result, *state) = Box::pin(self.runner.offload(held_bytes, job)).await.map_err(describe_execution_error)?;
+        self.set_memory(held_bytes).and(result)
+    }
+
+    pub fn set_memory(&self, byte_count: usize) -> Result<()> {
+        self.memory.lock().try_resize(self.budget, byte_count).map_err(|error| describe_execution_error(error.into()))
+    }
+
+    pub fn add_memory(&self, byte_count: usize) -> Result<()> {
+        let held_bytes = self.memory.lock().get_byte_count();
+        self.set_memory(held_bytes + byte_count)
+    }
+}
+
+pub(super) fn describe_execution_error(error: ExecutionError) -> Error {
+    match error {
+        ExecutionError::Overloaded => {
+            Error::new(ErrorCode::Overloaded, "a node has no free thread or memory for another costly search")
+        }
+        ExecutionError::Deadline => Error::new(
+            ErrorCode::ShardsUnreachable,
+            "the search was still running at its deadline; raise `timeout_ms` or simplify the search",
+        ),
+        ExecutionError::MemoryLimit => Error::new(
+            ErrorCode::TooLarge,
+            "the search needs more than a quarter of a node's `--memory-limit`; use fewer words, hits or facets",
+        ),
+    }
+}

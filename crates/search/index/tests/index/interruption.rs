@@ -1,0 +1,77 @@
+//! Searches that are interrupted at many different points.
+
+use std::time::Duration;
+
+use raftsearch_analyzer::Analyzer;
+use raftsearch_index::{Extension, KeywordQuery, Query, SearchPlan, SortQuery};
+use raftsearch_model::{Cursor, Direction, Fuzziness, SortField, Syntax, TextOptions};
+use raftsearch_runtime::JobLimits;
+use raftsearch_textquery::TextQuery;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::generator::Generator;
+use crate::replica::Subject;
+
+fn draw_extended_query(generator: &mut Generator) -> Query {
+    const TEXTS: [&str; 6] = ["w1 w2 w30", "\"w1 w2\" w3", "w1* -w2", "subject:w1 w12", "-w1", "body:\"w1 w1\" w123"];
+    let (mut query, random) = (generator.draw_query(), &mut generator.random);
+    query.vector.as_mut().unwrap().exact = random.random();
+    if random.random_bool(0.2) {
+        return query;
+    }
+    let options = TextOptions {
+        syntax: Syntax::Simple,
+        fuzziness: Fuzziness::Edits(random.random_range(0..2)),
+        field_weights: random.random_bool(0.3).then(|| [("subject".into(), 2.5)].into()),
+        ..TextOptions::default()
+    };
+    let analyzer = Analyzer::new("standard", 1).unwrap();
+    let text = TextQuery::parse(analyzer, TEXTS.choose(random).unwrap(), &options, &Default::default()).unwrap();
+    let terms = text.patterns.iter().map(|pattern| pattern.term.clone()).collect();
+    let sort_by = |key: &str| SortQuery {
+        fields: vec![SortField { key: key.into(), direction: Direction::Descending }],
+        after: None,
+        limit: 5,
+    };
+    let sort = match random.random_range(0..6) {
+        0 => Some(SortQuery {
+            fields: Vec::new(),
+            after: Some(Cursor { sort_key: Vec::new(), id: "2".into() }),
+            limit: 5,
+        }),
+        1 => Some(sort_by("priority")),
+        2 => query.vector.take().map(|_| sort_by("_score")),
+        _ => None,
+    };
+    let extension = Extension { text: Some(text), sort, facet_keys: vec!["status".into()], ..Extension::default() };
+    Query {
+        keyword: Some(KeywordQuery { terms, limit: 10, statistics: None }),
+        extension: Some(Box::new(extension)),
+        ..query
+    }
+}
+
+#[test]
+fn an_interrupted_search_returns_no_result_and_changes_no_later_one() {
+    let [mut interrupted, mut reference] = [0; 2].map(|seed| Subject::new(seed, 32));
+    let (mut generator, mut interruption_count) = (Generator::new(1, 100), 0);
+    for _ in 0..300 {
+        interrupted.apply_random_writes(7);
+        reference.apply_random_writes(7);
+        let query = draw_extended_query(&mut generator);
+        let search = |subject: &Subject| SearchPlan::new(&[&subject.replica.get_view()], &query)?.execute();
+        // In the simulator, a time slice expires after a fixed amount of work.
+        let mut time_slice_ns = generator.random.random_range(0..50);
+        let result = loop {
+            let limits = JobLimits { time_slice: Some(Duration::from_nanos(time_slice_ns)), ..JobLimits::default() };
+            match interrupted.replica.runtime.run_interruptible(limits, || search(&interrupted)) {
+                Ok(result) => break result,
+                Err(_) => interruption_count += 1,
+            }
+            time_slice_ns += 50 + time_slice_ns / 16;
+        };
+        assert_eq!(result.unwrap(), search(&reference).unwrap(), "{query:?}");
+    }
+    assert!(interruption_count > 3000, "only {interruption_count} searches were interrupted");
+}
