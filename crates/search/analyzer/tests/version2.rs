@@ -64,7 +64,7 @@ fn plain_text_with_angle_brackets_loses_nothing() {
 
 #[test]
 fn identifiers_are_recognized_alone_and_among_words() {
-    let identifiers = r"ORD-12345|ord12345|PROJ-42|INV-2024-001|112-1234567-1234567|#48213|0x80070005|E1234|X7K9Q2|
+    let identifiers = r"ORD-12345|ord12345|PROJ-42|SUP-7|Dana.Reyes|INV-2024-001|112-1234567-1234567|#48213|0x80070005|E1234|X7K9Q2|
         ERR_CONN_RESET|dana.reyes+it@northwind.example|o'brien@x.example|mail.northwind.example|10.0.0.1|v1.2.3|
         (202) 555-0143|202.555.0143|+49 30 1234567|+12025550143|4111 1111 1111 1111|DE89 3704 0044 0532 0130 00|
         /var/log/syslog|C:\Users\dana\a.txt|https://x.example/a/b?c=1|aa:bb:cc:00:11:22|
@@ -79,7 +79,7 @@ fn identifiers_are_recognized_alone_and_among_words() {
 #[test]
 fn ordinary_words_and_small_numbers_are_no_identifiers() {
     let text = "refund REFUND Wi-Fi follow-up can't and/or e.g. U.S. AT&T 2024 or 42, $1,299.99 10:30 2024-03-15, \
-                3/15/2024 24/7 mp3 2fa iphone15 256gb 30-day top-10 Error:timeout 2023 2024";
+                3/15/2024 24/7 mp3 2fa iphone15 256gb 30-day top-10 1hr20min arrived.Please Error:timeout 2023 2024";
     assert_eq!(create_standard().list_identifiers(text), [""; 0]);
 }
 

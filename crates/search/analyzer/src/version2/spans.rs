@@ -177,6 +177,7 @@ impl<'a> Group<'a> {
             Connector::Scheme | Connector::At | Connector::Underscore | Connector::NumericDot => true,
             _ if is_number => digit_count >= MIN_GROUPED_DIGITS && !is_date,
             Connector::Assignment | Connector::Colon if has_label && text.matches(':').count() <= 1 => false,
+            Connector::Dot | Connector::Parameter if self.is_sentence_boundary(words.clone(), connector) => false,
             _ if is_code(joined) => true,
             // Unlike `e.g.` and `Ph.D.`
             Connector::Dot => iterate_lengths().any(|length| length >= 3) && self.get_word(words.end - 1).len() >= 2,
@@ -186,10 +187,19 @@ impl<'a> Group<'a> {
             }
             // An issue key such as PROJ-42, unlike `top-10`.
             Connector::Hyphen => {
-                first.len() >= 2 && first.bytes().all(|byte| byte.is_ascii_uppercase()) && digit_count >= 2
+                first.bytes().all(|byte| byte.is_ascii_uppercase())
+                    && matches!((first.len(), digit_count), (3.., 1..) | (2, 2..))
             }
             Connector::Colon | Connector::Plus => false,
         }
+    }
+
+    /// Returns whether a space is missing after a sentence, as in "has not arrived.Please check".
+    fn is_sentence_boundary(self, words: Range<usize>, connector: Connector) -> bool {
+        let mut boundaries = words.skip(1).filter(|&index| self.words[index].connector == Some(connector));
+        let (Some(index), None) = (boundaries.next(), boundaries.next()) else { return false };
+        let is_capitalized = |word: &str| word.bytes().rposition(|byte| byte.is_ascii_uppercase()) == Some(0);
+        is_capitalized(self.get_word(index)) && !is_capitalized(self.get_word(index - 1))
     }
 
     /// Returns whether `joined` means the same as `words`, as for ORD-12345 and 202-555-0143, but not for 10.1.11.1.
@@ -214,11 +224,16 @@ pub(super) fn count_digits(text: &str) -> usize {
     text.bytes().filter(u8::is_ascii_digit).count()
 }
 
-/// Returns whether the unpunctuated `word` is a long number or a code, unlike 2024, `mp3`, `iphone15` and `256gb`.
+/// Returns whether the unpunctuated `word` is a long number or a code, unlike 2024, `mp3`, `256gb` and `1hr20min`.
 pub(super) fn is_code(word: &str) -> bool {
     let digit_count = count_digits(word);
     let run_count = word.as_bytes().chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit()).count();
+    let is_duration = || {
+        let mut units = word.split(|character: char| character.is_ascii_digit());
+        run_count >= 3 && units.all(|unit| matches!(unit, "" | "h" | "hr" | "hrs" | "m" | "min" | "mins" | "s" | "sec"))
+    };
     !word.contains(['.', ','])
+        && !is_duration()
         && (digit_count >= MIN_IDENTIFIER_DIGITS
             || (digit_count >= 3 && (run_count >= 3 || !word.as_bytes()[0].is_ascii_digit()))
             || (run_count >= 4 && word.len() >= 6))
