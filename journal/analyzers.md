@@ -49,5 +49,5 @@ unsearchable. Such a word is now its own term.
 ## Unspaced scripts
 
 Bigrams need no dictionary, and a dictionary would be one more thing to pin. A Thai unit is a base character with its
-combining marks, so a highlight never separates a tone mark from its consonant. A one-character query matches only an
-isolated character; indexing unigrams as well would change document lengths.
+combining marks, so a highlight never separates a tone mark from its consonant. In version 1, a one-character query
+matches only an isolated character. [analyzer-version-2.md](analyzer-version-2.md) adds unigrams.

@@ -28,6 +28,14 @@ words of another ticket, and after the whole text of another ticket.
 
 The wrong guess was that SciFact would suffer, because gene names look like identifiers. It gained most.
 
+The other ticket wins where it has an identifier of its own. Of 28 such identifiers, 5 were a missing space after a sentence or
+a duration, and no longer count; most others are flight, version and reference numbers. `SUP-7` had too few digits, and now
+counts. That took the last column to 96.8–98.8%, and SciFact from 0.6949 to 0.6930.
+In each row, the misses now equal the count of searches whose other ticket has an identifier.
+
+Banking77's −0.0006 (standard error 0.0004) is not from identifiers. It disappears if `can't` and `cant` stay different
+terms, which users report as a fault, so it stays. TweetSumm's −0.0001 has a standard error of 0.0012.
+
 ## Pages
 
 The window was max(50, `limit`), so `limit` changed the first hit, and page 6 was refused. Scores up to a `limit` of 50 had to stay.
