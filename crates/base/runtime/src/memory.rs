@@ -144,18 +144,30 @@ impl Reservation {
     /// Sets the size to `byte_count`, unless that grows the use beyond its share. The only reservation of a use may have
     /// any size, so work within the documented limits never fails on an idle node.
     pub fn try_resize(&mut self, byte_count: u64) -> Result<(), MemoryError> {
+        self.resize_or_fall_back(byte_count, self.byte_count)
+    }
+
+    /// Like [`Reservation::try_resize`], but a refusal frees the reservation in the same step. Of several growing
+    /// reservations, at least one therefore succeeds.
+    pub fn resize_or_release(&mut self, byte_count: u64) -> Result<(), MemoryError> {
+        self.resize_or_fall_back(byte_count, 0)
+    }
+
+    fn resize_or_fall_back(&mut self, byte_count: u64, refused_byte_count: u64) -> Result<(), MemoryError> {
         let (memory_use, account) = (self.memory_use, self.budget.get_account(self.memory_use));
-        let share_bytes = self.budget.get_share_bytes(memory_use);
-        let update = |used_bytes: u64| {
-            let other_bytes = used_bytes - self.byte_count;
-            let total_bytes = other_bytes.checked_add(byte_count)?;
-            (other_bytes == 0 || total_bytes <= share_bytes.max(used_bytes)).then_some(total_bytes)
+        let (share_bytes, own_bytes) = (self.budget.get_share_bytes(memory_use), self.byte_count);
+        let fits = |used_bytes: u64| {
+            used_bytes == own_bytes
+                || (used_bytes - own_bytes).saturating_add(byte_count) <= share_bytes.max(used_bytes)
         };
-        if account.used_bytes.try_update(Relaxed, Relaxed, update).is_err() {
+        let select_size = |used_bytes| if fits(used_bytes) { byte_count } else { refused_byte_count };
+        let used_bytes =
+            account.used_bytes.update(Relaxed, Relaxed, |used_bytes| used_bytes - own_bytes + select_size(used_bytes));
+        self.byte_count = select_size(used_bytes);
+        if !fits(used_bytes) {
             account.refusal_count.fetch_add(1, Relaxed);
             return Err(MemoryError { memory_use, share_bytes });
         }
-        self.byte_count = byte_count;
         Ok(())
     }
 }
@@ -182,7 +194,9 @@ mod tests {
         let third = budget.charge(Requests, 100);
         second.try_resize(40).unwrap();
         assert_eq!((budget.get_used_bytes(Requests), budget.get_refusal_count(Requests)), (290, 2));
-        drop((first, second, third));
+        drop(third);
+        assert!(first.resize_or_release(900).is_err() && second.resize_or_release(900).is_ok());
+        drop((first, second));
         assert_eq!((budget.get_used_bytes(Requests), budget.get_cache_bytes()), (0, 1000));
     }
 }

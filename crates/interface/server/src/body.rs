@@ -84,7 +84,7 @@ fn reserve_body(runtime: &Runtime, reservation: &mut Option<Reservation>, byte_c
         return Ok(());
     }
     let reservation = reservation.get_or_insert_with(|| runtime.memory.charge(MemoryUse::Requests, 0));
-    reservation.try_resize((byte_count * BODY_COPY_COUNT) as u64).map_err(create_overload_error)
+    reservation.resize_or_release((byte_count * BODY_COPY_COUNT) as u64).map_err(create_overload_error)
 }
 
 fn create_overload_error(error: MemoryError) -> Error {

@@ -20,7 +20,7 @@ use requests::{Generator, Request, SEARCH_TIMEOUT_MS};
 
 /// The CPU seconds that a node may use for each byte of input: to answer and apply a step, and for a round's builds.
 const MAX_FOREGROUND_SECONDS_PER_BYTE: f64 = 2e-6;
-const MAX_BACKGROUND_SECONDS_PER_BYTE: f64 = 4e-6;
+const MAX_BACKGROUND_SECONDS_PER_BYTE: f64 = 2e-6;
 /// The CPU seconds that any step may use, and the part of a core that a node may use while it waits.
 const FIXED_SECONDS: f64 = 1.0;
 const IDLE_LOAD: f64 = 0.1;
@@ -139,9 +139,10 @@ impl Run<'_> {
                     byte_count += response_bytes as usize / 16;
                 }
                 "export" | "scroll" | "digest" | "mget" => {
-                    byte_count += self.stored_bytes + response_bytes as usize / 16
+                    byte_count += self.stored_bytes / 16 + response_bytes as usize / 16
                 }
-                _ => self.stored_bytes += byte_count,
+                _ if status == 200 => self.stored_bytes += byte_count,
+                _ => {}
             }
             bound += byte_count as f64 * MAX_FOREGROUND_SECONDS_PER_BYTE;
         }

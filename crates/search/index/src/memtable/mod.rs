@@ -187,7 +187,7 @@ impl Memtable {
         key_slot.store(tagged_slot::encode(key.hash, row), Release);
         let word = &self.get_tenant_words(tenant)[row as usize / 64];
         word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);
-        self.postings.insert_row(row, &buffers.keys);
+        self.postings.insert_row(row, &mut buffers.keys);
         if buffers.keys.len().max(byte_count / 8) > RETAINED_KEY_COUNT {
             *buffers = InsertBuffers::default();
         }

@@ -57,10 +57,15 @@ impl PostingChains {
     }
 
     /// Adds `row`, which has one key for each of its tokens.
-    pub(super) fn insert_row(&self, row: u32, keys: &[u64]) {
+    pub(super) fn insert_row(&self, row: u32, keys: &mut [u64]) {
+        // The chains of a long row would take quadratic time to walk. In sorted order, a repeated key heads its chain.
+        let is_sorted = keys.len() > self.heads.len();
+        if is_sorted {
+            keys.sort_unstable();
+        }
         let earlier_node_count = self.node_count.load(Relaxed);
         let mut node_count = earlier_node_count;
-        'tokens: for &key in keys {
+        'tokens: for &key in &*keys {
             let head = self.get_head(key);
             let first_link = head.load(Relaxed);
             let mut link = first_link;
@@ -71,7 +76,7 @@ impl PostingChains {
                     node.value.store(value + (1 << FREQUENCY_SHIFT), Relaxed);
                     continue 'tokens;
                 }
-                link = value as u32 % (1 << LINK_BITS);
+                link = if is_sorted { 0 } else { value as u32 % (1 << LINK_BITS) };
             }
             let node = self.nodes.get(node_count);
             node.key.store(key, Relaxed);
