@@ -1,0 +1,35 @@
+# One memory budget per node
+
+## Problem
+
+Each part had a constant limit, or none: 256 MiB of bodies, 512 MiB of responses, 1 GiB of memtables per collection, any number of replicas, and merges of any size. Their sum had no relation to the node's memory.
+
+## Options
+
+The choices rest on these arguments. The alternatives were not built.
+
+- **Measuring the allocator** sees everything, but is not deterministic in the simulator and cannot say whom to refuse. Users declare their bytes instead.
+- **One pool** lets requests take the memory of the builds that would free the memtables. With fixed shares no use waits for another. The block cache uses what the others leave.
+- **Refusing work above its share** would make the documented limits depend on the node. The only reservation of a use may have any size.
+
+Memtables are sealed by the log, so a node that is short of memory proposes a compaction, also as a follower.
+
+## Merges that do not fit
+
+- A streaming merge of vocabularies would cut about 160 bytes per term to 40 (calculated). That is no bound, and does nothing for columns.
+- A limit in the merge policy must be a function of the log. Distinct terms are not additive, and tokens overestimate them a hundredfold for ordinary text.
+- **Chosen:** the layout already lets a logical segment be represented by its inputs. A build merges runs of inputs that fit and then stops. Decisions, outputs and digests stay those of the log, and a restart with more memory gives the same file as on any other replica.
+
+The memory of columns cannot be read from a segment, whose dictionary holds a repeated value once. It is sampled, the build checks it, and a miss restarts the build with four times the estimate.
+
+## What the generator found
+
+`raftsearch-extremes` sends seeded requests at the limits to nodes under `RLIMIT_DATA`. Its first run showed two concurrent bulk requests of 32 MiB both refused: each held half of the share and failed to grow. A refusal now releases the reservation in the same atomic step.
+
+One write of 4.6 MB took 5.7 s of CPU. Reading the code showed that a row's insertion walks the chains that the row itself has filled, which is quadratic in its distinct terms. A long row's keys are now sorted first. The gain was not measured by itself.
+
+An idle node has 1,069 MiB of `VmData`, because mimalloc maps an arena of 1 GiB and never unmaps one. Blocks from 32 MiB on therefore have their own mappings.
+
+## Not covered
+
+Idempotency keys (15 minutes of them), and the bodies up to 64 KiB of open connections.
