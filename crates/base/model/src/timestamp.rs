@@ -22,12 +22,12 @@ const DATE_FORMATS: [Format; 2] =
 const TIME_FORMATS: [Format; 2] = [
     format_description!(
         version = 2,
-        "[hour repr:12 padding:none]:[minute][optional [:[second][optional [.[subsecond]]]]][optional [ ]]\
-         [period case_sensitive:false]"
+        "[hour padding:none]:[minute][optional [:[second][optional [[first [.][,]][subsecond]]]]]"
     ),
     format_description!(
         version = 2,
-        "[hour padding:none]:[minute][optional [:[second][optional [[first [.][,]][subsecond]]]]]"
+        "[hour repr:12 padding:none]:[minute][optional [:[second][optional [.[subsecond]]]]][optional [ ]]\
+         [period case_sensitive:false]"
     ),
 ];
 const OFFSET_FORMAT: Format = format_description!(
@@ -80,8 +80,11 @@ impl Timestamp {
             [b'T' | b't' | b' ', time_bytes @ ..] => time_bytes,
             _ => return None,
         };
-        let rest = TIME_FORMATS.iter().find_map(|format| parsed.parse_items(time_bytes, format).ok())?;
-        parsed.parse_items(rest, OFFSET_FORMAT).ok().filter(|rest| rest.is_empty())?;
+        let parsed = TIME_FORMATS.iter().find_map(|format| {
+            let mut parsed = Parsed::new();
+            let rest = parsed.parse_items(time_bytes, format).ok()?;
+            (rest.is_empty() || parsed.parse_items(rest, OFFSET_FORMAT).ok()?.is_empty()).then_some(parsed)
+        })?;
         let offset = if parsed.offset_hour().is_some() { UtcOffset::try_from(parsed).ok()? } else { UtcOffset::UTC };
         let start = date.with_time(Time::try_from(parsed).ok()?).assume_offset(offset);
         Some(Self { start, spelling: Spelling::Other })

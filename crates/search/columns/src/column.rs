@@ -138,9 +138,10 @@ impl<'a> Column<'a> {
                 }
             }
             ValueSet::Points(points) if points.len() < value_count as usize => {
-                for points in
-                    points.chunks(SEARCH_BATCH_POINTS).take_while(|points| !should_stop(points.len() * SEARCH_COST_NS))
-                {
+                for points in points.chunks(SEARCH_BATCH_POINTS) {
+                    if points.len() > 1 && should_stop(points.len() * SEARCH_COST_NS) {
+                        break;
+                    }
                     for (point, ordinal) in points.iter().zip(self.find_last_not_greater(points)?) {
                         if self.read_value(ordinal)? == point {
                             push_range(ordinal..ordinal + 1);
@@ -238,7 +239,7 @@ impl<'a> Column<'a> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn mark_ordinals(&self, ranges: OrdinalRanges, rows: &Range<u32>, mask: &mut [u64]) -> Result<(), Corruption> {
         if self.uses_bitmaps(rows) {
             for ordinal in ranges.into_iter().flatten() {
@@ -286,7 +287,7 @@ impl<'a> Column<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn append_range(ranges: &mut OrdinalRanges, range: Range<u32>) {
     match ranges.last_mut() {
         _ if range.is_empty() => {}

@@ -99,6 +99,7 @@ impl ValueSet {
         )
     }
 
+    #[inline(always)]
     pub(crate) fn contains(&self, value: &[u8]) -> bool {
         match self {
             Self::Points(points) => points.binary_search_by(|point| point.as_slice().cmp(value)).is_ok(),

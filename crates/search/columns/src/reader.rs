@@ -107,7 +107,6 @@ impl ColumnsReader {
     fn evaluate_node(&self, node: &Node, rows: &Range<u32>, mask: &mut [u64]) -> Result<(), Corruption> {
         mask.fill(0);
         match node {
-            _ if should_stop(rows.len() / 4 + CONDITION_COST_NS) => {}
             Node::Instants { column, instant_columns, values } => {
                 self.mark_instants(*column, instant_columns, values, rows, mask)?;
             }
@@ -137,7 +136,7 @@ impl ColumnsReader {
         combine: impl Fn(u64, u64) -> u64,
     ) -> Result<(), Corruption> {
         let mut operand: SmallVec<[u64; 16]> = smallvec![0; mask.len()];
-        for node in nodes {
+        for node in nodes.iter().take_while(|_| !should_stop(rows.len() / 4 + CONDITION_COST_NS)) {
             self.evaluate_node(node, rows, &mut operand)?;
             mask.iter_mut().zip(&operand).for_each(|(word, &other)| *word = combine(*word, other));
         }

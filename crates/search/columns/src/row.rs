@@ -8,12 +8,14 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::CompiledFilter;
-use crate::filter::Node;
+use crate::filter::{Node, ValueSet};
 use crate::flatten::flatten_json;
 use crate::value::{ColumnKey, convert_to_instant};
 
 /// A length byte of this value is followed by the length as a `u32`.
 const LONG_LENGTH: u8 = u8::MAX;
+/// One condition on a row of this size is so quick that the caller's checks for an interruption suffice.
+const MAX_UNCHECKED_BYTES: usize = 512;
 
 /// One row's metadata in the form that filters evaluate.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,15 +66,27 @@ impl ParsedRow {
         self.entries.len()
     }
 
+    #[inline]
     fn matches_node(&self, node: &Node) -> bool {
         match node {
+            _ if self.entries.len() > MAX_UNCHECKED_BYTES && should_stop(self.entries.len()) => false,
+            Node::Condition { column, values } => self.has_value(*column, values),
+            _ => self.matches_compound_node(node),
+        }
+    }
+
+    fn has_value(&self, column: ColumnKey, values: &ValueSet) -> bool {
+        self.iterate_entries().any(|(key, value)| key == column && values.contains(value))
+    }
+
+    #[inline(never)]
+    fn matches_compound_node(&self, node: &Node) -> bool {
+        match node {
+            Node::And(nodes) | Node::Or(nodes) if should_stop(nodes.len() * MAX_UNCHECKED_BYTES / 4) => false,
             Node::And(nodes) => nodes.iter().all(|node| self.matches_node(node)),
             Node::Or(nodes) => nodes.iter().any(|node| self.matches_node(node)),
             Node::Not(node) => !self.matches_node(node),
-            _ if should_stop(self.entries.len()) => false,
-            Node::Condition { column, values } => {
-                self.iterate_entries().any(|(key, value)| key == *column && values.contains(value))
-            }
+            Node::Condition { column, values } => self.has_value(*column, values),
             Node::Instants { instant_columns, values, .. } => {
                 self.iterate_entries().any(|(key, value)| instant_columns.contains(&key) && values.contains(value))
             }

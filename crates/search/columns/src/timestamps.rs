@@ -14,6 +14,7 @@ use crate::value::{ColumnKey, Tag, convert_to_instant};
 
 impl ColumnsReader {
     /// Evaluates a [`crate::filter::Node::Instants`] into the zeroed `mask`.
+    #[inline(never)]
     pub(crate) fn mark_instants(
         &self,
         text_column: ColumnKey,
@@ -35,6 +36,7 @@ impl ColumnsReader {
     }
 
     /// Evaluates a [`crate::filter::Node::Strings`] into the zeroed `mask`.
+    #[inline(never)]
     pub(crate) fn mark_strings(
         &self,
         key: ColumnKey,

@@ -169,6 +169,20 @@ fn filter_of_a_key_hides_documents() {
 }
 
 #[test]
+fn filter_of_a_key_applies_relative_times_and_ids_to_every_read() {
+    let cluster = SecureCluster::start(1);
+    let lines = [("1", "2020-01-01"), ("2", "2999-01-01"), ("3", "2020-01-01")]
+        .map(|(id, published)| json!({"tenant": "acme", "id": id, "metadata": {"published": published}}));
+    cluster.send_as_admin(Method::POST, &format!("{TICKETS}/bulk"), format_lines(lines));
+    let filter = json!({"published": {"$lte": "now"}, "$id": {"$ne": "3"}});
+    let key = cluster.create_key(json!({"actions": ["search"], "filter": filter}));
+    let get_status = |id| cluster.send(&key, Method::GET, &format!("{TICKETS}/documents/{id}?tenant=acme"), "").status;
+    assert_eq!([1, 2, 3].map(get_status), [200, 404, 404]);
+    let count = cluster.send(&key, Method::POST, &format!("{TICKETS}/count"), json!({"tenant": "acme"}));
+    assert_eq!(count.expect_success()["count"], 1);
+}
+
+#[test]
 fn keys_work_on_every_node_until_they_expire_or_are_revoked() {
     let mut cluster = SecureCluster::start(3);
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();

@@ -38,6 +38,11 @@ fn every_operation_refuses_parameters_and_bodies_that_it_does_not_take() {
         let path = template.replace("{collection}", collection.get_name()).replace("{tenant}", "acme");
         let path = path.replace("documents/{id}", "documents/1").replace("{id}", "99").replace(['{', '}'], "");
         for (method, operation) in operations.as_object().unwrap() {
+            let mut parameters = operation["parameters"].as_array().into_iter().flatten();
+            assert!(
+                parameters.all(|parameter| parameter["in"] != "path" || parameter["required"] == true),
+                "{template}"
+            );
             let method: Method = method.to_uppercase().parse().unwrap();
             root.send_raw(method.clone(), &format!("{path}?dry_run=true"), "").expect_invalid("`dry_run`");
             if operation.get("requestBody").is_none() && method != Method::GET {

@@ -23,9 +23,9 @@ use axum::middleware::map_request_with_state;
 use raftsearch_model::json::ErrorResponseJson;
 use raftsearch_model::{Error, ErrorCode};
 use utoipa::OpenApi;
-use utoipa::openapi::path::{Operation, PathItem};
+use utoipa::openapi::path::{Operation, ParameterIn, PathItem};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{ContentBuilder, Ref, ResponseBuilder};
+use utoipa::openapi::{ContentBuilder, Ref, Required, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -98,6 +98,11 @@ pub fn generate_openapi() -> utoipa::openapi::OpenApi {
     for (template, item) in &mut document.paths.paths {
         for (method, operation) in list_operations(item) {
             operation.responses.responses.insert("default".to_owned(), error.clone().into());
+            // `utoipa` takes every parameter with a custom schema as optional.
+            let parameters = operation.parameters.iter_mut().flatten();
+            for parameter in parameters.filter(|parameter| parameter.parameter_in == ParameterIn::Path) {
+                parameter.required = Required::True;
+            }
             if method == Method::DELETE {
                 operation.parameters.get_or_insert_default().push(resource_header::describe_header(template));
             }

@@ -85,6 +85,9 @@ fn conditions_that_spare_nothing_are_refused() {
     }
     assert_eq!(find_ids(&collection, "filter", json!({})), "1 2 3");
 
+    let negations = json!({"at": {"$not": {"$gte": "now-1d"}}, "f": {"$elemMatch": {"id": {"$nin": [2, "x"]}}}});
+    let preview = collection.post("/delete_by_query", json!({"filter": negations, "dry_run": true}));
+    assert_eq!(preview.expect_success()["matched"], 3);
     let delete = |filter| collection.post("/delete_by_query", json!({"filter": filter})).expect_success();
     assert_eq!(delete(json!({"$id": {"$nin": ["1", "2"]}}))["deleted"], 1);
     assert_eq!([0, 1].map(|_| delete(json!({"priority": {"$ne": 3}}))["deleted"].take()), [2, 0]);
