@@ -68,7 +68,7 @@ impl FacetCounts {
                 .try_for_each(|ordinal| column.read_value(ordinal).map(|value| self.add_value(value, 1)));
         }
         let mut counts = vec![0; column.get_value_count() as usize + 1];
-        for ordinal in ordinals {
+        for &ordinal in ordinals.chunks(1 << 16).take_while(|batch| !should_stop(batch.len())).flatten() {
             let count = counts.get_mut(ordinal as usize);
             *count.ok_or_else(|| Corruption::new(format!("ordinal {ordinal} exceeds its dictionary")))? += 1;
         }
@@ -82,13 +82,17 @@ impl FacetCounts {
 
     /// Adds the counts of other rows.
     pub fn add_counts(&mut self, other: &Self) {
-        other.counts.iter().for_each(|(value, &count)| self.add_value(value, count));
+        other
+            .counts
+            .iter()
+            .take_while(|_| !should_stop(VALUE_COST_NS))
+            .for_each(|(value, &count)| self.add_value(value, count));
     }
 
     /// Returns the `limit` most frequent values, with ties in ascending order of value, or `None` if the values
     /// exceed a limit.
     pub fn select_most_frequent(&self, limit: usize) -> Option<Vec<(Scalar, u64)>> {
-        if self.exceeds_limits() {
+        if self.exceeds_limits() || should_stop(self.counts.len() * 20) {
             return None;
         }
         let mut counts: Vec<_> = self.counts.iter().collect();

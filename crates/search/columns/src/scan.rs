@@ -2,19 +2,22 @@
 
 use std::ops::Range;
 
+use raftsearch_runtime::should_stop;
 use wide::u8x16;
 
 use crate::column::{Entries, Ordinals, iterate_set_bits};
 
 /// Up to this many ranges, one vectorized pass per range is faster than a lookup per row.
 const MAX_VECTORIZED_RANGES: usize = 8;
+/// The entries between two checks for an interruption. A row may have any number of them.
+const BATCH_ENTRIES: usize = 1 << 18;
 
 /// Sets bit `row - first_row` of `mask` for each row of `entries` that has an ordinal in `ranges`.
 pub(crate) fn mark_rows(entries: &Entries<'_>, ranges: &[Range<u32>], first_row: u32, mask: &mut [u64]) {
     match entries.ordinals {
-        Ordinals::U8(ordinals) => mark_typed_rows(entries.rows, ordinals, ranges, first_row, mask),
-        Ordinals::U16(ordinals) => mark_typed_rows(entries.rows, ordinals, ranges, first_row, mask),
-        Ordinals::U32(ordinals) => mark_typed_rows(entries.rows, ordinals, ranges, first_row, mask),
+        Ordinals::U8(ordinals) => mark_in_batches(entries.rows, ordinals, ranges, first_row, mask),
+        Ordinals::U16(ordinals) => mark_in_batches(entries.rows, ordinals, ranges, first_row, mask),
+        Ordinals::U32(ordinals) => mark_in_batches(entries.rows, ordinals, ranges, first_row, mask),
     }
 }
 
@@ -27,6 +30,22 @@ pub(crate) fn mark_bitmap(words: &[u64], rows: &Range<u32>, mask: &mut [u64]) {
     }
     if let Some(last) = mask.last_mut() {
         *last &= u64::MAX >> (rows.len().wrapping_neg() % 64);
+    }
+}
+
+fn mark_in_batches<T: Copy + Ord + Into<u32> + TryFrom<u32>>(
+    rows: Option<&[u32]>,
+    ordinals: &[T],
+    ranges: &[Range<u32>],
+    first_row: u32,
+    mask: &mut [u64],
+) {
+    let batches = ordinals.chunks(BATCH_ENTRIES).take_while(|batch| !should_stop(batch.len() / 4));
+    for (start, batch) in (0..).step_by(BATCH_ENTRIES).zip(batches) {
+        match rows {
+            Some(rows) => mark_typed_rows(Some(&rows[start..]), batch, ranges, first_row, mask),
+            None => mark_typed_rows(None, batch, ranges, first_row, &mut mask[start / 64..]),
+        }
     }
 }
 

@@ -29,7 +29,7 @@ use raftsearch_model::{
     Consistency, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, SearchRequest, SearchResponse,
     ShardId, get_epoch,
 };
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, Pool};
 use smallvec::SmallVec;
 
 use self::evaluation::{Evaluation, evaluate_parts};
@@ -38,6 +38,8 @@ use self::query::{QueryBuilder, parse_text};
 pub(crate) use self::resources::SearchResources;
 use crate::protocol::{Omission, Pin, Vote};
 use crate::{CollectionRoutes, Coordinator};
+
+const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
 
 /// Counts the steps beyond a search's usual two round trips.
 pub(crate) struct SearchMetrics {
@@ -98,6 +100,16 @@ struct Search<'a> {
     failures: BTreeMap<ShardId, ShardFailures>,
     /// How often fetching or validating has made the search repeat.
     repeat_count: u32,
+}
+
+impl Drop for Search<'_> {
+    /// Freeing millions of facet values takes too long for a worker that serves connections.
+    fn drop(&mut self) {
+        if self.resources.get_memory_bytes() > MAX_INLINE_FREED_BYTES {
+            let parts = std::mem::take(&mut self.parts);
+            self.coordinator.runtime.tasks.spawn_blocking(Pool::Search, Box::new(|| drop(parts)));
+        }
+    }
 }
 
 impl Coordinator {
@@ -316,11 +328,11 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn describe_coverage(self, response: SearchResponse) -> SearchResponse {
+    fn describe_coverage(&self, response: SearchResponse) -> SearchResponse {
         let positions = self.request.include_positions.then(|| list_positions(&self.parts));
         SearchResponse {
             total_shards: self.routes.settings.shards,
-            unreachable_shards: self.abandoned_shards.into_iter().collect(),
+            unreachable_shards: self.abandoned_shards.iter().copied().collect(),
             positions,
             ..response
         }

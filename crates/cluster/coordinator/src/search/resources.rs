@@ -49,8 +49,11 @@ impl<'a> SearchResources<'a> {
     }
 
     pub fn add_memory(&self, byte_count: usize) -> Result<()> {
-        let held_bytes = self.memory.lock().get_byte_count();
-        self.set_memory(held_bytes + byte_count)
+        self.set_memory(self.get_memory_bytes() + byte_count)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory.lock().get_byte_count()
     }
 }
 
