@@ -9,7 +9,7 @@ for ORed terms. They also combine freely, so each special case in the pruning wo
 
 | Question | Options | Choice |
 |---|---|---|
-| Where they run | Inside MaxScore; or in a separate exhaustive evaluator | Separate. On prototypes, exhaustive term-at-a-time took 88 µs against 76 µs for MaxScore on `helpdesk` (4M documents, 17 segments), and totals and facets need every match anyway. It is the wrong choice for one very large tenant |
+| Where they run | Inside MaxScore; or in a separate exhaustive evaluator | Separate. On prototypes, exhaustive term-at-a-time took 88 µs against 76 µs for MaxScore on `helpdesk` (4M documents, 17 segments), and totals and facets need every match anyway. It is the wrong choice for one very large tenant, and [keyword-engine.md](keyword-engine.md) replaces it |
 | How a prefix or fuzzy word scores | Expand to the N best terms per shard, which makes results depend on the shards; agree on the terms in an extra round trip; or treat all matching terms as one term | One term, plus the exact term. The coordinator's sums of statistics and its exactness bound apply unchanged, and nothing is cut off |
 | Weighted frequencies | Floats in every candidate; or integers in units of 0.01 | Integers. Plain candidates keep their size |
 | What a hybrid search counts | Every document, since each has some similarity; only keyword matches, which can be fewer than the hits; or keyword matches and the vector window | The last. A node cannot know the global window, so it sends the facet values and sort key of each vector candidate that is no keyword match |
