@@ -111,6 +111,11 @@ impl LocalCluster {
         self.get_node_mut(id).dial_addresses.insert(peer, address);
     }
 
+    /// Returns the binary that node `id` starts with.
+    pub fn get_binary(&self, id: NodeId) -> &Path {
+        &self.get_node(id).binary
+    }
+
     /// Makes node `id` run `binary`, or else the configured one, from its next start on.
     pub fn set_binary(&mut self, id: NodeId, binary: Option<&Path>) {
         self.get_node_mut(id).binary = binary.unwrap_or(&self.config.binary).to_owned();

@@ -8,6 +8,7 @@ mod faults;
 mod files;
 mod upgrade;
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::fs::File;
 use std::io::Write;
@@ -56,6 +57,8 @@ pub struct Nemesis<'a> {
     /// The nodes that have not left the cluster, in ascending order.
     members: Vec<NodeId>,
     paused_nodes: Vec<NodeId>,
+    /// The nodes that may hold injected damage in files that only a start reads.
+    latently_damaged_nodes: BTreeSet<NodeId>,
     draining_node: Option<NodeId>,
     fault_count: u64,
 }
@@ -102,6 +105,7 @@ impl<'a> Nemesis<'a> {
             founder_count,
             members,
             paused_nodes,
+            latently_damaged_nodes: BTreeSet::new(),
             draining_node,
             fault_count,
         })

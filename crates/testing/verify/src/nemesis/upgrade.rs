@@ -61,6 +61,10 @@ impl Nemesis<'_> {
         self.run_episodes(end_count)
     }
 
+    pub(super) fn runs_old_binary(&self, node: NodeId) -> bool {
+        self.arguments.upgrade_from.as_deref() == Some(self.nodes.get_binary(node))
+    }
+
     fn replace_all_binaries(&mut self, old_binary: Option<&Path>) -> Result<()> {
         self.members.clone().into_iter().try_for_each(|node| self.replace_binary(node, old_binary))
     }
@@ -69,6 +73,15 @@ impl Nemesis<'_> {
     /// which a repair from its peers would hide.
     fn replace_binary(&mut self, node: NodeId, old_binary: Option<&Path>) -> Result<()> {
         self.wait_until_healthy()?;
+        if self.runs_old_binary(node) == old_binary.is_some() {
+            return Ok(());
+        }
+        if self.latently_damaged_nodes.remove(&node) {
+            self.nodes.stop_node(node)?;
+            self.nodes.start_node(node)?;
+            self.wait_until_responsive(node, "/ready")?;
+            self.wait_until_healthy()?;
+        }
         self.nodes.stop_node(node)?;
         self.nodes.set_binary(node, old_binary);
         self.nodes.start_node(node)?;
