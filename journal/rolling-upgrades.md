@@ -62,3 +62,46 @@ rewritten whole; a separate file for unchanged keys was not built. Version 1 can
 The simulator's first 342 upgrade seeds had 20 failures, all reporting a member that did not answer. Its faults destroy nodes
 for good without draining them, and such a member holds the version by design: it might return with the old binary. The run now
 drains it, as an operator must.
+After that, 1,500 seeds passed. Of 600 more, 2 failed because the checker did not allow a refused patch in a write with an
+unknown outcome. Both pass since 4605a22.
+
+`verify --upgrade-from` had no violation in 3 rounds at 18eba58 (106 faults) and 3 at 8c1c035 (111 faults, 106,824 events). The
+next round, at 4605a22, had 62. It looked like a rollback that lost documents. In fact the new fault `corrupt-sections` had
+struck a running node of 0.1.0, which does not tolerate it: the first wrong result is within 30 ms of the fault. With that fault
+aimed at upgraded nodes, the same seed had none.
+
+## Under the main job's load
+
+```sh
+raftsearch bench --node-binary ./raftsearch-0.1.0 --rate 2000 --duration 75 --events \
+  5:upgrade:1,5:wait,12:roll-back:1,12:wait,18:upgrade:1,18:wait,24:kill:2,27:start:2,27:wait,33:replace:1,33:wait,43:upgrade:2,43:wait,50:upgrade:3,50:wait
+```
+
+All runs are of 4605a22, with 100,000 documents in 12 shards, on 32 cores that compilers and other tests shared. No run had a
+wrong answer.
+
+| Load average | Run | Failed requests | Search p50, p99 in ms |
+|---|---|---|---|
+| 70–93 | Upgrade | **4,685** | 15.9, 541 |
+| 65–74 | Upgrade | **316** | 9.5, 141 |
+| 65–74 | Control: restarts of 0.1.0 alone | 0 | 8.5, 122 |
+| 65–74 | Control: restarts of the new binary alone | 0 | 9.5, 124 |
+| 43–45 | Upgrade, three at once | 0, 0, 0 | 2.1–2.2, 30–38 |
+
+The failures were mostly 429s and timeouts in the seconds after a new node became ready, and in the first run also during the
+rewrites. Their cause is not established. One suspect is the block cache: a preload holds an extent's lock while it reads, and
+a search that misses the cache waits for it.
+
+The timeline of one of the last three runs:
+
+| Second | Event |
+|---|---|
+| 5.0–5.4 | Node 1 is upgraded |
+| 12.0–12.2 | Node 1 is rolled back |
+| 18.0–18.7 | Node 1 is upgraded again |
+| 24.0–27.3 | Node 2, of 0.1.0, is killed and restarted |
+| 33.0–36.1 | Node 1 is emptied, and refilled with snapshots from 0.1.0 |
+| 43.0–43.7 | Node 2 is upgraded |
+| 50.0–53.1 | Node 3 is upgraded |
+| 51 | The cluster version rises |
+| 52–59 | The segments are rewritten |
