@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::format::EXTENT_BYTES;
-use crate::pins::{Slot, is_pinned_by_any_thread, is_pinned_by_this_thread};
+use crate::pins::{HAS_PROCESS_BARRIER, Slot, is_pinned_by_any_thread, is_pinned_by_this_thread};
 use crate::residency::{Eviction, Priority, Residency};
 
 /// Preloading leaves the capacity divided by this to misses, so that it causes no evictions.
@@ -17,9 +17,9 @@ const MISS_RESERVE_DIVISOR: u64 = 8;
 /// An eviction gives up after meeting this many extents that are in use, and leaves the excess to the next.
 const MAX_PINNED_VISITS: usize = 256;
 const MAX_SCANNED_EXTENTS: usize = 128;
-/// The maintenance intervals after a bulk read at which a file leaves the page cache. By the first, most short-lived
-/// files are gone without having been written to the disk. It starts that write, and the second finds the pages clean.
-const PAGE_CACHE_RELEASE_INTERVALS: [u32; 2] = [30, 40];
+/// The maintenance intervals after a bulk read at which a file leaves the page cache. By the first, the kernel has
+/// normally written a new file by itself. Otherwise it starts that write, and the second finds the pages clean.
+const PAGE_CACHE_RELEASE_INTERVALS: [u32; 2] = [40, 50];
 
 /// Private memory that holds the verified blocks of any number of [`crate::BlockFile`]s. Cloning is cheap.
 ///
@@ -99,6 +99,8 @@ impl BlockCache {
     }
 
     fn create(max_capacity_bytes: u64, is_single_threaded: bool) -> Self {
+        // The registration takes milliseconds, which no search should wait for.
+        std::sync::LazyLock::force(&HAS_PROCESS_BARRIER);
         Self(Arc::new(CacheState {
             max_capacity_bytes: max_capacity_bytes.into(),
             capacity_bytes: max_capacity_bytes.into(),

@@ -2,15 +2,18 @@
 //!
 //! These are hazard pointers. Each extent has a slot, and each thread a bitmap of slots that only it writes. A reader
 //! sets the bit and then tests that its blocks are loaded. An eviction marks the blocks as absent and then tests the bit
-//! of every thread. All four accesses are sequentially consistent, so at least one side sees the other. Extents that
-//! share a slot only delay each other's eviction.
+//! of every thread. A barrier lies between the two steps of each, so at least one side sees the other. Extents that share
+//! a slot only delay each other's eviction.
 
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, compiler_fence, fence};
 
 use parking_lot::RwLock;
+#[cfg(target_os = "linux")]
+use rustix::thread::{MembarrierCommand, membarrier};
 
 /// Identifies an extent in the bitmaps.
 pub(crate) type Slot = u16;
@@ -37,11 +40,20 @@ static EMPTY_BITMAP: Bitmap = Bitmap::new();
 /// A new thread takes over the bitmap of one that has ended.
 static BITMAPS: RwLock<Vec<&'static Bitmap>> = RwLock::new(Vec::new());
 
+/// Whether an eviction can run a barrier on all threads of the process. Readers then need none of their own.
+pub(crate) static HAS_PROCESS_BARRIER: LazyLock<bool> = LazyLock::new(|| {
+    cfg_select! {
+        target_os = "linux" => membarrier(MembarrierCommand::RegisterPrivateExpedited).is_ok(),
+        _ => false,
+    }
+});
+
 struct ThreadPins {
     bitmap: &'static Bitmap,
     /// The set bits, in the order in which they were set.
     slots: Vec<Slot>,
     scope_count: usize,
+    needs_barrier: bool,
 }
 
 thread_local! {
@@ -60,7 +72,7 @@ impl ThreadPins {
             bitmap
         });
         BITMAP.set(bitmap);
-        Self { bitmap, slots: Vec::new(), scope_count: 0 }
+        Self { bitmap, slots: Vec::new(), scope_count: 0, needs_barrier: !*HAS_PROCESS_BARRIER }
     }
 
     fn release_slots(&mut self, retained_count: usize) {
@@ -125,7 +137,19 @@ pub(crate) fn is_pinned_by_this_thread(slot: Slot) -> bool {
 }
 
 pub(crate) fn is_pinned_by_any_thread(slot: Slot) -> bool {
-    BITMAPS.read().iter().map(|bitmap| bitmap.locate_slot(slot)).any(|(word, bit)| word.load(SeqCst) & bit != 0)
+    let is_pinned =
+        || BITMAPS.read().iter().map(|bitmap| bitmap.locate_slot(slot)).any(|(word, bit)| word.load(SeqCst) & bit != 0);
+    is_pinned() || !run_process_barrier() || is_pinned()
+}
+
+/// Returns whether every pin that was set before the call is visible to this thread.
+fn run_process_barrier() -> bool {
+    fence(SeqCst);
+    #[cfg(target_os = "linux")]
+    if *HAS_PROCESS_BARRIER {
+        return membarrier(MembarrierCommand::PrivateExpedited).is_ok();
+    }
+    true
 }
 
 /// Pins `slot`, or returns false if the thread is in no scope.
@@ -135,7 +159,12 @@ pub(crate) fn try_pin_slot(slot: Slot) -> bool {
         || PINS.with_borrow_mut(|pins| {
             if pins.scope_count > 0 {
                 let (word, bit) = pins.bitmap.locate_slot(slot);
-                word.fetch_or(bit, SeqCst);
+                word.store(word.load(Relaxed) | bit, Release);
+                if pins.needs_barrier {
+                    fence(SeqCst)
+                } else {
+                    compiler_fence(SeqCst)
+                }
                 pins.slots.push(slot);
             }
             pins.scope_count > 0
