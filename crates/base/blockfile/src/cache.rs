@@ -119,10 +119,10 @@ impl BlockCache {
         self.0.evict_excess();
     }
 
-    /// Changes the capacity and its maximum.
+    /// Changes the maximum of the capacity. The next miss or [`BlockCache::set_capacity`] evicts what exceeds it.
     pub fn set_max_capacity(&self, max_capacity_bytes: u64) {
         self.0.max_capacity_bytes.store(max_capacity_bytes, Relaxed);
-        self.set_capacity(max_capacity_bytes);
+        self.0.capacity_bytes.fetch_min(max_capacity_bytes, Relaxed);
     }
 
     /// Returns the current counters.

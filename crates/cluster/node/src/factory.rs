@@ -23,6 +23,7 @@ pub(crate) struct Factory {
 
 impl Factory {
     pub fn new(runtime: Runtime, index_options: IndexOptions) -> Self {
+        index_options.block_cache.set_capacity(runtime.memory.get_cache_bytes());
         Self { runtime, index_options, preload_deadline: Mutex::new(None) }
     }
 

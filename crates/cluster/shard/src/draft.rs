@@ -6,6 +6,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_index::{Index, Result};
 use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata, MetadataEditor, Text, WriteEffect};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::output::Outcome;
 
@@ -105,15 +106,29 @@ impl Draft {
             .then_some(Outcome::TextTooLarge { field_count, bytes })
     }
 
-    /// Writes the changes, if there are any, as `version` of the document with `key`.
-    pub(crate) fn store(self, index: &mut Index, key: &DocumentKey, version: LogIndex) -> Result<()> {
-        if self.is_row_changed {
-            let content = Content { text: self.text, vector: self.vector, metadata: self.metadata.to_metadata() };
-            index.put(key, content, version)?;
-        } else if self.is_changed {
-            index.set_metadata(key, self.metadata.to_metadata(), version)?;
+    /// Writes the changes, if there are any, as `version` of the document with `key`. Returns a hash of `seed` and what
+    /// it has written.
+    pub(crate) fn store(self, index: &mut Index, key: &DocumentKey, version: LogIndex, seed: u64) -> Result<u64> {
+        if !self.is_row_changed && !self.is_changed {
+            return Ok(seed);
         }
-        Ok(())
+        let metadata = self.metadata.to_metadata();
+        let mut hash = xxh3_64_with_seed(metadata.as_json().as_bytes(), seed);
+        if self.is_row_changed {
+            hash = xxh3_64_with_seed(bytemuck::cast_slice(self.vector.as_deref().unwrap_or_default()), hash);
+            hash = match &self.text {
+                None => hash,
+                Some(Text::Plain(text)) => xxh3_64_with_seed(text.as_bytes(), hash),
+                Some(Text::Fields(fields)) => {
+                    let parts = fields.iter().flat_map(|(name, text)| [name, text]);
+                    parts.fold(hash, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash))
+                }
+            };
+            index.put(key, Content { text: self.text, vector: self.vector, metadata }, version)?;
+        } else {
+            index.set_metadata(key, metadata, version)?;
+        }
+        Ok(hash)
     }
 }
 

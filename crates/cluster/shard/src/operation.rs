@@ -35,13 +35,20 @@ pub(crate) struct EntryWriter<'a> {
     entry: &'a EncodedWrite<'a>,
     log_index: LogIndex,
     work_bytes: usize,
+    /// What is stored is added to it.
+    content_hash: &'a mut u64,
     /// The documents that may be patched again.
     drafts: BTreeMap<DocumentKey, Draft>,
 }
 
 impl<'a> EntryWriter<'a> {
-    pub(crate) fn new(index: &'a mut Index, entry: &'a EncodedWrite<'a>, log_index: LogIndex) -> Self {
-        Self { index, entry, log_index, work_bytes: 0, drafts: BTreeMap::new() }
+    pub(crate) fn new(
+        index: &'a mut Index,
+        entry: &'a EncodedWrite<'a>,
+        log_index: LogIndex,
+        content_hash: &'a mut u64,
+    ) -> Self {
+        Self { index, entry, log_index, work_bytes: 0, content_hash, drafts: BTreeMap::new() }
     }
 
     /// Applies a prefix of `operations`, which is not empty unless they are. Returns its outcomes and its work.
@@ -58,7 +65,9 @@ impl<'a> EntryWriter<'a> {
             self.work_bytes += count_work_bytes(&operation, dimensions);
             outcomes.push(self.apply_operation(operation)?);
         }
-        self.drafts.into_iter().try_for_each(|(key, draft)| draft.store(self.index, &key, self.log_index))?;
+        for (key, draft) in self.drafts {
+            *self.content_hash = draft.store(self.index, &key, self.log_index, *self.content_hash)?;
+        }
         Ok((outcomes, self.work_bytes))
     }
 
@@ -95,7 +104,7 @@ impl<'a> EntryWriter<'a> {
         if self.work_bytes >= MIN_COALESCING_WORK_BYTES && self.entry.is_key_repeated(key.compute_hash()) {
             self.drafts.insert(key, draft);
         } else {
-            draft.store(self.index, &key, self.log_index)?;
+            *self.content_hash = draft.store(self.index, &key, self.log_index, *self.content_hash)?;
         }
         Ok(outcome)
     }

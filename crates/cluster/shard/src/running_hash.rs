@@ -14,16 +14,16 @@ const LEVEL_COUNT: usize = 16;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RunningHash {
     last_index: LogIndex,
-    last: Evidence,
+    pub last: Evidence,
     levels: [Option<Evidence>; LEVEL_COUNT],
 }
 
 impl RunningHash {
-    /// Adds the `entry` at `log_index` and its `output`.
-    pub fn record_entry(&mut self, log_index: LogIndex, entry: &[u8], output: &[u8]) {
+    /// Adds the `entry` at `log_index`, its `output`, and the hash of the content that it has stored.
+    pub fn record_entry(&mut self, log_index: LogIndex, entry: &[u8], output: &[u8], content_hash: u64) {
         self.last = Evidence {
             input_hash: xxh3_64_with_seed(entry, self.last.input_hash ^ log_index),
-            output_hash: xxh3_64_with_seed(output, self.last.output_hash),
+            output_hash: xxh3_64_with_seed(output, self.last.output_hash ^ content_hash),
         };
         let changed_bits = std::mem::replace(&mut self.last_index, log_index) ^ log_index;
         self.levels[((changed_bits | 1).ilog2() as usize).min(LEVEL_COUNT - 1)] = Some(self.last);
@@ -43,7 +43,7 @@ mod tests {
         let list_evidence = |last_index: LogIndex, wrong_index: LogIndex| {
             let mut hash = RunningHash::default();
             for index in (1..=last_index).filter(|index| index % 7 != 0) {
-                hash.record_entry(index, b"entry", &[u8::from(index == wrong_index)]);
+                hash.record_entry(index, b"entry", b"output", u64::from(index == wrong_index));
             }
             Vec::from_iter(hash.iterate_evidence())
         };

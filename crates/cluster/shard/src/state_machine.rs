@@ -76,6 +76,13 @@ impl ShardReader {
             && memory.try_reserve(MemoryUse::Memtables, 1).is_err()
     }
 
+    /// Makes the hashes of all later entries differ, as a wrong result would. It is for tests, because no damage of a
+    /// file can make a replica diverge.
+    #[doc(hidden)]
+    pub fn simulate_divergence(&self) {
+        self.running_hash.lock().last.output_hash ^= 1;
+    }
+
     /// Returns the shard's identity and settings.
     pub fn get_descriptor(&self) -> &ShardDescriptor {
         &self.descriptor
@@ -110,6 +117,8 @@ pub struct ShardStateMachine {
     reader: Arc<ShardReader>,
     unpublished_work_bytes: usize,
     _memory: Reservation,
+    /// The hash of what the current entry has stored.
+    content_hash: u64,
     applied_operations: Counter,
     deduplicated_writes: Counter,
 }
@@ -150,6 +159,7 @@ impl ShardStateMachine {
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
             _memory,
+            content_hash: 0,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
         })
@@ -218,7 +228,7 @@ impl ShardStateMachine {
         if !operations.iter().all(|operation| has_valid_vector(operation, dimensions)) {
             return Ok(Output::Malformed.encode());
         }
-        let writer = EntryWriter::new(&mut self.index, entry, log_index);
+        let writer = EntryWriter::new(&mut self.index, entry, log_index, &mut self.content_hash);
         let (outcomes, work_bytes) = writer.apply_operations(operations, descriptor.settings.dimensions)?;
         self.unpublished_work_bytes += work_bytes;
         self.applied_operations.increment(outcomes.len() as u64);
@@ -276,8 +286,9 @@ impl StateMachine for ShardStateMachine {
             }
         };
         self.index.finish_entry(log_index);
+        let content_hash = std::mem::take(&mut self.content_hash);
         if self.format_version >= FormatVersion::V2 {
-            self.reader.running_hash.lock().record_entry(log_index, data, &output);
+            self.reader.running_hash.lock().record_entry(log_index, data, &output, content_hash);
         }
         Ok(output)
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
-use raftsearch_node::{BlockCache, Node, NodeConfig, StopReason, Tuning};
+use raftsearch_node::{BlockCache, Node, NodeConfig, StopReason};
 use raftsearch_runtime::Runtime;
 use raftsearch_simulation::{Exit, Host};
 
@@ -106,15 +106,9 @@ impl Member {
 
     /// Starts a process, always with the same configuration.
     pub fn start(&self) {
-        self.start_with(|_| {});
-    }
-
-    /// Starts one process with the tuning that `adjust` has changed.
-    pub fn start_with(&self, adjust: impl FnOnce(&mut Tuning)) {
         tracing::info!(node = self.id, "starting a process");
         let (runtime, node) = (self.host.start(), Arc::<OnceLock<Node>>::default());
         let mut config = self.config.clone();
-        adjust(&mut config.tuning);
         let block_cache =
             BlockCache::create_for_simulation(config.tuning.index.block_cache.get_statistics().capacity_bytes);
         config.tuning.index.block_cache = block_cache.clone();
@@ -131,7 +125,10 @@ impl Member {
 
     /// Makes the running process read every block from the disk from now on.
     pub fn disable_block_cache(&self) {
-        self.process.borrow().iter().for_each(|process| process.block_cache.set_max_capacity(0));
+        if let Some(Process { block_cache, .. }) = &*self.process.borrow() {
+            block_cache.set_max_capacity(0);
+            block_cache.set_capacity(0);
+        }
     }
 
     /// Returns the number of segments that the process can never evict.

@@ -19,3 +19,14 @@ fn read_physical_limit() -> Option<u64> {
     let cgroup_limits = system.process(process_id).and_then(|process| process.cgroup_limits());
     Some(cgroup_limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
+
+/// Returns how much a cache that holds `used_bytes` may hold without taking the last sixteenth of the machine's memory.
+/// A process's limit does not show what other processes use.
+pub fn read_spare_memory(used_bytes: u64) -> u64 {
+    let Ok(mut system) = System::new() else { return u64::MAX };
+    system.refresh_memory();
+    match system.total_memory() {
+        0 => u64::MAX,
+        total_bytes => (used_bytes + system.available_memory()).saturating_sub(total_bytes / 16),
+    }
+}

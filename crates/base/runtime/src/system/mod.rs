@@ -20,6 +20,7 @@ pub use allocator::Allocator;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
 pub use log_output::LogOutput;
+pub use memory::read_spare_memory;
 pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 

@@ -74,7 +74,7 @@ pub struct Arguments {
     pub memory_limit: Option<u64>,
     /// The most memory for cached blocks of segments [default: what the node's other work leaves of its memory].
     #[arg(long, value_name = "MIB")]
-    max_cache_mib: Option<u32>,
+    pub max_cache_mib: Option<u32>,
     /// The client connections that are served at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     max_connections: u32,
@@ -138,8 +138,6 @@ impl Arguments {
                 "--peer-addr is {peer_addr}, which peers cannot dial; pass --advertise-addr"
             );
         }
-        let tuning = Tuning::default();
-        self.max_cache_mib.inspect(|&mib| tuning.index.block_cache.set_max_capacity(u64::from(mib) << 20));
         Ok(NodeConfig {
             id,
             data_directory: self.data_dir.clone(),
@@ -149,7 +147,10 @@ impl Arguments {
             join: self.join.clone(),
             zone: self.zone.clone(),
             held_version: self.hold_cluster_version,
-            tuning: Tuning { replacement_delay: Duration::from_secs(self.replacement_delay.into()), ..tuning },
+            tuning: Tuning {
+                replacement_delay: Duration::from_secs(self.replacement_delay.into()),
+                ..Tuning::default()
+            },
         })
     }
 }

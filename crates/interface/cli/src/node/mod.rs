@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use raftsearch_credentials::Credentials;
-use raftsearch_node::{Node, StopReason};
+use raftsearch_node::{BlockCache, Node, StopReason};
 use raftsearch_runtime::system::{LogOutput, create_runtime, set_core_count};
 use raftsearch_server::MetricsRecorder;
 
@@ -59,6 +59,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let listener = raftsearch_server::bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
     permissions::restrict_access(&node_config.data_directory);
+    tokio::spawn(limit_block_cache(node_config.tuning.index.block_cache.clone(), arguments.max_cache_mib));
     let node = Node::start(runtime, node_config).await?;
     tracing::info!(id, %http_address, "the node has started");
 
@@ -79,6 +80,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Some(StopReason::Failed(message)) => bail!(message),
     }
     Ok(())
+}
+
+/// Keeps `cache` within `max_mib`, and shrinks it when other processes need the machine's memory.
+async fn limit_block_cache(cache: BlockCache, max_mib: Option<u32>) {
+    let max_bytes = max_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
+    loop {
+        cache.set_max_capacity(
+            raftsearch_runtime::system::read_spare_memory(cache.get_statistics().used_bytes).min(max_bytes),
+        );
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
 }
 
 /// Replaces the process with a new one that has the same id and arguments. Returns only if that fails.

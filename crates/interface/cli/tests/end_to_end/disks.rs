@@ -1,12 +1,14 @@
 //! Damaged and rolled-back data directories.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use raftsearch_blockfile::locate_parts;
 use serde_json::json;
 
 use crate::faults::count_tickets;
-use crate::harness::{TestCluster, generate_tickets, wait_for};
+use crate::harness::{TestCluster, generate_tickets, wait_for, wait_for_success};
 
 fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path())
@@ -86,4 +88,47 @@ fn late_evidence_of_a_rollback_restarts_the_node_without_losing_a_write() {
     cluster.wait_until_ready(3).unwrap();
     collections[0].wait_until_converged(3);
     assert_eq!(count_tickets(&collections[2]), 20);
+}
+
+#[test]
+fn segment_that_changes_under_a_running_leader_decides_nothing_and_is_repaired() {
+    let clear_key_table = |file: &fs::File, content: &[u8]| {
+        let (_, range) = locate_parts(content).into_iter().find(|(name, _)| name == "keys").unwrap();
+        file.write_all_at(&vec![0; range.len()], range.start as u64).unwrap();
+    };
+    let flip_index_bits = |file: &fs::File, content: &[u8]| {
+        let parts = locate_parts(content).into_iter();
+        for (_, range) in parts.filter(|(name, _)| ["postings", "columns", "vectors"].contains(&name.as_str())) {
+            file.write_all_at(&Vec::from_iter(content[range.clone()].iter().map(|byte| byte ^ 1)), range.start as u64)
+                .unwrap();
+        }
+    };
+    let truncate_file = |file: &fs::File, _: &[u8]| file.set_len(0).unwrap();
+    for cache_mib in [0, 100] {
+        let cluster =
+            TestCluster::start_with(3, |config| config.node_arguments.push(format!("--max-cache-mib={cache_mib}")));
+        let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 1}));
+        for damage_file in [clear_key_table, flip_index_bits, truncate_file] {
+            (0..2).for_each(|_| drop(collections[0].load(generate_tickets(300))));
+            wait_for_success(|| collections[0].post("/purge", json!({})));
+            let leader = collections[0].wait_until_converged(3)[0]["leader"].as_u64().unwrap();
+            let collection = &collections[leader as usize - 1];
+            assert_eq!(count_tickets(collection), 300);
+            let count_reports =
+                || fs::read_to_string(cluster.get_log_path(leader)).unwrap().matches("corrupt data").count();
+            let report_count = count_reports();
+
+            let groups = cluster.get_data_directory(leader).join("data/groups");
+            let paths = list_paths(&groups).flat_map(|group| Vec::from_iter(list_paths(&group)));
+            for path in paths.filter(|path| path.extension().is_some_and(|suffix| suffix == "segment")) {
+                damage_file(&fs::File::options().write(true).open(&path).unwrap(), &fs::read(&path).unwrap());
+            }
+            let document = json!({"text": "lost"});
+            collection.put("/documents/007?if_version=0", document).expect_error(409, "version_conflict");
+            assert_eq!(collection.get("/documents/007").expect_success()["text"], "ticket");
+            assert_eq!(count_tickets(collection), 300);
+            collection.wait_until_converged(3);
+            wait_for("the damage to be logged", || (count_reports() > report_count).then_some(()));
+        }
+    }
 }

@@ -70,7 +70,7 @@ fn flipped_bit_gives_an_error_or_the_right_answer() {
 #[test]
 fn merge_of_a_damaged_segment_fails_later_writes_and_checkpoints() {
     let (mut subject, checkpoint) = create_subject(2, 1500);
-    let name = checkpoint.files.iter().find(|name| name.ends_with(".segment")).unwrap();
+    let name = find_segment(&checkpoint);
     let text = subject.replica.read_file(name);
     subject
         .replica
@@ -119,32 +119,59 @@ fn count_failed_reads(subject: &mut Subject) -> usize {
     failures.into_iter().filter(|&has_failed| has_failed).count()
 }
 
+fn find_segment(checkpoint: &Checkpoint) -> &str {
+    checkpoint.files.iter().find(|name| name.ends_with(".segment")).unwrap()
+}
+
+fn read_sections(subject: &Subject, checkpoint: &Checkpoint) -> Vec<(String, Vec<u8>)> {
+    let file = subject.replica.runtime.disk.open_file(&Path::new(DIRECTORY).join(find_segment(checkpoint))).unwrap();
+    let file = BlockReader::open("segment", file).unwrap();
+    file.list_sections().map(|(name, _)| (name.to_owned(), file.read_section(name).unwrap())).collect()
+}
+
+/// Writes `sections` with valid checksums, and returns a manifest in which they replace a segment of `checkpoint`.
+fn forge_segment(subject: &Subject, checkpoint: &Checkpoint, sections: &[(String, Vec<u8>)]) -> Vec<u8> {
+    let (name, path) = (find_segment(checkpoint), Path::new(DIRECTORY).join("forged"));
+    let disk = &subject.replica.runtime.disk;
+    let mut writer = BlockFileWriter::new(disk.create_file(&path).unwrap());
+    sections.iter().for_each(|(name, bytes)| writer.write_section(name, bytes).unwrap());
+    let (file, content_hash) = writer.finish().unwrap();
+    file.sync().unwrap();
+    let (mut manifest, new_name) = (checkpoint.manifest.clone(), format!("{content_hash:032x}.segment"));
+    let name_offset = manifest.windows(name.len()).position(|bytes| bytes == name.as_bytes()).unwrap();
+    manifest[name_offset..][..name.len()].copy_from_slice(new_name.as_bytes());
+    disk.rename(&path, &path.with_file_name(new_name)).unwrap();
+    disk.sync_directory(Path::new(DIRECTORY)).unwrap();
+    manifest
+}
+
+#[test]
+fn evidence_tells_a_wrong_index_from_other_documents() {
+    let (mut subject, checkpoint) = create_subject(9, 600);
+    let original = subject.replica.get_view().list_segment_evidence().unwrap();
+    for (name, is_index) in [("postings", true), ("keys", true), ("term_hashes", true), ("records", false)] {
+        let mut sections = read_sections(&subject, &checkpoint);
+        sections.iter_mut().find(|section| section.0 == name).unwrap().1[0] ^= 1;
+        subject.replica.restart(&forge_segment(&subject, &checkpoint, &sections)).unwrap();
+        let evidence = subject.replica.get_view().list_segment_evidence().unwrap();
+        let (actual, expected) = evidence.iter().zip(&original).find(|(actual, expected)| actual != expected).unwrap();
+        assert_eq!(actual.input_hash == expected.input_hash, is_index, "section {name}");
+    }
+}
+
 #[test]
 fn malformed_section_with_valid_checksums_causes_no_panic() {
     let mut failure_count = 0;
     for write_count in [60, 600] {
         let (mut subject, checkpoint) = create_subject(3, write_count);
-        let name = checkpoint.files.iter().find(|name| name.ends_with(".segment")).unwrap();
-        let path = Path::new(DIRECTORY).join(name);
-        let file = BlockReader::open(name, subject.replica.runtime.disk.open_file(&path).unwrap()).unwrap();
-        let read_section = |(name, _)| (name, file.read_section(name).unwrap());
-        let original_sections: Vec<_> = file.list_sections().map(read_section).collect();
+        let original_sections = read_sections(&subject, &checkpoint);
         for _ in 0..get_case_count(600) {
             let mut sections = original_sections.clone();
             mutate_bytes(
                 &mut sections.choose_mut(&mut subject.generator.random).unwrap().1,
                 &mut subject.generator.random,
             );
-            let disk = &subject.replica.runtime.disk;
-            let mut writer = BlockFileWriter::new(disk.create_file(&path).unwrap());
-            sections.iter().for_each(|(name, bytes)| writer.write_section(name, bytes).unwrap());
-            let (file, content_hash) = writer.finish().unwrap();
-            file.sync().unwrap();
-            let (mut manifest, new_name) = (checkpoint.manifest.clone(), format!("{content_hash:032x}.segment"));
-            let name_offset = manifest.windows(name.len()).position(|bytes| bytes == name.as_bytes()).unwrap();
-            manifest[name_offset..][..name.len()].copy_from_slice(new_name.as_bytes());
-            disk.rename(&path, &path.with_file_name(new_name)).unwrap();
-            disk.sync_directory(Path::new(DIRECTORY)).unwrap();
+            let manifest = forge_segment(&subject, &checkpoint, &sections);
             failure_count += subject.replica.restart(&manifest).map_or(0, |()| count_failed_reads(&mut subject));
         }
     }
@@ -206,7 +233,7 @@ fn damage_after_the_first_read_is_neither_served_nor_copied() {
             let export_documents = || view.export_page(RowAddress::default(), 0).map(|(page, _)| page.changed);
             let (digest, exported) = (view.compute_digest().unwrap(), export_documents().unwrap());
 
-            let name = checkpoint.files.iter().find(|name| name.ends_with(".segment")).unwrap();
+            let name = find_segment(&checkpoint);
             let path = Path::new(DIRECTORY).join(name);
             let file = BlockReader::open(name, subject.replica.runtime.disk.open_file(&path).unwrap()).unwrap();
             let Some((section, _)) = file.list_sections().filter(|&(_, length)| length > 0).nth(section_index) else {

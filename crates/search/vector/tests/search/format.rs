@@ -125,3 +125,17 @@ proptest! {
         prop_assert!(result.is_ok() || bytes != *original);
     }
 }
+
+#[test]
+fn hash_of_the_vectors_ignores_their_byte_rows_and_codes() {
+    let (space, mut bytes) = (VectorSpace::new(64, Metric::Dot), Vec::new());
+    let mut writer = raftsearch_vector::SegmentVectorsWriter::new(space);
+    writer.push_tenant(&[Some(&[0.5; 64])], &mut bytes).unwrap();
+    writer.finish(&mut bytes).unwrap();
+    let hash_vectors = |bytes: &[u8]| SegmentVectors::open(space, Section::from_bytes(bytes))?.hash_vectors(0);
+    for (offset, is_vector) in [(63, false), (64, true), (319, true), (320, false)] {
+        let mut changed = bytes.clone();
+        changed[offset] ^= 1;
+        assert_eq!(hash_vectors(&changed).unwrap() != hash_vectors(&bytes).unwrap(), is_vector, "offset {offset}");
+    }
+}

@@ -1,6 +1,7 @@
 //! Blocks that the disk cannot read, and replicas that diverge.
 
 use raftsearch_model::Consistency;
+use raftsearch_shard::ShardReader;
 use raftsearch_simulator::Member;
 
 use crate::harness::{create_put, create_search, list_ids, run_scenario};
@@ -44,6 +45,29 @@ fn unreadable_block_in_any_file_does_not_prevent_a_start() {
             make_unreadable(&follower, &[substring]);
             harness.commit(&leader, (100..110).map(|id| create_put(id, "open"))).await;
             harness.assert_tickets(0..110).await;
+        });
+    }
+}
+
+#[test]
+fn diverged_replica_is_rebuilt_within_seconds_and_the_others_are_not() {
+    for role in 0..2 {
+        run_scenario(0..3, (1, 3), async |harness| {
+            let members = harness.list_roles().await;
+            harness.commit(&members[2], (0..10).map(|id| create_put(id, "open"))).await;
+            let snapshot_count = harness.get_counter(SNAPSHOT_COUNTER);
+            let node = members[role].get_node().unwrap();
+            let multiraft = node.get_multiraft().unwrap();
+            let handle = multiraft.get_replica(multiraft.list_groups().into_iter().max().unwrap()).unwrap();
+            handle.get_reader().unwrap().downcast_ref::<ShardReader>().unwrap().simulate_divergence();
+            harness.commit(&members[2], [create_put(10, "open")]).await;
+            for milliseconds in [4000, 20_000] {
+                harness.sleep_millis(milliseconds).await;
+                assert_eq!(harness.get_counter("raftsearch_diverged_replicas_total"), 1);
+                assert_eq!(harness.get_counter(SNAPSHOT_COUNTER), snapshot_count + 1);
+                assert!(handle.is_damaged() && handle.is_closed());
+            }
+            harness.assert_tickets(0..11).await;
         });
     }
 }
