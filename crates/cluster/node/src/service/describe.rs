@@ -39,6 +39,7 @@ impl Service {
             let digest = self.runtime.run_blocking(Pool::Background, move || view.compute_digest()).await;
             report.digest =
                 digest.inspect_err(|error| replica.report_error(error)).ok().map(|hash| format!("{hash:032x}"));
+            report.is_ready &= !replica.handle.is_damaged();
         }
         Ok(report)
     }
