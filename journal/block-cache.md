@@ -70,3 +70,5 @@ the disk, where a mapping found its pages again.
 | `truncate-files` | 25 violations, and SIGBUS | None |
 
 The simulator had missed the fault because its mappings were copies, which later damage did not reach.
+With a cache changed to verify each block only once, the new fault at first failed none of 400 seeds: it flipped 4 bits per
+section, mostly behind a warm cache. With up to 64 bits and an emptied cache, it fails 8 of them.

@@ -109,7 +109,12 @@ impl FaultInjector<'_> {
         }
         let (disk, generator) = (member.host.get_disk(), &mut *self.cluster.get_generator());
         let directory = choose(generator, &["/node/data/groups", "/node/data/groups", "/node/data"]);
-        let (part_count, is_unreadable) = choose(generator, &[(1, false), (1, false), (usize::MAX, false), (1, true)]);
+        let (part_count, is_unreadable) = choose(generator, &[(1, false), (4, false), (usize::MAX, false), (1, true)]);
+        // Most bytes of a small segment are empty slots, which no request depends on.
+        let flip_count = choose(generator, &[4, 64, 64]);
+        if generator.random_bool(0.8) {
+            member.disable_block_cache();
+        }
         tracing::info!(node = member.id, directory, part_count, is_unreadable, "damaging files in use");
         for (path, _) in
             disk.list_files().into_iter().filter(|(path, length)| *length > 0 && path.starts_with(directory))
@@ -120,7 +125,7 @@ impl FaultInjector<'_> {
                 parts.push(0..content.len());
             }
             let parts: Vec<_> = parts.choose_multiple(generator, part_count).collect();
-            for part in parts.repeat(4) {
+            for part in parts.repeat(flip_count) {
                 let (offset, bit) = (generator.random_range(part.clone()), generator.random_range(0..8));
                 match is_unreadable {
                     true => disk.set_unreadable_offset(&path, offset as u64),
