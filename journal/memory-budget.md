@@ -28,7 +28,15 @@ The memory of columns cannot be read from a segment, whose dictionary holds a re
 
 One write of 4.6 MB took 5.7 s of CPU. Reading the code showed that a row's insertion walks the chains that the row itself has filled, which is quadratic in its distinct terms. A long row's keys are now sorted first. The gain was not measured by itself.
 
-An idle node has 1,069 MiB of `VmData`, because mimalloc maps an arena of 1 GiB and never unmaps one. Blocks from 32 MiB on therefore have their own mappings.
+Nodes under `RLIMIT_DATA` of 2 GiB then aborted, because mimalloc never unmaps an arena and its first one has 1 GiB. Each row is one run on a busy machine, and its changes were measured only together.
+
+| Allocator | `VmData` when idle | Peak resident size, seed 1 | Result |
+|---|---:|---:|---|
+| Blocks from 32 MiB on are mapped | 1,069 MiB | 1,761 MiB | Abort at seed 4 |
+| Also a purge delay of 10 ms, arenas as the fallback of a refused mapping, and 1 KiB instead of 640 bytes per bulk line | | 1,404 MiB | Aborts at seeds 2 and 4 |
+| Also arenas of 64 MiB, and mappings from 1 MiB on | 109 MiB | 1,224 MiB | Seeds 1, 2 and 4 pass |
+
+The second row was a wrong guess: it lowered the resident size, but the limit counts address space. The last row applies up to a limit of 4 GiB. Its cost in page faults was not measured.
 
 ## Not covered
 

@@ -57,6 +57,7 @@ impl Coordinator {
                 Err(error) => results.push((line, Err(error))),
             }
         }
+        batches.values_mut().for_each(|(_, operations)| operations.shrink_to_fit());
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
             let mut shard_results = Vec::new();
             if let Err(error) = write.commit_batch(shard, operations, &mut shard_results).await {

@@ -5,11 +5,13 @@
 //! that the thread has touched last. See `journal/allocator.md`.
 #![allow(unsafe_code)]
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
 use mimalloc::MiMalloc;
+
+use super::large_blocks::{LargeBlocks, MIN_MAPPED_BYTES};
 
 /// The alignment of every block of a size class, and the step between the smallest classes.
 const BLOCK_ALIGNMENT: usize = 16;
@@ -20,18 +22,10 @@ const CLASS_COUNT: usize = SizeClass::from_size(MAX_BLOCK_BYTES).index + 1;
 /// A stack holds at most this many bytes and blocks, which is under 4 MiB for all stacks of a thread.
 const MAX_STACK_BYTES: usize = 128 << 10;
 const MAX_STACK_BLOCKS: usize = 256;
-/// `mi_option_purge_delay`, which the bindings do not name.
-const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-/// With mimalloc's own delay of 1 s, each memtable and each segment build pays for page faults and zeroing again.
-const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
-
-/// A block of this size has a mapping of its own, which is unmapped when it is freed. mimalloc would keep it for
-/// [`PURGE_DELAY_MS`], and its address range, which counts toward `RLIMIT_DATA`, forever.
-const MIN_MAPPED_BYTES: usize = 32 << 20;
 
 #[inline(always)]
 fn select_backend(size: usize) -> &'static dyn GlobalAlloc {
-    if size < MIN_MAPPED_BYTES { &MiMalloc } else { &System }
+    if size < MIN_MAPPED_BYTES { &MiMalloc } else { &LargeBlocks }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,12 +126,6 @@ pub(super) fn disable_thread_cache() {
     reset_stacks(|_| 0);
 }
 
-/// Makes mimalloc keep unused memory for [`PURGE_DELAY_MS`], unless the environment sets `MIMALLOC_PURGE_DELAY`.
-pub(super) fn delay_purges() {
-    // SAFETY: the option exists. mimalloc reads it without synchronization, and accepts either value.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
-}
-
 /// Gives the calling thread's empty pages to other threads. If `is_process_idle`, it also returns all memory that no
 /// thread uses to the operating system.
 pub(super) fn release_free_memory(is_process_idle: bool) {
@@ -226,15 +214,6 @@ mod tests {
     }
 
     #[test]
-    fn purge_delay_replaces_the_default_of_one_second() {
-        // SAFETY: the option exists.
-        let get_delay = || unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) };
-        assert_eq!(get_delay(), 1000);
-        delay_purges();
-        assert_eq!(get_delay(), PURGE_DELAY_MS);
-    }
-
-    #[test]
     fn last_freed_block_is_reused_until_the_cache_is_disabled() {
         let layout = Layout::new::<[u64; 5]>();
         let class = SizeClass::from_layout(layout).unwrap();
@@ -258,7 +237,7 @@ mod tests {
         unsafe {
             let mut block = Allocator.alloc(layout);
             block.write(7);
-            for size in [1 << 20, MIN_MAPPED_BYTES, 2 * MIN_MAPPED_BYTES, MIN_MAPPED_BYTES - 1, 8] {
+            for size in [1 << 17, MIN_MAPPED_BYTES, 32 << 20, 64 << 20, MIN_MAPPED_BYTES, MIN_MAPPED_BYTES - 1, 8] {
                 (block, layout) = (Allocator.realloc(block, layout, size), Layout::array::<u8>(size).unwrap());
                 block.add(size - 1).write(1);
                 assert_eq!(block.read(), 7);

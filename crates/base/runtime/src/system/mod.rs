@@ -7,6 +7,7 @@ mod executor;
 #[cfg(target_os = "linux")]
 mod exit;
 mod framing;
+mod large_blocks;
 mod log_output;
 mod memory;
 mod network;
@@ -32,10 +33,17 @@ use crate::{MemoryBudget, Random, Runtime};
 ///
 /// Panics if the threads of the blocking pools cannot be started.
 pub fn create_runtime() -> Runtime {
+    create_limited_runtime(None)
+}
+
+/// Like [`create_runtime`], for a process that may use `limit_bytes` of memory. By default that is what the system grants.
+pub fn create_limited_runtime(limit_bytes: Option<u64>) -> Runtime {
+    let limit_bytes = limit_bytes.unwrap_or_else(memory::read_memory_limit);
+    large_blocks::configure_retention(limit_bytes);
     Runtime {
         clock: Arc::new(clock::SystemClock::new()),
         disk: Arc::new(disk::SystemDisk),
-        memory: MemoryBudget::new(memory::read_memory_limit()),
+        memory: MemoryBudget::new(limit_bytes),
         network: Arc::new(network::TcpNetwork),
         random: Arc::new(SystemRandom),
         tasks: Arc::new(tasks::SystemTasks::new()),

@@ -9,7 +9,7 @@ use std::{io, thread};
 use tokio::runtime::Builder;
 
 use super::LogOutput;
-use super::allocator::{delay_purges, disable_thread_cache, enable_thread_cache, release_free_memory};
+use super::allocator::{disable_thread_cache, enable_thread_cache, release_free_memory};
 use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
 
@@ -48,7 +48,6 @@ pub(super) struct SystemTasks {
 
 impl SystemTasks {
     pub(super) fn new() -> Self {
-        delay_purges();
         let parallelism = count_cores();
         Self {
             parallelism,

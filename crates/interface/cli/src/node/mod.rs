@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use raftsearch_credentials::Credentials;
 use raftsearch_node::{BlockCache, Node, StopReason};
-use raftsearch_runtime::system::{LogOutput, create_runtime, set_core_count};
+use raftsearch_runtime::system::{LogOutput, create_limited_runtime, set_core_count};
 use raftsearch_server::MetricsRecorder;
 
 pub use self::arguments::Arguments;
@@ -32,10 +32,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if let Some(core_count) = arguments.cores.and_then(|count| NonZero::new(count.into())) {
         set_core_count(core_count);
     }
-    let mut runtime = create_runtime();
-    if let Some(limit_bytes) = arguments.memory_limit {
-        runtime.memory = raftsearch_runtime::MemoryBudget::new(limit_bytes);
-    }
+    let mut runtime = create_limited_runtime(arguments.memory_limit);
     if let Some(credentials) = &credentials {
         runtime.network = Arc::new(credentials.load_peer_network()?);
     }
