@@ -1,6 +1,7 @@
 //! A hash over a view's documents and indexes.
 
 use raftsearch_blockfile::{Corruption, ReadScope};
+use raftsearch_model::FormatVersion;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::hashing::HashedTenant;
@@ -10,8 +11,14 @@ use crate::{Evidence, Result, View};
 
 impl View {
     /// Returns the evidence of each segment's build. It may block.
+    ///
+    /// Segments of version 1 have none, because the first release builds other vector sections from the same rows.
     pub fn list_segment_evidence(&self) -> Result<Vec<Evidence>> {
-        self.snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| Ok(segment.load_evidence()?)).collect()
+        let segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
+        segments
+            .filter(|segment| segment.format_version > FormatVersion::V1)
+            .map(|segment| Ok(segment.load_evidence()?))
+            .collect()
     }
 
     /// Returns a hash of every live document: its key, version, text and metadata, its vector as the vector index holds

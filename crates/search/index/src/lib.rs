@@ -47,7 +47,7 @@ pub use files::verify_file;
 pub use raftsearch_blockfile::BlockCache;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, SearchPlan, SortQuery,
-    Statistics, Summary, TenantQuery, VectorQuery,
+    Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,
 };
 pub use segment::evidence::Evidence;
 pub use view::{IndexReader, RowAddress, StorageSummary, View};

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader};
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_runtime::Disk;
 use raftsearch_runtime::system::create_runtime;
 use raftsearch_vector::{
@@ -49,6 +49,9 @@ struct Arguments {
     /// The length of the ranking of which the hits are this node's share; by default --limit.
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     window: usize,
+    /// The number of nodes that share the ranking.
+    #[arg(long, default_value_t = 1)]
+    nodes: usize,
     /// The share of the searches that have a filter.
     #[arg(long, default_value_t = 0.3)]
     filtered_share: f64,
@@ -86,6 +89,7 @@ struct Node {
     mask: Vec<u64>,
     limit: usize,
     window: usize,
+    node_count: usize,
 }
 
 impl Node {
@@ -110,6 +114,7 @@ impl Node {
             segment_rows: vec![Vec::new(); tenants.len()],
             memtable_masks: vec![Vec::new(); tenants.len()],
             limit: arguments.limit,
+            node_count: arguments.nodes,
             window: arguments.window.max(arguments.limit),
             mask: (0..word_count).map(generate_word).collect(),
         };
@@ -138,7 +143,7 @@ impl Node {
         disk: &dyn Disk,
         path: &Path,
     ) -> Result<Duration, Box<dyn Error>> {
-        let mut writer = SegmentVectorsWriter::new(self.space);
+        let mut writer = SegmentVectorsWriter::new(self.space, FormatVersion::LATEST);
         let mut file = BlockFileWriter::new(disk.create_file(path)?);
         file.begin_section("vectors")?;
         let (start_time, mut start) = (Instant::now(), 0);
@@ -178,7 +183,9 @@ impl Node {
 
     fn run_search(&self, query: &Query, limit: usize, exact: bool) -> (Vec<VectorHit>, SearchCounters) {
         let mut search = VectorSearch::new(self.space, &query.vector, limit, exact);
-        search.set_window(if limit == self.limit { self.window } else { limit });
+        if limit == self.limit {
+            search.set_window(self.window, 1.0 / self.node_count as f32);
+        }
         for (index, rows) in &self.segment_rows[query.tenant] {
             let mask = query.is_filtered.then(|| &self.mask[rows.start as usize % 8 % self.mask.len()..]);
             let mask = mask.map(|words| if words.len() * 64 >= rows.len() { words } else { &self.mask });
@@ -236,20 +243,36 @@ fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<d
     ))
 }
 
-/// Prints the recall of a search for `limit` hits and of its share of the best 10, and that of a search for 10 hits.
-fn print_recall(node: &Node, queries: &[Query], limit: usize) {
-    let cases = [(limit, limit), (limit, (10 * limit).div_ceil(node.window).min(limit)), (10, 10)];
-    let mut counts = [(0, 0); 3];
-    for query in queries {
-        let exact_hits = node.run_search(query, limit.max(10), true).0;
-        for (&(limit, rank_count), (found_count, expected_count)) in cases.iter().zip(&mut counts) {
-            let (actual, expected) = (node.run_search(query, limit, false).0, exact_hits.iter().take(rank_count));
-            *expected_count += expected.len();
-            *found_count += expected.filter(|hit| actual.contains(hit)).count();
+/// Returns for each of a node's best `length` rows the probability that it is among the best `length` of all nodes.
+fn compute_rank_weights(length: usize, node_count: usize) -> Vec<f64> {
+    let mut weights = vec![0.0; length];
+    for _ in 0..length {
+        for rank in (0..length).rev() {
+            let previous = if rank == 0 { 1.0 } else { weights[rank - 1] };
+            weights[rank] += (previous - weights[rank]) / node_count as f64;
         }
     }
-    for ((limit, rank_count), (found_count, expected_count)) in cases.into_iter().zip(counts) {
-        print!("recall@{rank_count} of {limit} hits {:.4}  ", found_count as f64 / expected_count as f64);
+    weights
+}
+
+/// Prints the recall of a search for `limit` hits within the ranking of all nodes and within its best 10, and that of a
+/// search for 10 hits of this node alone.
+fn print_recall(node: &Node, queries: &[Query], limit: usize) {
+    let cases = [(limit, node.window, node.node_count), (limit, node.window.min(10), node.node_count), (10, 10, 1)]
+        .map(|(limit, length, node_count)| (limit, compute_rank_weights(length, node_count)));
+    let mut sums = [(0.0, 0.0); 3];
+    for query in queries {
+        let exact_hits = node.run_search(query, limit.max(10), true).0;
+        for ((limit, weights), (found_sum, expected_sum)) in cases.iter().zip(&mut sums) {
+            let actual = node.run_search(query, *limit, false).0;
+            for (hit, weight) in exact_hits.iter().zip(weights) {
+                *expected_sum += weight;
+                *found_sum += weight * f64::from(actual.contains(hit));
+            }
+        }
+    }
+    for ((limit, weights), (found_sum, expected_sum)) in cases.into_iter().zip(sums) {
+        print!("recall@{} of {limit} hits {:.4}  ", weights.len(), found_sum / expected_sum);
     }
     println!();
 }

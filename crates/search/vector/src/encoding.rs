@@ -2,7 +2,7 @@
 
 use raftsearch_model::Metric;
 
-use crate::kernels::{BYTE_BIAS, CodeWidth, Line, SLICE_DIMENSIONS};
+use crate::kernels::{BYTE_BIAS, CodeWidth, Line, QuerySlice, SLICE_DIMENSIONS};
 use crate::rotation::rotate_vector;
 use crate::space::{VectorSpace, compute_squared_norm};
 
@@ -11,6 +11,9 @@ pub(crate) const BYTE_DEVIATION: f32 = 127.0 / 4.5;
 
 /// The first byte of the byte row of a row without a vector. No quantized component has this value.
 pub(crate) const ABSENT_BYTE: u8 = 0;
+
+/// Bounds the absolute error from `f32` underflow. Queries with only smaller components are quantized to zero.
+pub(crate) const UNDERFLOW_ERROR: f32 = 1e-30;
 
 /// How codes relate to the standard normal components that they quantize.
 pub(crate) struct CodeModel {
@@ -136,4 +139,32 @@ fn sum_magnitudes_from(slices: &[[u8; SLICE_DIMENSIONS]], minimum: u8) -> u32 {
         sum += u32::from(slice_sum);
     }
     sum
+}
+
+#[inline(always)]
+pub(crate) fn get_max_magnitude(values: &[f32]) -> f32 {
+    f32::from_bits(values.iter().fold(0, |max, value| max.max(value.abs().to_bits())))
+}
+
+/// Appends `values` to `slices`, scaled so that `max_magnitude` becomes `max_component`. Returns the step and the sum of
+/// the components.
+#[inline(always)]
+pub(crate) fn quantize_slices(
+    values: &[f32],
+    max_magnitude: f32,
+    max_component: i8,
+    slices: &mut Vec<QuerySlice>,
+) -> (f32, i32) {
+    let step = max_magnitude / f32::from(max_component);
+    let scale = if max_magnitude > UNDERFLOW_ERROR { 1.0 / step } else { 0.0 };
+    let mut component_sum = 0;
+    for values in values.as_chunks::<SLICE_DIMENSIONS>().0 {
+        let mut slice = [0; SLICE_DIMENSIONS];
+        for (byte, value) in slice.iter_mut().zip(values) {
+            *byte = round_to_byte(value * scale);
+            component_sum += i32::from(*byte);
+        }
+        slices.push(slice);
+    }
+    (step, component_sum)
 }

@@ -10,14 +10,15 @@
 //! | vector | 32 bits per dimension | the vector as written | about k rows |
 //!
 //! A tenant with thousands of vectors in a segment has inverted lists instead of codes: its rows are clustered, and
-//! each is stored as the signs of its offset from its centroid. A search scans only the most promising lists.
+//! each is stored as the signs of its offset from its centroid. A search scans the most promising blocks of
+//! the lists, as many as the build has found necessary.
 //!
 //! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
 //! pseudo-random orthogonal transform, so the quantization error has a known standard deviation for any data.
 //! Difficult data therefore costs time instead of recall.
 //!
 //! Invariants:
-//! - Stored bytes, scores and search results are identical on every CPU.
+//! - Stored bytes, scores and search results are identical on every CPU, and no search affects a later one.
 //! - Every returned score is [`VectorSpace::compute_score`] of the query and the vector as written.
 //! - A search returns at least min(`limit`, matching rows that have a vector) hits.
 //! - Damaged bytes cause an error, never a panic.

@@ -12,10 +12,6 @@ use raftsearch_textquery::TextQuery;
 use super::rules::check_sort;
 use crate::{CollectionRoutes, Coordinator};
 
-/// A node returns this many standard deviations more candidates than its expected share of the window.
-const SHARE_DEVIATIONS: f64 = 3.5;
-/// The candidates beyond that, which cover the skew of a small share.
-const EXTRA_CANDIDATES: f64 = 2.0;
 /// A node scores with its own statistics, so its keyword cutoff needs a wider margin below the window.
 const KEYWORD_LIMIT_FACTOR: usize = 3;
 
@@ -144,9 +140,7 @@ impl QueryBuilder {
     /// Returns the query for a node that searches `shard_count` shards. Documents are hashed over the shards, so the
     /// node's share of the window is binomial. A list that turns out too short is detected when the parts are merged.
     pub fn build_query(&mut self, shard_count: usize) -> Arc<Query> {
-        let share = shard_count as f64 / self.shard_count as f64;
-        let mean = self.window as f64 * share;
-        let limit = (mean + SHARE_DEVIATIONS * (mean * (1.0 - share)).sqrt() + EXTRA_CANDIDATES).ceil() as usize;
+        let limit = raftsearch_index::compute_node_limit(self.window, shard_count as f64 / self.shard_count as f64);
         if limit >= self.window {
             return self.full_query.clone();
         }

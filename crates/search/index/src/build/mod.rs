@@ -102,7 +102,7 @@ impl Builder {
         rows.finish(&mut writer)?;
 
         writer.begin_section(section::VECTORS)?;
-        let mut vectors = SegmentVectorsWriter::new(self.space);
+        let mut vectors = SegmentVectorsWriter::new(self.space, self.format_version);
         for tenant in &order.tenants {
             let read_vector = |index: usize| {
                 let (snapshot, row) = order.get_origin(tenant.rows.start + index as u32);

@@ -24,7 +24,9 @@ use smallvec::SmallVec;
 
 pub use bm25::Bm25;
 pub use extended::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
-pub use query::{Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, Statistics, VectorQuery};
+pub use query::{
+    Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, Statistics, VectorQuery, compute_node_limit,
+};
 
 use crate::hashing::hash_term;
 use crate::writer::check_vector;

@@ -22,7 +22,7 @@ pub(super) fn rank_documents(
     let remove_tag = |error: SourceCorruption| error.corruption;
     let matches_filter = |index: u32, row: u32| rows.contains(&scopes.scopes[index as usize], row);
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
-    search.set_window(query.window);
+    search.set_window(query.window, query.estimate_share());
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
     }

@@ -10,6 +10,18 @@ use smallvec::SmallVec;
 
 use crate::{Extension, RowAddress, Summary};
 
+/// A node returns this many standard deviations more candidates than its expected share of the window.
+const SHARE_DEVIATIONS: f64 = 3.5;
+/// The candidates beyond that, which cover the skew of a small share.
+const EXTRA_CANDIDATES: f64 = 2.0;
+
+/// Returns how many candidates a node that searches `share` of the shards returns for a ranking of `window` documents.
+/// The result may exceed `window`.
+pub fn compute_node_limit(window: usize, share: f64) -> usize {
+    let mean = window as f64 * share;
+    (mean + SHARE_DEVIATIONS * (mean * (1.0 - share)).sqrt() + EXTRA_CANDIDATES).ceil() as usize
+}
+
 /// A search of one tenant in some views.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Query {
@@ -61,6 +73,19 @@ pub struct VectorQuery {
     pub window: usize,
     /// Whether no neighbor may be missed.
     pub exact: bool,
+}
+
+impl VectorQuery {
+    /// Returns an upper bound of the share from which [`compute_node_limit`] has derived `limit`.
+    pub(crate) fn estimate_share(&self) -> f32 {
+        if self.limit >= self.window {
+            return 1.0;
+        }
+        (1..=10).fold(1.0, |share, bit| {
+            let lower_share = share - 1.0 / (1 << bit) as f32;
+            if compute_node_limit(self.window, lower_share.into()) > self.limit { lower_share } else { share }
+        })
+    }
 }
 
 /// BM25 statistics over a tenant's live documents, whatever the filter.
@@ -129,4 +154,18 @@ pub struct Candidates {
     pub vector: Vec<Candidate>,
     /// The answer to the query's extension.
     pub summary: Option<Box<Summary>>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimated_share_is_a_close_upper_bound() {
+        for (window, share) in [(50, 1.0), (50, 0.5), (50, 1.0 / 30.0), (10, 0.1), (1000, 0.01), (1000, 0.3)] {
+            let limit = compute_node_limit(window, share).min(window);
+            let estimate = f64::from(VectorQuery { limit, window, ..VectorQuery::default() }.estimate_share());
+            assert!((share..1.4 * share).contains(&estimate), "{estimate} for {share} of {window}");
+        }
+    }
 }

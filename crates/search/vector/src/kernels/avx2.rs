@@ -8,7 +8,8 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignScan, SignTables, get_query_word,
+    BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
+    get_query_word,
 };
 
 const LANES: usize = 8;
@@ -57,9 +58,15 @@ pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, ou
 
 #[inline]
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+pub(super) fn select_bounds(
+    blocks: &[BlockBounds],
+    indexes: &[u32],
+    minimum: f32,
+    limit: f32,
+    output: &mut Candidates,
+) {
     // SAFETY: this function requires the same target features.
-    unsafe { simd::scan_signs::<Avx2>(scan, |signs, tables| sum_entries(signs, tables), candidates) }
+    unsafe { simd::select_bounds::<Avx2>(blocks, indexes, minimum, limit, output) }
 }
 
 struct Avx2;
@@ -153,20 +160,14 @@ fn multiply_block<const BITS: usize>(codes: &[Line], query: &[QuerySlice]) -> Pr
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn sum_entries(signs: &[SignSlice], tables: &[SignTables]) -> Products {
-    let mut totals = _mm256_setzero_si256();
-    for (&columns, &tables) in signs.iter().zip(tables) {
-        let (tables, mut sums): ([[__m256i; 4]; 2], _) = (cast(tables), _mm256_setzero_si256());
-        for (index, bytes) in cast::<_, [__m256i; 4]>(columns).into_iter().enumerate() {
-            let low = _mm256_shuffle_epi8(tables[0][index], _mm256_and_si256(bytes, _mm256_set1_epi8(15)));
-            let high_signs = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), _mm256_set1_epi8(15));
-            sums = _mm256_add_epi8(sums, _mm256_add_epi8(low, _mm256_shuffle_epi8(tables[1][index], high_signs)));
-        }
-        let sums = _mm_add_epi8(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
-        totals = _mm256_add_epi16(totals, _mm256_cvtepu8_epi16(sums));
+pub(super) fn sum_entries(signs: &SignSlice, [low_tables, high_tables]: &SignTables) -> LaneBytes {
+    let mut sums = _mm256_setzero_si256();
+    for ((&column, &low_table), &high_table) in signs.iter().zip(low_tables).zip(high_tables) {
+        let low = _mm256_shuffle_epi8(cast(low_table), _mm256_and_si256(cast(column), _mm256_set1_epi8(15)));
+        let high_signs = _mm256_and_si256(_mm256_srli_epi16::<4>(cast(column)), _mm256_set1_epi8(15));
+        sums = _mm256_add_epi8(sums, _mm256_add_epi8(low, _mm256_shuffle_epi8(cast(high_table), high_signs)));
     }
-    let [low, high]: [__m128i; 2] = cast(totals);
-    cast([_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high)])
+    cast(sums)
 }
 
 #[inline]

@@ -9,7 +9,8 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignScan, SignTables, get_query_word,
+    BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
+    get_query_word,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -56,9 +57,15 @@ pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, ou
 
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
-pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+pub(super) fn select_bounds(
+    blocks: &[BlockBounds],
+    indexes: &[u32],
+    minimum: f32,
+    limit: f32,
+    output: &mut Candidates,
+) {
     // SAFETY: this function requires the same target features.
-    unsafe { simd::scan_signs::<Avx512>(scan, |signs, tables| sum_entries(signs, tables), candidates) }
+    unsafe { simd::select_bounds::<Avx512>(blocks, indexes, minimum, limit, output) }
 }
 
 struct Avx512;
@@ -161,20 +168,14 @@ fn multiply_one_bit(codes: &[Line], tables: &[SliceTables]) -> Products {
 
 #[inline]
 #[target_feature(enable = "avx512bw")]
-fn sum_entries(signs: &[SignSlice], tables: &[SignTables]) -> Products {
-    let mut totals = _mm512_setzero_si512();
-    for (&columns, &tables) in signs.iter().zip(tables) {
-        let (tables, mut sums): ([[__m512i; 2]; 2], _) = (cast(tables), _mm512_setzero_si512());
-        for (index, bytes) in cast::<_, [__m512i; 2]>(columns).into_iter().enumerate() {
-            let low = _mm512_shuffle_epi8(tables[0][index], _mm512_and_si512(bytes, _mm512_set1_epi8(15)));
-            let high_signs = _mm512_and_si512(_mm512_srli_epi16::<4>(bytes), _mm512_set1_epi8(15));
-            sums = _mm512_add_epi8(sums, _mm512_add_epi8(low, _mm512_shuffle_epi8(tables[1][index], high_signs)));
-        }
-        let sums = _mm256_add_epi8(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums));
-        let sums = _mm_add_epi8(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
-        totals = _mm512_add_epi32(totals, _mm512_cvtepu8_epi32(sums));
+pub(super) fn sum_entries(signs: &SignSlice, tables: &SignTables) -> LaneBytes {
+    let (tables, mut sums): ([[__m512i; 4]; 2], _) = (cast(*tables), _mm512_setzero_si512());
+    for (index, bytes) in cast::<_, [__m512i; 4]>(*signs).into_iter().enumerate() {
+        let low = _mm512_shuffle_epi8(tables[0][index], _mm512_and_si512(bytes, _mm512_set1_epi8(15)));
+        let high_signs = _mm512_and_si512(_mm512_srli_epi16::<4>(bytes), _mm512_set1_epi8(15));
+        sums = _mm512_add_epi8(sums, _mm512_add_epi8(low, _mm512_shuffle_epi8(tables[1][index], high_signs)));
     }
-    cast(totals)
+    cast(_mm256_add_epi8(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums)))
 }
 
 #[inline]

@@ -1,6 +1,6 @@
 //! The output buffer of the kernels.
 
-use super::{BLOCK_ROWS, map_lanes};
+use super::BLOCK_ROWS;
 
 /// Scores and positions of rows, in two arrays of equal length.
 #[derive(Debug, Default, PartialEq)]
@@ -38,21 +38,13 @@ impl Candidates {
         self.positions.push(position);
     }
 
-    /// Appends `scores`, each at the position that is its index.
+    /// Sets the length of candidates whose positions are their indexes, and returns their scores for writing.
     #[inline(always)]
-    pub fn push_block(&mut self, scores: [f32; BLOCK_ROWS]) {
-        let start = self.len() as u32;
-        self.positions.extend_from_slice(&map_lanes(|lane| start + lane as u32));
-        self.scores.extend_from_slice(&scores);
-    }
-
-    pub fn truncate(&mut self, length: usize) {
-        self.scores.truncate(length);
+    pub fn resize_indexed(&mut self, length: usize) -> &mut [f32] {
         self.positions.truncate(length);
-    }
-
-    pub fn split_mut(&mut self) -> (&mut [f32], &[u32]) {
-        (&mut self.scores, &self.positions)
+        self.positions.extend(self.positions.len() as u32..length as u32);
+        self.scores.resize(length, 0.0);
+        &mut self.scores
     }
 
     /// Returns an appender for up to `count` more candidates.

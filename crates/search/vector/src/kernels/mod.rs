@@ -25,9 +25,7 @@ use std::fmt;
 
 pub(crate) use candidates::Candidates;
 use raftsearch_blockfile::prefetch;
-pub(crate) use signs::{
-    LIST_PREFETCH_BYTES, LaneBytes, SignScan, SignTables, count_sign_block_columns, truncate_float,
-};
+pub(crate) use signs::{BlockBounds, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables, pack_bits};
 
 pub(crate) const BLOCK_ROWS: usize = 16;
 pub(crate) const LINE_BYTES: usize = 64;
@@ -234,10 +232,23 @@ impl InstructionSet {
         }
     }
 
-    /// Appends the rows of `scan` whose score reaches its threshold to `candidates`.
+    /// Returns for each row of one slice of a block the sum of the entries of `tables` that its `signs` select.
     #[inline(always)]
-    pub(crate) fn scan_signs(self, scan: &SignScan<'_>, candidates: &mut Candidates) {
-        dispatch!(self, scan_signs(scan, candidates))
+    pub(crate) fn sum_entries(self, signs: &SignSlice, tables: &SignTables) -> LaneBytes {
+        dispatch!(self, sum_entries(signs, tables))
+    }
+
+    /// Appends the rows of the `blocks` at `indexes` whose bound is at least `minimum` and less than `limit` to
+    /// `output`, at the position `index × SIGN_BLOCK_ROWS + lane`.
+    pub(crate) fn select_bounds(
+        self,
+        blocks: &[BlockBounds],
+        indexes: &[u32],
+        minimum: f32,
+        limit: f32,
+        output: &mut Candidates,
+    ) {
+        dispatch!(self, select_bounds(blocks, indexes, minimum, limit, output))
     }
 
     /// Returns the dot products of each of `queries` with the codes of one `block` of centroids.

@@ -8,7 +8,8 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignScan, SignTables, get_query_word,
+    BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
+    get_query_word,
 };
 
 const LANES: usize = 4;
@@ -54,9 +55,15 @@ pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, ou
 
 #[inline]
 #[target_feature(enable = "neon")]
-pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
+pub(super) fn select_bounds(
+    blocks: &[BlockBounds],
+    indexes: &[u32],
+    minimum: f32,
+    limit: f32,
+    output: &mut Candidates,
+) {
     // SAFETY: this function requires the same target features.
-    unsafe { simd::scan_signs::<Neon>(scan, |signs, tables| sum_entries(signs, tables), candidates) }
+    unsafe { simd::select_bounds::<Neon>(blocks, indexes, minimum, limit, output) }
 }
 
 struct Neon;
@@ -145,17 +152,16 @@ fn multiply_block<const BITS: usize>(codes: &[Line], query: &[QuerySlice]) -> Pr
 
 #[inline]
 #[target_feature(enable = "neon")]
-fn sum_entries(signs: &[SignSlice], tables: &[SignTables]) -> Products {
-    let (mut low_totals, mut high_totals) = (vdupq_n_u16(0), vdupq_n_u16(0));
-    for (columns, [low_tables, high_tables]) in signs.iter().zip(tables) {
-        let mut sums = vdupq_n_u8(0);
-        for ((&column, &low_table), &high_table) in columns.iter().zip(low_tables).zip(high_tables) {
-            let low = vqtbl1q_u8(cast(low_table), vandq_u8(cast(column), vdupq_n_u8(15)));
-            sums = vaddq_u8(sums, vaddq_u8(low, vqtbl1q_u8(cast(high_table), vshrq_n_u8::<4>(cast(column)))));
+pub(super) fn sum_entries(signs: &SignSlice, [low_tables, high_tables]: &SignTables) -> LaneBytes {
+    let mut sums = [vdupq_n_u8(0); 2];
+    for ((&column, &low_table), &high_table) in signs.iter().zip(low_tables).zip(high_tables) {
+        let [column, [low_table, _], [high_table, _]]: [[uint8x16_t; 2]; 3] = cast([column, low_table, high_table]);
+        for (sums, bytes) in sums.iter_mut().zip(column) {
+            let low = vqtbl1q_u8(low_table, vandq_u8(bytes, vdupq_n_u8(15)));
+            *sums = vaddq_u8(*sums, vaddq_u8(low, vqtbl1q_u8(high_table, vshrq_n_u8::<4>(bytes))));
         }
-        (low_totals, high_totals) = (vaddw_u8(low_totals, vget_low_u8(sums)), vaddw_high_u8(high_totals, sums));
     }
-    cast::<_, [u16; 16]>([low_totals, high_totals]).map(i32::from)
+    cast(sums)
 }
 
 #[inline]

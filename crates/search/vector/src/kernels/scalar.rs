@@ -3,7 +3,7 @@
 use std::array;
 
 use super::signs::SignSlice;
-use super::{BLOCK_ROWS, Candidates, CodeScan, Line, QuerySlice, SLICE_DIMENSIONS, SignScan, SignTables};
+use super::{BLOCK_ROWS, BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, SignTables};
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
@@ -22,25 +22,33 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
     });
 }
 
-pub(super) fn scan_signs(scan: &SignScan<'_>, candidates: &mut Candidates) {
-    let sum_entries = |signs: &[SignSlice], tables: &[SignTables]| {
-        let mut sums = [0; BLOCK_ROWS];
-        for (columns, [low_tables, high_tables]) in signs.iter().zip(tables) {
-            for ((column, low_table), high_table) in columns.iter().zip(low_tables).zip(high_tables) {
-                for (sum, &byte) in sums.iter_mut().zip(column) {
-                    *sum +=
-                        i32::from(low_table[usize::from(byte & 15)]) + i32::from(high_table[usize::from(byte >> 4)]);
+#[inline(never)]
+pub(super) fn sum_entries(signs: &SignSlice, [low_tables, high_tables]: &SignTables) -> LaneBytes {
+    let mut sums = LaneBytes::default();
+    for ((column, low_table), high_table) in signs.iter().zip(low_tables).zip(high_tables) {
+        for (sum, &byte) in sums.iter_mut().zip(column) {
+            *sum += low_table[usize::from(byte & 15)] + high_table[usize::from(byte >> 4)];
+        }
+    }
+    sums
+}
+
+pub(super) fn select_bounds(
+    blocks: &[BlockBounds],
+    indexes: &[u32],
+    minimum: f32,
+    limit: f32,
+    output: &mut Candidates,
+) {
+    for &index in indexes {
+        for (bounds, positions) in [0, 1].map(|half| blocks[index as usize].compute_half(index, half)) {
+            for (bound, position) in bounds.into_iter().zip(positions) {
+                if (minimum..limit).contains(&bound) {
+                    output.push(bound, position);
                 }
             }
         }
-        sums
-    };
-    scan.visit_scores(sum_entries, |index, scores| {
-        let first_position = scan.first_position + (index * BLOCK_ROWS) as u32;
-        for (position, score) in (first_position..).zip(scores).filter(|&(_, score)| score >= scan.threshold) {
-            candidates.push(score, position);
-        }
-    });
+    }
 }
 
 pub(super) fn multiply_centroids<const COUNT: usize>(

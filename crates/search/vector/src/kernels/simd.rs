@@ -6,9 +6,9 @@
 use std::mem::MaybeUninit;
 
 use super::candidates::Appender;
-use super::signs::SignSlice;
 use super::{
-    BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, SignScan, SignTables, map_lanes, scalar,
+    BLOCK_ROWS, BlockBounds, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, SIGN_BLOCK_ROWS, ScoreFormula, map_lanes,
+    scalar,
 };
 
 pub(super) type Products = [i32; BLOCK_ROWS];
@@ -110,35 +110,33 @@ pub(super) unsafe fn scan_codes<T: BlockOperations, const BITS: usize, Q: Copy>(
     }
 }
 
-/// `sum_entries` returns the sum of the table entries of each row of a block.
-///
 /// # Safety
 /// The CPU supports the instruction set of `T`.
 #[inline(always)]
-pub(super) unsafe fn scan_signs<T: BlockOperations>(
-    scan: &SignScan<'_>,
-    sum_entries: impl Fn(&[SignSlice], &[SignTables]) -> Products,
-    candidates: &mut Candidates,
+pub(super) unsafe fn select_bounds<T: BlockOperations>(
+    blocks: &[BlockBounds],
+    indexes: &[u32],
+    minimum: f32,
+    limit: f32,
+    output: &mut Candidates,
 ) {
-    let threshold = scan.threshold;
-    // SAFETY: the caller guarantees the instruction set, and every bit comes from `store_block`.
-    unsafe {
-        collect_candidates::<T>(
-            scan.first_position,
-            candidates,
-            #[inline(always)]
-            |blocks| {
-                let mut selected_blocks = 0;
-                scan.visit_scores(
-                    sum_entries,
-                    #[inline(always)]
-                    |index, scores| {
-                        selected_blocks |= blocks.store_block(index, scores, T::compare_scores(&scores, threshold));
-                    },
-                );
-                selected_blocks
-            },
-        )
+    const STEP_BLOCKS: usize = 16;
+    let mut halves = [[(Scores::default(), Positions::default()); 2]; STEP_BLOCKS];
+    let mut masks = [[0; 2]; STEP_BLOCKS];
+    for indexes in indexes.chunks(STEP_BLOCKS) {
+        for ((&index, halves), masks) in indexes.iter().zip(&mut halves).zip(&mut masks) {
+            for half in 0..2 {
+                halves[half] = blocks[index as usize].compute_half(index, half);
+                let bounds = &halves[half].0;
+                // SAFETY: guaranteed by the caller.
+                masks[half] = unsafe { T::compare_scores(bounds, minimum) & !T::compare_scores(bounds, limit) };
+            }
+        }
+        let mut appender = output.create_appender(indexes.len() * SIGN_BLOCK_ROWS);
+        for ((bounds, positions), &mask) in halves[..indexes.len()].as_flattened().iter().zip(masks.as_flattened()) {
+            // SAFETY: the appender has room for all rows of these blocks.
+            unsafe { T::append_masked(&mut appender, mask, bounds, positions) };
+        }
     }
 }
 

@@ -92,35 +92,33 @@ fn select_candidates_equals_the_reference() {
 }
 
 #[test]
-fn scan_signs_equals_the_reference() {
+fn sum_entries_equals_the_reference() {
     let random = &mut StdRng::seed_from_u64(4);
-    for (slice_count, has_biases) in SLICE_COUNTS.into_iter().flat_map(|count| [(count, false), (count, true)]) {
-        let mut tables: Vec<SignTables> = (0..slice_count).map(|_| random.random()).collect();
-        bytemuck::cast_slice_mut::<_, u8>(&mut tables).iter_mut().for_each(|entry| *entry %= 16);
-        let column_count = 40 * count_sign_block_columns(slice_count * SLICE_DIMENSIONS, has_biases);
-        let blocks: &Vec<LaneBytes> = &(0..column_count).map(|_| random.random()).collect();
-        let other_blocks: Vec<LaneBytes> = (0..40 * 8 * slice_count).map(|_| random.random()).collect();
-        for low_blocks in [&[][..], &other_blocks] {
-            let scan = SignScan {
-                tables: &tables,
-                blocks,
-                low_blocks,
-                has_biases,
-                sum_weight: 0.01,
-                scale_weight: -0.7,
-                constant: 0.1,
-                threshold: 0.2,
-                first_position: 48,
-            };
-            let mut expected = Candidates::default();
-            SCALAR.scan_signs(&scan, &mut expected);
-            assert!((100..600).contains(&expected.len()), "{} candidates", expected.len());
-            for instruction_set in InstructionSet::iterate_supported() {
-                let mut actual = Candidates::default();
-                instruction_set.scan_signs(&scan, &mut actual);
-                assert_eq!(actual, expected, "{instruction_set}, {slice_count} slices");
-            }
+    for _ in 0..100 {
+        let mut generate_table = |_| bytemuck::cast([random.random::<[u8; 16]>().map(|entry| entry % 16); 2]);
+        let tables: SignTables = array::from_fn(|_| array::from_fn(&mut generate_table));
+        let signs = random.random();
+        for instruction_set in InstructionSet::iterate_supported() {
+            let actual = instruction_set.sum_entries(&signs, &tables);
+            assert_eq!(actual, SCALAR.sum_entries(&signs, &tables), "{instruction_set}");
         }
+    }
+}
+
+#[test]
+fn select_bounds_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(6);
+    let generate_block = |_| BlockBounds { levels: random.random(), offset: random.random(), weight: random.random() };
+    let blocks: Vec<_> = (0..100).map(generate_block).collect();
+    let indexes: Vec<u32> = (0..100).filter(|index| index % 3 > 0).collect();
+    let select_bounds = |instruction_set: InstructionSet| {
+        let mut output = Candidates::default();
+        instruction_set.select_bounds(&blocks, &indexes, 20.0, 90.0, &mut output);
+        output
+    };
+    assert!((500..1500).contains(&select_bounds(SCALAR).len()));
+    for instruction_set in InstructionSet::iterate_supported() {
+        assert_eq!(select_bounds(instruction_set), select_bounds(SCALAR), "{instruction_set}");
     }
 }
 

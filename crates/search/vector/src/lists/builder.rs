@@ -1,33 +1,79 @@
 //! Encodes the lists of one tenant.
 
-use bytemuck::{Zeroable, cast_slice};
+use std::cmp::Reverse;
 
+use bytemuck::{Zeroable, bytes_of, cast_slice};
+use raftsearch_model::Metric;
+
+use super::calibration::{Calibration, RowLocation};
 use super::centroids::CentroidCodes;
 use super::clustering::{Assignment, ByteRows, MAX_CLUSTER_COUNT, cluster_rows};
-use super::{ListCounts, ListHeaders, MAX_LIST_BLOCKS, count_low_columns};
-use crate::kernels::{BLOCK_ROWS, InstructionSet, LINE_BYTES, LaneBytes, count_sign_block_columns, truncate_float};
+use super::{
+    BFloat16, BlockDetails, BlockDirectory, ListCounts, ListHeader, MAX_LIST_BLOCKS, PADDING_ROW, count_record_words,
+};
+use crate::kernels::{InstructionSet, LINE_BYTES, LaneBytes, SIGN_BLOCK_ROWS, SLICE_DIMENSIONS, SignSlice, pack_bits};
 use crate::space::{compute_dot_product, compute_squared_norm};
 
-/// Shorter lists let a search scan fewer rows, but it scores every centroid, and each list ends in a partial block.
-const MIN_MEAN_LIST_ROWS: usize = 112;
-const MAX_MEAN_LIST_ROWS: usize = MAX_LIST_BLOCKS * BLOCK_ROWS / 2;
+/// The mean length of a list is this times the fourth root of the row count. Shorter lists let a search scan fewer
+/// rows, but it scores every centroid, each list ends in a partial block, and the build takes longer.
+const LIST_ROWS_FACTOR: usize = 8;
+const MAX_MEAN_LIST_ROWS: usize = MAX_LIST_BLOCKS * SIGN_BLOCK_ROWS / 2;
 
-/// Truncating a scale divides it by this on average.
-const TRUNCATION_FACTOR: f32 = 1.003;
+/// A low bit tells whether a component exceeds this many standard deviations, taken with the component's sign. At this
+/// boundary it is uncorrelated with the component, so it corrects the estimate from the signs without biasing it.
+const LOW_BIT_BOUNDARY: f32 = 1.177;
 
 /// Clusters `rows` and appends their lists to `output`, whose length is a multiple of the cache line size.
 pub(crate) fn build_lists(
     instruction_set: InstructionSet,
     rows: &ByteRows,
+    metric: Metric,
     has_biases: bool,
     output: &mut Vec<u8>,
 ) -> ListCounts {
     let row_count = rows.rows.len();
-    let mean_rows = (row_count.isqrt() / 4).clamp(MIN_MEAN_LIST_ROWS, MAX_MEAN_LIST_ROWS);
+    let mean_rows = (LIST_ROWS_FACTOR * row_count.isqrt().isqrt()).min(MAX_MEAN_LIST_ROWS);
     let mut assignments = instruction_set.vectorize(
         #[inline(always)]
         || cluster_rows(instruction_set, rows, row_count.div_ceil(mean_rows).min(MAX_CLUSTER_COUNT)),
     );
+    let lists = split_clusters(&mut assignments, mean_rows);
+    let mut encoder = ListEncoder::new(rows, &lists, has_biases);
+    let mut calibration = Calibration::new(rows, metric, has_biases);
+    instruction_set.vectorize(
+        #[inline(always)]
+        || {
+            for (list, members) in lists.iter().enumerate() {
+                encoder.encode_list(list, members, &mut calibration);
+            }
+        },
+    );
+    let ListEncoder { mut header, centroids, gains, radii, biases, details, signs, penalties, records, .. } = encoder;
+    let directory =
+        BlockDirectory { header: &header, centroids: &centroids.lines, gains: &gains, radii: &radii, biases: &biases };
+    header.shares = instruction_set.vectorize(
+        #[inline(always)]
+        || calibration.measure_shares(instruction_set, &directory),
+    );
+    for part in [
+        bytes_of(&header),
+        cast_slice(&centroids.lines),
+        cast_slice(&gains),
+        cast_slice(&radii),
+        cast_slice(&biases),
+        cast_slice(&details),
+        cast_slice(&signs),
+        cast_slice(&penalties),
+        cast_slice(&records),
+    ] {
+        output.extend_from_slice(part);
+        output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
+    }
+    ListCounts { list_count: lists.len() as u32, block_count: gains.len() as u32 }
+}
+
+/// Returns lists of at most twice `mean_rows` rows, rounded up to whole blocks, by descending length.
+fn split_clusters(assignments: &mut [Assignment], mean_rows: usize) -> Vec<&[Assignment]> {
     assignments.sort_by_key(|assignment| assignment.cluster);
     let mut lists: Vec<&[Assignment]> = Vec::new();
     for members in assignments.chunk_by_mut(|left, right| left.cluster == right.cluster) {
@@ -35,113 +81,150 @@ pub(crate) fn build_lists(
         if list_rows > 2 * mean_rows {
             // The inner rows of a large cluster get lists with a small radius, which few searches scan.
             members.sort_by(|left, right| left.distance.total_cmp(&right.distance));
-            list_rows = list_rows.div_ceil(list_rows / mean_rows).next_multiple_of(BLOCK_ROWS);
+            list_rows = list_rows.div_ceil(list_rows / mean_rows).next_multiple_of(SIGN_BLOCK_ROWS);
         }
         lists.extend(members.chunks(list_rows));
     }
-
-    let mut encoder = ListEncoder {
-        source: rows,
-        has_biases,
-        centroids: CentroidCodes::new(rows.length, lists.len()),
-        headers: vec![ListHeaders::zeroed(); lists.len().div_ceil(BLOCK_ROWS)],
-        rows: Vec::new(),
-        blocks: vec![Vec::new(); 1 + usize::from(count_low_columns(rows.length) > 0)],
-        centroid: vec![0.0; rows.length],
-        offset: vec![0.0; rows.length],
-        code: vec![0.0; rows.length],
-        signs: vec![0; rows.length],
-    };
-    for (list, members) in lists.iter().enumerate() {
-        instruction_set.vectorize(
-            #[inline(always)]
-            || encoder.encode_list(list, members),
-        );
-    }
-    output.extend_from_slice(encoder.centroids.lines.as_flattened());
-    output.extend_from_slice(cast_slice(&encoder.headers));
-    output.extend_from_slice(cast_slice(&encoder.rows));
-    encoder.blocks.iter().for_each(|blocks| output.extend_from_slice(blocks.as_flattened()));
-    output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
-    ListCounts { list_count: lists.len() as u32, block_count: encoder.rows.len() as u32 }
+    lists.sort_by_key(|members| Reverse(members.len()));
+    lists
 }
 
+/// A row of a list, relative to the axis of its centroid.
+struct Projection {
+    assignment: Assignment,
+    gain: f64,
+    squared_distance: f64,
+}
+
+/// The parts of the lists, as the module describes them.
 struct ListEncoder<'a> {
     source: &'a ByteRows,
-    has_biases: bool,
+    header: ListHeader,
     centroids: CentroidCodes,
-    headers: Vec<ListHeaders>,
-    rows: Vec<[u32; BLOCK_ROWS]>,
-    /// The blocks of the signs, and those of the low bits if they are stored.
-    blocks: Vec<Vec<LaneBytes>>,
-    /// Scratch space.
+    gains: Vec<BFloat16>,
+    radii: Vec<BFloat16>,
+    biases: Vec<BFloat16>,
+    details: Vec<BlockDetails>,
+    signs: Vec<SignSlice>,
+    penalties: Vec<LaneBytes>,
+    records: Vec<u32>,
+    /// Scratch space: the current centroid in steps of its code, one vector, and the offsets of one block.
     centroid: Vec<f32>,
-    offset: Vec<f32>,
-    code: Vec<f32>,
-    signs: Vec<u8>,
+    vector: Vec<f32>,
+    offsets: Vec<f32>,
 }
 
-impl ListEncoder<'_> {
+impl<'a> ListEncoder<'a> {
+    fn new(source: &'a ByteRows, lists: &[&[Assignment]], has_biases: bool) -> Self {
+        let count_blocks = |layer| lists.partition_point(|members| members.len() > layer * SIGN_BLOCK_ROWS) as u32;
+        let header = ListHeader { layer_lengths: std::array::from_fn(count_blocks), ..Zeroable::zeroed() };
+        let block_count = header.layer_lengths.iter().sum::<u32>() as usize;
+        let biased_count = if has_biases { block_count } else { 0 };
+        Self {
+            source,
+            header,
+            centroids: CentroidCodes::new(source.length, lists.len()),
+            gains: vec![Zeroable::zeroed(); block_count],
+            radii: vec![Zeroable::zeroed(); block_count],
+            biases: vec![Zeroable::zeroed(); biased_count],
+            details: vec![Zeroable::zeroed(); block_count],
+            signs: vec![Zeroable::zeroed(); block_count * source.length / SLICE_DIMENSIONS],
+            penalties: vec![Zeroable::zeroed(); biased_count],
+            records: vec![PADDING_ROW; block_count * SIGN_BLOCK_ROWS * count_record_words(source.length)],
+            centroid: vec![0.0; source.length],
+            vector: vec![0.0; source.length],
+            offsets: vec![0.0; SIGN_BLOCK_ROWS * source.length],
+        }
+    }
+
     #[inline(always)]
-    fn encode_list(&mut self, list: usize, members: &[Assignment]) {
-        let Self { source, centroid, offset, code, signs, .. } = self;
+    fn encode_list(&mut self, list: usize, members: &[Assignment], calibration: &mut Calibration<'_>) {
+        let Self { source, centroid, vector, .. } = self;
         members.iter().for_each(|member| source.prefetch_row(member.index as usize));
         centroid.fill(0.0);
         for member in members {
             source.add_residual(member.index as usize, centroid);
         }
-        centroid.iter_mut().for_each(|sum| *sum /= members.len() as f32);
-        let step = self.centroids.quantize_centroid(list, centroid);
-        let (mut eighth_power_sum, mut bias_sum) = (0.0, 0.0);
-        for members in members.chunks(BLOCK_ROWS) {
-            let (mut rows, mut biases) = ([0; BLOCK_ROWS], [0; BLOCK_ROWS]);
-            let mut scales = [truncate_float(f32::NAN); BLOCK_ROWS];
-            let column_counts =
-                [count_sign_block_columns(source.length, self.has_biases), count_low_columns(source.length)];
-            let starts = column_counts.map(|count| count * self.rows.len());
-            for (blocks, count) in self.blocks.iter_mut().zip(column_counts) {
-                blocks.resize(blocks.len() + count, [0; BLOCK_ROWS]);
-            }
-            for (lane, index) in members.iter().map(|member| member.index as usize).enumerate() {
-                offset.iter_mut().zip(&*centroid).for_each(|(offset, centroid)| *offset = -centroid);
-                source.add_residual(index, offset);
-                let squared_norm = compute_squared_norm(offset);
-                let deviation = (squared_norm / source.length as f64).sqrt() as f32;
-                code.fill(0.0);
-                for (blocks, start) in self.blocks.iter_mut().zip(starts) {
-                    // The first pass takes the signs. The second compares with one standard deviation of that sign.
-                    for ((code, sign), &component) in code.iter_mut().zip(&mut *signs).zip(&*offset) {
-                        *sign = u8::from(component > *code * deviation);
-                        *code = 2.0 * (*code + f32::from(*sign)) - 1.0;
-                    }
-                    for (column, signs) in blocks[start..].iter_mut().zip(signs.as_chunks().0) {
-                        column[lane] = pack_signs(*signs);
-                    }
-                }
-                // With this scale, the estimated product of an offset with itself is exact.
-                let product = compute_dot_product(offset, code);
-                let scale = if product > 0.0 { (squared_norm / product) as f32 } else { 0.0 };
-                scales[lane] = truncate_float(scale * TRUNCATION_FACTOR);
-                // Truncation only raises a bias.
-                let bias = if self.has_biases { -0.5 * source.norms[index] * source.norms[index] } else { 0.0 };
-                (rows[lane], biases[lane]) = (source.rows[index], truncate_float(bias));
-                eighth_power_sum += (squared_norm * squared_norm) * (squared_norm * squared_norm);
-                bias_sum += f64::from(bias);
-            }
-            let float_columns = &mut self.blocks[0][starts[0] + source.length / 8..];
-            float_columns.copy_from_slice(&cast_slice(&[scales, biases])[..float_columns.len()]);
-            self.rows.push(rows);
+        let step = self.centroids.quantize_centroid(list, centroid).max(f32::MIN_POSITIVE);
+        centroid.iter_mut().for_each(|component| *component /= step);
+        let squared_norm = compute_squared_norm(centroid).max(1.0);
+        let mut projections = Vec::with_capacity(members.len());
+        for &assignment in members {
+            vector.fill(0.0);
+            source.add_residual(assignment.index as usize, vector);
+            let gain = compute_dot_product(vector, centroid) / squared_norm;
+            let squared_distance = compute_squared_norm(vector) - gain * gain * squared_norm;
+            projections.push(Projection { assignment, gain, squared_distance });
         }
-        let (headers, lane) = (&mut self.headers[list / BLOCK_ROWS], list % BLOCK_ROWS);
-        headers.steps[lane] = step;
-        headers.radii[lane] = (eighth_power_sum / members.len() as f64).sqrt().sqrt().sqrt() as f32;
-        headers.biases[lane] = (bias_sum / members.len() as f64) as f32;
-        headers.end_blocks[lane] = self.rows.len() as u32;
+        projections.sort_by(|left, right| right.squared_distance.total_cmp(&left.squared_distance));
+        let mut block = list;
+        for (members, layer_length) in projections.chunks(SIGN_BLOCK_ROWS).zip(self.header.layer_lengths) {
+            self.compute_offsets(block, members);
+            self.encode_offsets(block, members);
+            if !self.biases.is_empty() {
+                self.encode_biases(block, members);
+            }
+            for (member, offset) in members.iter().zip(self.offsets.chunks_exact(self.source.length)) {
+                let Assignment { index, cluster, .. } = member.assignment;
+                calibration.add_row(index as usize, RowLocation { cluster, block: block as u32 }, offset);
+            }
+            block += layer_length as usize;
+        }
     }
-}
 
-/// Returns a byte whose bit `i` is `signs[i]`, which is 0 or 1.
-#[inline(always)]
-fn pack_signs(signs: [u8; 8]) -> u8 {
-    (u64::from_le_bytes(signs).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+    /// Sets the gain of `block`, the offsets of its `members`, and its radius and details.
+    #[inline(always)]
+    fn compute_offsets(&mut self, block: usize, members: &[Projection]) {
+        let Self { source, centroid, vector: offset_sum, offsets, .. } = self;
+        let row_count = members.len() as f64;
+        let mean_gain = members.iter().map(|member| member.gain).sum::<f64>() / row_count;
+        self.gains[block] = BFloat16::round_toward_zero(mean_gain as f32);
+        let (gain, mut squared_radius) = (self.gains[block].to_f32(), 0f64);
+        offset_sum.fill(0.0);
+        for (member, offset) in members.iter().zip(offsets.chunks_exact_mut(source.length)) {
+            offset.iter_mut().zip(&*centroid).for_each(|(offset, centroid)| *offset = -gain * centroid);
+            source.add_residual(member.assignment.index as usize, offset);
+            offset_sum.iter_mut().zip(&*offset).for_each(|(sum, offset)| *sum += offset);
+            squared_radius = squared_radius.max(compute_squared_norm(offset));
+        }
+        self.radii[block] = BFloat16::round_away_from_zero(squared_radius.sqrt() as f32);
+        // The mean of n unrelated offsets holds 1/n of their squared norm.
+        let coherence = (compute_squared_norm(offset_sum) / squared_radius - row_count) / (row_count * row_count);
+        self.details[block].coherence = (255.0 * coherence) as u8;
+        self.details[block].row_count = members.len() as u8;
+    }
+
+    /// Sets the signs and the records of `block`.
+    #[inline(always)]
+    fn encode_offsets(&mut self, block: usize, members: &[Projection]) {
+        let (length, record_words) = (self.source.length, count_record_words(self.source.length));
+        let boundary = LOW_BIT_BOUNDARY * self.radii[block].to_f32() / (length as f32).sqrt();
+        for (lane, (member, offset)) in members.iter().zip(self.offsets.chunks_exact(length)).enumerate() {
+            let slices = offset.as_chunks::<SLICE_DIMENSIONS>().0;
+            for (columns, slice) in self.signs[block * slices.len()..].iter_mut().zip(slices) {
+                let signs = pack_bits(slice, |component| component > 0.0).to_le_bytes();
+                columns.iter_mut().zip(signs).for_each(|(column, signs)| column[lane] = signs);
+            }
+            let record = &mut self.records[(block * SIGN_BLOCK_ROWS + lane) * record_words..][..record_words];
+            record[0] = self.source.rows[member.assignment.index as usize];
+            for (words, slice) in record[1..].as_chunks_mut::<2>().0.iter_mut().zip(slices) {
+                let is_set = |component: f32| component > if component > 0.0 { boundary } else { -boundary };
+                *words = bytemuck::cast(pack_bits(slice, is_set));
+            }
+        }
+    }
+
+    /// Sets the bias and the penalties of `block`. All rounding raises a row's bias.
+    #[inline(always)]
+    fn encode_biases(&mut self, block: usize, members: &[Projection]) {
+        let norms = members.iter().map(|member| self.source.norms[member.assignment.index as usize]);
+        let biases = norms.map(|norm| -0.5 * norm * norm);
+        let max_bias = BFloat16::round_toward_zero(biases.clone().fold(f32::MIN, f32::max));
+        let penalties = biases.map(|bias| max_bias.to_f32() - bias);
+        let step = BFloat16::round_away_from_zero(penalties.clone().fold(f32::MIN_POSITIVE, f32::max) / 255.0);
+        for (byte, penalty) in self.penalties[block].iter_mut().zip(penalties) {
+            *byte = (penalty / step.to_f32()) as u8;
+        }
+        (self.biases[block], self.details[block].penalty_step) = (max_bias, step);
+    }
 }

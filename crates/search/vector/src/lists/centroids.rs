@@ -7,9 +7,6 @@ use crate::space::compute_squared_norm;
 /// A component is its code minus this, times the centroid's step.
 pub(crate) const CENTROID_MEAN: f32 = 7.5;
 
-/// The root mean square of a component's quantization error, in steps.
-pub(crate) const CENTROID_ERROR: f32 = 0.33;
-
 /// The step of the best uniform 4-bit quantizer of a standard normal variable.
 const NORMAL_STEP: f64 = 0.335;
 

@@ -63,6 +63,47 @@ impl ByteRows {
         }
     }
 
+    /// Calls `visit` with the products of each row at `indexes` and all of `codes`.
+    #[inline(always)]
+    pub(super) fn visit_products(
+        &self,
+        instruction_set: InstructionSet,
+        indexes: &[u32],
+        codes: &CentroidCodes,
+        mut visit: impl FnMut(RowProducts<'_>),
+    ) {
+        let slice_count = self.length / SLICE_DIMENSIONS;
+        let mut queries: Vec<QuerySlice> = vec![[0; SLICE_DIMENSIONS]; BATCH_ROWS * slice_count];
+        let block_count = codes.lines.len() / codes.block_lines;
+        let mut products: [_; BATCH_ROWS] = array::from_fn(|_| vec![[0; BLOCK_ROWS]; block_count]);
+        for (batch_index, batch) in indexes.chunks(BATCH_ROWS).enumerate() {
+            for &index in indexes.iter().skip((batch_index + 1) * BATCH_ROWS).take(BATCH_ROWS) {
+                self.prefetch_row(index as usize);
+            }
+            let (mut steps, mut offsets) = ([0.0; BATCH_ROWS], [0.0; BATCH_ROWS]);
+            for (member, (&index, query)) in batch.iter().zip(queries.chunks_exact_mut(slice_count)).enumerate() {
+                let mut component_sum = 0;
+                for (component, &byte) in query.as_flattened_mut().iter_mut().zip(self.get_bytes(index as usize)) {
+                    *component = (byte ^ BYTE_BIAS) as i8 / 2;
+                    component_sum += i32::from(*component);
+                }
+                steps[member] = 2.0 * self.get_step(index as usize);
+                offsets[member] = CENTROID_MEAN * component_sum as f32;
+            }
+            let queries = array::from_fn(|member| &queries[member * slice_count..][..slice_count]);
+            for (codes, index) in codes.lines.chunks_exact(codes.block_lines).zip(0..block_count) {
+                let block_products = instruction_set.multiply_centroids::<BATCH_ROWS>(codes, queries);
+                for (products, block_products) in products.iter_mut().zip(block_products) {
+                    products[index] = block_products;
+                }
+            }
+            for (member, &index) in batch.iter().enumerate() {
+                let (products, norm) = (products[member].as_flattened(), self.norms[index as usize]);
+                visit(RowProducts { index, products, offset: offsets[member], step: steps[member], norm });
+            }
+        }
+    }
+
     #[inline(always)]
     fn get_bytes(&self, index: usize) -> &[u8] {
         &self.bytes[index * self.length..][..self.length]
@@ -71,6 +112,25 @@ impl ByteRows {
     #[inline(always)]
     fn get_step(&self, index: usize) -> f32 {
         self.norms[index] / (BYTE_DEVIATION * (self.length as f32).sqrt())
+    }
+}
+
+/// The integer products of one row with the codes of some centroids.
+#[derive(Clone, Copy)]
+pub(super) struct RowProducts<'a> {
+    /// The index in the [`ByteRows`].
+    pub index: u32,
+    pub products: &'a [i32],
+    pub norm: f32,
+    offset: f32,
+    step: f32,
+}
+
+impl RowProducts<'_> {
+    /// Converts one of the products to the dot product with a centroid whose step is 1.
+    #[inline(always)]
+    pub fn scale_product(self, product: i32) -> f32 {
+        (product as f32 - self.offset) * self.step
     }
 }
 
@@ -137,49 +197,25 @@ impl Model {
 
     #[inline(always)]
     fn assign_rows(&self, instruction_set: InstructionSet, rows: &ByteRows, indexes: &[u32]) -> Vec<Assignment> {
-        let slice_count = rows.length / SLICE_DIMENSIONS;
-        let mut queries: Vec<QuerySlice> = vec![[0; SLICE_DIMENSIONS]; BATCH_ROWS * slice_count];
-        let block_count = self.steps.len();
-        let mut products: [_; BATCH_ROWS] = array::from_fn(|_| vec![[0; BLOCK_ROWS]; block_count]);
         let mut assignments = Vec::with_capacity(indexes.len());
-        for (batch_index, batch) in indexes.chunks(BATCH_ROWS).enumerate() {
-            for &index in indexes.iter().skip((batch_index + 1) * BATCH_ROWS).take(BATCH_ROWS) {
-                rows.prefetch_row(index as usize);
-            }
-            let (mut steps, mut offsets) = ([0.0; BATCH_ROWS], [0.0; BATCH_ROWS]);
-            for (member, (&index, query)) in batch.iter().zip(queries.chunks_exact_mut(slice_count)).enumerate() {
-                let mut component_sum = 0;
-                for (component, &byte) in query.as_flattened_mut().iter_mut().zip(rows.get_bytes(index as usize)) {
-                    *component = (byte ^ BYTE_BIAS) as i8 / 2;
-                    component_sum += i32::from(*component);
-                }
-                steps[member] = 2.0 * rows.get_step(index as usize);
-                offsets[member] = CENTROID_MEAN * component_sum as f32;
-            }
-            let queries = array::from_fn(|member| &queries[member * slice_count..][..slice_count]);
-            for (codes, index) in self.codes.lines.chunks_exact(self.codes.block_lines).zip(0..block_count) {
-                let block_products = instruction_set.multiply_centroids::<BATCH_ROWS>(codes, queries);
-                for (products, block_products) in products.iter_mut().zip(block_products) {
-                    products[index] = block_products;
-                }
-            }
-            for (member, &index) in batch.iter().enumerate() {
-                let (products, norm) = (products[member].as_flattened(), rows.norms[index as usize]);
-                assignments.push(self.find_nearest(index, products, offsets[member], steps[member], norm));
-            }
-        }
+        rows.visit_products(
+            instruction_set,
+            indexes,
+            &self.codes,
+            #[inline(always)]
+            |row| assignments.push(self.find_nearest(row)),
+        );
         assignments
     }
 
-    /// Assigns the row at `index`, whose dot product with each centroid is (product - `offset`) × `step` × the
-    /// centroid's step.
     #[inline(always)]
-    fn find_nearest(&self, index: u32, products: &[i32], offset: f32, step: f32, norm: f32) -> Assignment {
+    fn find_nearest(&self, row: RowProducts<'_>) -> Assignment {
         const CLUSTER_MASK: i32 = MAX_CLUSTER_COUNT as i32 - 1;
+        let RowProducts { index, products, norm, .. } = row;
         let centroids = self.steps.as_flattened().iter().zip(self.half_squared_norms.as_flattened());
         let mut min_key = i32::MAX;
         for (cluster, (&product, (centroid_step, half_squared_norm))) in products.iter().zip(centroids).enumerate() {
-            let distance = half_squared_norm + 0.5 * norm * norm - (product as f32 - offset) * step * centroid_step;
+            let distance = half_squared_norm + 0.5 * norm * norm - row.scale_product(product) * centroid_step;
             // The cluster replaces the last bits of the distance, so that one integer minimum finds both.
             min_key = min_key.min(distance.to_bits() as i32 & !CLUSTER_MASK | cluster as i32);
         }

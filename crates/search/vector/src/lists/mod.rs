@@ -1,57 +1,105 @@
 //! Inverted lists: the rows of a large tenant, grouped by their nearest centroid.
 //!
+//! A list is sorted by descending distance from its centroid's axis, and split into blocks of [`SIGN_BLOCK_ROWS`] rows.
+//! A row's rotated residual is its block's gain times the centroid, plus its offset.
+//!
+//! Blocks are in jagged diagonal order: lists are sorted by descending length, and layer `i` holds block `i` of each
+//! list that has one. A block's index in its layer is therefore the index of its list.
+//!
 //! ```text
+//! header      one ListHeader
 //! centroids   for each BLOCK_ROWS lists: the 4-bit codes of their centroids
-//! headers     for each BLOCK_ROWS lists: one ListHeaders
-//! rows        for each block: the row of each lane, counted from the tenant's first row
-//! blocks      for each block: the signs of the offsets, their scales, and optionally the biases
-//! low blocks  up to MAX_LOW_BIT_DIMENSIONS, the low bits of each block; padding to a cache line
+//! gains       for each block, as bfloat16
+//! radii       for each block, as bfloat16: the largest norm of its offsets
+//! biases      for each block, as bfloat16: the largest bias of its rows
+//! details     for each block: one BlockDetails
+//! signs       for each block: the signs of its offsets
+//! penalties   for each block: how far the bias of each row is below that of the block
+//! records     for each lane: its row, counted from the tenant's first row, and the low bits of its offset
 //! ```
 //!
-//! An offset is a row's rotated residual minus the centroid of its list. A list has whole blocks, and a lane without a
-//! row has the scale NaN. A scale belongs to the widest code that is stored.
-//! Rows without a vector are in no list.
+//! Each part is padded to a cache line. A bias is minus half of the squared norm of a residual; biases and penalties
+//! are stored only if scores depend on them. Rows without a vector are in no list.
 
-mod audit;
 mod builder;
+mod calibration;
 mod centroids;
 mod clustering;
+mod priorities;
 
-pub(crate) use audit::AuditState;
 pub(crate) use builder::build_lists;
-use bytemuck::{Pod, Zeroable};
-pub(crate) use centroids::{CENTROID_ERROR, CENTROID_MEAN};
+use bytemuck::{Pod, Zeroable, cast_slice};
+use calibration::ShareTable;
 pub(crate) use clustering::ByteRows;
+pub(crate) use priorities::{CentroidQuery, PRIORITY_DEVIATIONS, uses_biases};
 use raftsearch_blockfile::{Corruption, Section};
 
-use crate::kernels::{BLOCK_ROWS, LINE_BYTES, LaneBytes, Line, count_centroid_lines, count_sign_block_columns};
+use crate::kernels::{
+    BLOCK_ROWS, LINE_BYTES, LaneBytes, Line, SIGN_BLOCK_ROWS, SLICE_DIMENSIONS, SignSlice, count_centroid_lines,
+};
 
 /// The fewest vectors of a tenant that get lists. A search would have to scan nearly all of fewer lists.
 pub(crate) const MIN_LISTED_VECTORS: usize = 4096;
 
 /// The most blocks of one list.
-pub(crate) const MAX_LIST_BLOCKS: usize = 32;
+const MAX_LIST_BLOCKS: usize = 32;
+
+/// The row of a lane that has none.
+pub(crate) const PADDING_ROW: u32 = u32::MAX;
 
 /// Above this many dimensions, so few rows pass by their signs that low bits are not stored.
 const MAX_LOW_BIT_DIMENSIONS: usize = 128;
 
-/// Returns the number of columns of one low block.
-fn count_low_columns(padded_dimensions: usize) -> usize {
-    if padded_dimensions <= MAX_LOW_BIT_DIMENSIONS { padded_dimensions / 8 } else { 0 }
+/// Returns the number of slices of a row that have low bits.
+#[inline(always)]
+pub(crate) fn count_low_slices(padded_dimensions: usize) -> usize {
+    if padded_dimensions <= MAX_LOW_BIT_DIMENSIONS { padded_dimensions / SLICE_DIMENSIONS } else { 0 }
 }
 
-/// The properties of [`BLOCK_ROWS`] consecutive lists.
+/// Returns the number of 32-bit words of one lane's record.
+fn count_record_words(padded_dimensions: usize) -> usize {
+    1 + 2 * count_low_slices(padded_dimensions)
+}
+
+/// The upper half of an `f32`.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct BFloat16(u16);
+
+impl BFloat16 {
+    fn round_toward_zero(value: f32) -> Self {
+        Self((value.to_bits() >> 16) as u16)
+    }
+
+    /// `value` is finite.
+    fn round_away_from_zero(value: f32) -> Self {
+        Self(value.to_bits().div_ceil(1 << 16) as u16)
+    }
+
+    #[inline(always)]
+    pub fn to_f32(self) -> f32 {
+        f32::from_bits(u32::from(self.0) << 16)
+    }
+}
+
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(crate) struct ListHeaders {
-    /// The quantizer step of the centroid.
-    pub steps: [f32; BLOCK_ROWS],
-    /// A mean of the offsets' norms that is dominated by the largest.
-    pub radii: [f32; BLOCK_ROWS],
-    /// The mean of the rows' biases. A bias is minus half of the squared norm of the residual, or 0 without biases.
-    pub biases: [f32; BLOCK_ROWS],
-    /// The index after the list's last block.
-    pub end_blocks: [u32; BLOCK_ROWS],
+pub(crate) struct ListHeader {
+    /// The number of blocks in each layer.
+    layer_lengths: [u32; MAX_LIST_BLOCKS],
+    pub shares: ShareTable,
+}
+
+/// The properties of a block that only its scan reads.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct BlockDetails {
+    pub row_count: u8,
+    /// The squared norm of the mean offset, in 255ths of the squared radius. To that extent the rows have one common
+    /// error, and would be missed together.
+    pub coherence: u8,
+    /// The bias that one unit of a penalty stands for.
+    pub penalty_step: BFloat16,
 }
 
 /// The size of one tenant's lists.
@@ -63,43 +111,49 @@ pub(crate) struct ListCounts {
 }
 
 impl ListCounts {
-    /// Returns the offsets of the headers, the rows, the blocks, the low blocks, their end and the padded end.
-    pub fn compute_offsets(self, padded_dimensions: usize, has_biases: bool) -> [usize; 6] {
-        let (header_count, block_count) = ((self.list_count as usize).div_ceil(BLOCK_ROWS), self.block_count as usize);
-        let headers = header_count * count_centroid_lines(padded_dimensions) * LINE_BYTES;
-        let rows = headers + header_count * size_of::<ListHeaders>();
-        let blocks = rows + block_count * size_of::<[u32; BLOCK_ROWS]>();
-        let block_bytes = count_sign_block_columns(padded_dimensions, has_biases) * size_of::<LaneBytes>();
-        let low_blocks = blocks + block_count * block_bytes;
-        let end = low_blocks + block_count * count_low_columns(padded_dimensions) * size_of::<LaneBytes>();
-        [headers, rows, blocks, low_blocks, end, end.next_multiple_of(LINE_BYTES)]
+    /// Returns the size of the lists in bytes.
+    pub fn compute_length(self, padded_dimensions: usize, has_biases: bool) -> usize {
+        let lengths = self.compute_part_lengths(padded_dimensions, has_biases);
+        lengths.iter().map(|length| length.next_multiple_of(LINE_BYTES)).sum()
     }
+
+    /// Returns the size of each part in bytes, without its padding.
+    fn compute_part_lengths(self, padded_dimensions: usize, has_biases: bool) -> [usize; 9] {
+        let block_count = self.block_count as usize;
+        let biased_count = if has_biases { block_count } else { 0 };
+        [
+            size_of::<ListHeader>(),
+            (self.list_count as usize).div_ceil(BLOCK_ROWS) * count_centroid_lines(padded_dimensions) * LINE_BYTES,
+            block_count * size_of::<BFloat16>(),
+            block_count * size_of::<BFloat16>(),
+            biased_count * size_of::<BFloat16>(),
+            block_count * size_of::<BlockDetails>(),
+            block_count * padded_dimensions / SLICE_DIMENSIONS * size_of::<SignSlice>(),
+            biased_count * size_of::<LaneBytes>(),
+            block_count * SIGN_BLOCK_ROWS * count_record_words(padded_dimensions) * size_of::<u32>(),
+        ]
+    }
+}
+
+/// The parts of the lists that determine the priorities of their blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct BlockDirectory<'a> {
+    pub header: &'a ListHeader,
+    centroids: &'a [Line],
+    gains: &'a [BFloat16],
+    pub radii: &'a [BFloat16],
+    biases: &'a [BFloat16],
 }
 
 /// The lists of one tenant in one segment. Their content has valid checksums, but may be arbitrary.
 #[derive(Clone, Copy)]
 pub(crate) struct Lists<'a> {
-    pub list_count: usize,
-    pub audit: &'a AuditState,
-    pub has_biases: bool,
-    pub centroids: &'a [Line],
-    pub headers: &'a [ListHeaders],
-    pub rows: &'a [u32],
-    block_columns: usize,
-    low_columns: usize,
-    blocks: &'a [LaneBytes],
-    low_blocks: &'a [LaneBytes],
-}
-
-/// One list, with the fields of its [`ListHeaders`].
-pub(crate) struct List<'a> {
-    pub step: f32,
-    pub radius: f32,
-    pub bias: f32,
-    pub rows: &'a [u32],
-    pub blocks: &'a [LaneBytes],
-    /// Empty if low bits are not stored.
-    pub low_blocks: &'a [LaneBytes],
+    pub directory: BlockDirectory<'a>,
+    pub details: &'a [BlockDetails],
+    pub signs: &'a [SignSlice],
+    pub penalties: &'a [LaneBytes],
+    records: &'a [u32],
+    record_words: usize,
 }
 
 impl<'a> Lists<'a> {
@@ -110,39 +164,34 @@ impl<'a> Lists<'a> {
         counts: ListCounts,
         padded_dimensions: usize,
         has_biases: bool,
-        audit: &'a AuditState,
     ) -> Result<Self, Corruption> {
-        let [headers, rows, blocks, low_blocks, end, _] = counts.compute_offsets(padded_dimensions, has_biases);
-        let words: &[u32] = section.read_slice(offset, end / size_of::<u32>())?;
-        let get_words = |start: usize, end: usize| &words[start / size_of::<u32>()..end / size_of::<u32>()];
+        let word_count = counts.compute_length(padded_dimensions, has_biases) / size_of::<u32>();
+        let mut bytes: &[u8] = cast_slice(section.read_slice::<u32>(offset, word_count)?);
+        let [header, centroids, gains, radii, biases, details, signs, penalties, records] =
+            counts.compute_part_lengths(padded_dimensions, has_biases).map(|length| {
+                let part;
+                (part, bytes) = bytes.split_at(length.next_multiple_of(LINE_BYTES));
+                &part[..length]
+            });
         Ok(Self {
-            list_count: counts.list_count as usize,
-            audit,
-            has_biases,
-            centroids: bytemuck::cast_slice(get_words(0, headers)),
-            headers: bytemuck::cast_slice(get_words(headers, rows)),
-            rows: get_words(rows, blocks),
-            block_columns: count_sign_block_columns(padded_dimensions, has_biases),
-            low_columns: count_low_columns(padded_dimensions),
-            blocks: bytemuck::cast_slice(get_words(blocks, low_blocks)),
-            low_blocks: bytemuck::cast_slice(get_words(low_blocks, end)),
+            directory: BlockDirectory {
+                header: bytemuck::from_bytes(header),
+                centroids: cast_slice(centroids),
+                gains: cast_slice(gains),
+                radii: cast_slice(radii),
+                biases: cast_slice(biases),
+            },
+            details: cast_slice(details),
+            signs: cast_slice(signs),
+            penalties: cast_slice(penalties),
+            records: cast_slice(records),
+            record_words: count_record_words(padded_dimensions),
         })
     }
 
-    /// Returns the list at `index`, without any blocks that a damaged header adds.
+    /// Returns the row and the low bits of `lane` of `block`.
     #[inline(always)]
-    pub fn get_list(&self, index: usize) -> List<'a> {
-        let get_end = |index: usize| self.headers[index / BLOCK_ROWS].end_blocks[index % BLOCK_ROWS] as usize;
-        let start = index.checked_sub(1).map_or(0, get_end);
-        let end = get_end(index).min(start + MAX_LIST_BLOCKS).min(self.rows.len() / BLOCK_ROWS);
-        let (start, headers, lane) = (start.min(end), &self.headers[index / BLOCK_ROWS], index % BLOCK_ROWS);
-        List {
-            step: headers.steps[lane],
-            radius: headers.radii[lane],
-            bias: headers.biases[lane],
-            rows: &self.rows[start * BLOCK_ROWS..end * BLOCK_ROWS],
-            blocks: &self.blocks[start * self.block_columns..end * self.block_columns],
-            low_blocks: &self.low_blocks[start * self.low_columns..end * self.low_columns],
-        }
+    pub fn get_record(&self, block: usize, lane: usize) -> &'a [u32] {
+        &self.records[(block * SIGN_BLOCK_ROWS + lane) * self.record_words..][..self.record_words]
     }
 }

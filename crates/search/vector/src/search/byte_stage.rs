@@ -24,12 +24,9 @@ pub(super) struct RowReference {
     pub source: u32,
     pub source_index: u32,
     pub row: u32,
-    /// The depth of the row's list, or NaN.
-    depth: f32,
 }
 
 /// A row that awaits its bounds.
-#[derive(Clone)]
 struct PendingRow<'a> {
     reference: RowReference,
     byte_row: &'a [u8],
@@ -38,7 +35,6 @@ struct PendingRow<'a> {
 }
 
 /// Bounds the scores of rows in prefetched batches, and keeps those that may be among the best.
-#[derive(Clone)]
 pub(super) struct ByteStage<'a> {
     pub forms: QueryForms,
     instruction_set: InstructionSet,
@@ -55,6 +51,9 @@ pub(super) struct ByteStage<'a> {
     pub row_filter: Option<RowFilter<'a>>,
     /// The number of leading survivors that `row_filter` has accepted.
     accepted_count: usize,
+    /// The number of rows that `row_filter` has tested, and has rejected.
+    tested_count: usize,
+    rejected_count: usize,
     pub row_count: usize,
 }
 
@@ -74,6 +73,8 @@ impl<'a> ByteStage<'a> {
             prune_length: 3 * limit + 64,
             row_filter: None,
             accepted_count: 0,
+            tested_count: 0,
+            rejected_count: 0,
             row_count: 0,
         }
     }
@@ -82,17 +83,14 @@ impl<'a> ByteStage<'a> {
         self.threshold
     }
 
+    /// Returns about which share of the best rows `row_filter` accepts.
+    pub fn get_filter_selectivity(&self) -> f32 {
+        (self.tested_count - self.rejected_count + 1) as f32 / (self.tested_count + 1) as f32
+    }
+
     /// Returns a lower bound of the best `limit / 2` rows. Call it directly after [`Self::raise_threshold`].
     pub fn compute_half_threshold(&self) -> f32 {
         self.find_lower_bound(self.limit.div_ceil(2))
-    }
-
-    /// Replaces `depths` with those of the rows from lists whose lower bound reaches `minimum`. Call it directly after
-    /// [`Self::raise_threshold`].
-    pub fn list_depths(&self, minimum: f32, depths: &mut Vec<f32>) {
-        depths.clear();
-        let best = self.survivors.iter().zip(&self.lower_bounds).filter(|&(_, &bound)| bound >= minimum);
-        depths.extend(best.map(|((_, reference), _)| reference.depth).filter(|depth| !depth.is_nan()));
     }
 
     /// Returns a lower bound of the best `count` rows. Call it directly after [`Self::raise_threshold`].
@@ -111,23 +109,10 @@ impl<'a> ByteStage<'a> {
         norm: &'a f32,
         form_index: u32,
     ) -> Result<(), SourceCorruption> {
-        self.push_listed_row(source, row, norm, form_index, f32::NAN)
-    }
-
-    /// Like [`Self::push_row`], for a row of a list at `depth`.
-    #[inline(always)]
-    pub fn push_listed_row(
-        &mut self,
-        source: &Source<'a>,
-        row: u32,
-        norm: &'a f32,
-        form_index: u32,
-        depth: f32,
-    ) -> Result<(), SourceCorruption> {
         let byte_row = source.read_byte_row(row)?;
         prefetch_slice(byte_row);
         prefetch(norm);
-        let reference = RowReference { source: source.tag, source_index: source.index, row, depth };
+        let reference = RowReference { source: source.tag, source_index: source.index, row };
         self.batch.push(PendingRow { reference, byte_row, norm, form_index });
         if self.batch.len() == self.batch_length {
             self.bound_batch();
@@ -142,7 +127,10 @@ impl<'a> ByteStage<'a> {
     pub fn raise_threshold(&mut self) {
         self.bound_batch();
         if let Some(filter) = self.row_filter {
+            let survivor_count = self.survivors.len();
             self.retain_survivors(self.accepted_count, |_, reference| filter(reference.source, reference.row));
+            self.tested_count += survivor_count - self.accepted_count;
+            self.rejected_count += survivor_count - self.survivors.len();
         }
         self.threshold = self.threshold.max(self.find_lower_bound(self.limit));
         let threshold = self.threshold;

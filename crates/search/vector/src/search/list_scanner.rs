@@ -1,172 +1,171 @@
-//! Scans chosen lists, and refines their candidates.
-
-use std::convert::Infallible;
+//! Selects blocks by priority, and scans them without a threshold or a branch that depends on their content.
 
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
 
-use super::byte_stage::ByteStage;
 use super::list_query::ListQuery;
 use super::listed_range::ListedRange;
 use super::prefetch_slice;
-use super::selection::find_cutoff;
-use super::source::SourceCorruption;
-use crate::kernels::{BLOCK_ROWS, Candidates, InstructionSet, LIST_PREFETCH_BYTES, LaneBytes, SignScan};
-use crate::lists::MAX_LIST_BLOCKS;
+use super::selection::estimate_cutoff;
+use crate::kernels::{
+    BLOCK_ROWS, BlockBounds, Candidates, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
+};
+use crate::lists::PRIORITY_DEVIATIONS;
 
-/// Positions of candidates have 32 bits, which limits a search to this many lists.
-pub(super) const MAX_LIST_COUNT: usize = u32::MAX as usize / MAX_LIST_ROWS;
+/// How far ahead of the scan its blocks are prefetched.
+const PREFETCH_BYTES: usize = 8 << 10;
 
-const MAX_LIST_ROWS: usize = MAX_LIST_BLOCKS * BLOCK_ROWS;
+/// The number of blocks between two calls of [`should_stop`].
+const STEP_BLOCKS: usize = 256;
 
-/// The number of candidates whose row offsets are prefetched together.
-const ROW_BATCH_LENGTH: usize = 64;
+/// The additional margin of a block whose rows all have the same offset, in standard deviations of the scores.
+const COMMON_ERROR: f32 = 2.0;
 
-/// If a smaller share of a range matches, candidates are tested at once. Otherwise only those that are refined are.
-const MIN_LAZY_MATCH_SHARE: f32 = 0.6;
+/// The last `n` bytes of the first half and those that follow are the mask of the first `n` lanes.
+static LANE_MASKS: [LaneBytes; 2] = [[u8::MAX; SIGN_BLOCK_ROWS], [0; SIGN_BLOCK_ROWS]];
 
-/// A list that is being scanned or has been.
-pub(super) struct Probe<'a> {
-    pub blocks: &'a [LaneBytes],
-    /// Empty if the signs suffice.
-    pub low_blocks: &'a [LaneBytes],
-    pub rows: &'a [u32],
+/// Identifies a scanned block.
+#[derive(Clone, Copy)]
+pub(super) struct BlockOrigin {
     pub range_index: u32,
-    /// Those of the sums and of the scales.
-    pub weights: [f32; 2],
-    pub centroid_score: f32,
-    pub depth: f32,
+    pub block: u32,
 }
 
-impl Probe<'_> {
-    /// Returns the bytes that the scan does not prefetch itself.
-    #[inline(always)]
-    fn get_starts(&self) -> [&[u8]; 2] {
-        let (bytes, low_bytes) = (self.blocks.as_flattened(), self.low_blocks.as_flattened());
-        [&bytes[..bytes.len().min(LIST_PREFETCH_BYTES)], &low_bytes[..low_bytes.len().min(LIST_PREFETCH_BYTES)]]
-    }
+/// The result of a scan. The three arrays have one element for each block.
+#[derive(Default)]
+pub(super) struct ScannedBlocks {
+    pub bounds: Vec<BlockBounds>,
+    pub origins: Vec<BlockOrigin>,
+    /// The greatest bound of each block, at the position that is its index.
+    pub maxima: Candidates,
 }
 
-/// The lists that a search has chosen, and their rows that await refinement.
-pub(super) struct ListScanner<'a> {
+pub(super) struct ListScanner {
     instruction_set: InstructionSet,
-    /// Each range, with the index of its query.
-    pub ranges: Vec<(ListedRange<'a>, usize)>,
-    pub queries: Vec<ListQuery>,
-    pub probes: Vec<Probe<'a>>,
-    /// Upper bounds, at the position `probe index × MAX_LIST_ROWS + offset in the list`.
-    candidates: Candidates,
+    /// What a bound adds to an estimate, in standard deviations of the scores.
+    margin: f32,
+    list_scores: Vec<[f32; BLOCK_ROWS]>,
+    priorities: Candidates,
     selected: Candidates,
-    /// The lanes of the scanned lists.
-    pub row_count: usize,
+    pub blocks: ScannedBlocks,
 }
 
-impl<'a> ListScanner<'a> {
-    pub fn new(instruction_set: InstructionSet) -> Self {
-        let (ranges, queries, probes, candidates, selected) = Default::default();
-        Self { instruction_set, ranges, queries, probes, candidates, selected, row_count: 0 }
+impl ListScanner {
+    /// Reserves memory for `block_count` scanned blocks.
+    pub fn new(instruction_set: InstructionSet, margin: f32, block_count: usize) -> Self {
+        let (list_scores, priorities, selected, maxima) = Default::default();
+        let (bounds, origins) = (Vec::with_capacity(block_count), Vec::with_capacity(block_count));
+        let mut blocks = ScannedBlocks { bounds, origins, maxima };
+        blocks.maxima.reserve(block_count);
+        Self { instruction_set, margin, list_scores, priorities, selected, blocks }
     }
 
-    pub fn get_candidate_count(&self) -> usize {
-        self.candidates.len()
-    }
-
-    /// Scans the probes from `first_probe`, and adds the rows that reach `threshold` to the candidates.
-    #[inline(always)]
-    pub fn scan_probes(&mut self, first_probe: usize, threshold: f32) {
-        let (mut later_probes, mut prefetched_bytes) = (self.probes[first_probe..].iter(), 0);
-        self.selected.clear();
-        for (index, probe) in self.probes.iter().enumerate().skip(first_probe) {
-            if should_stop(size_of_val(probe.blocks) / 8) {
-                return;
-            }
-            while prefetched_bytes < 2 * LIST_PREFETCH_BYTES
-                && let Some(later_probe) = later_probes.next()
-            {
-                for bytes in later_probe.get_starts() {
-                    prefetch_slice(bytes);
-                    bytes.last().inspect(|byte| prefetch(*byte));
-                    prefetched_bytes += bytes.len();
-                }
-            }
-            let [start, low_start] = probe.get_starts();
-            prefetched_bytes -= start.len() + low_start.len();
-            let (range, query_index) = &self.ranges[probe.range_index as usize];
-            let query = &self.queries[*query_index];
-            let scan = SignScan {
-                tables: &query.tables,
-                blocks: probe.blocks,
-                low_blocks: probe.low_blocks,
-                has_biases: range.lists.has_biases,
-                sum_weight: probe.weights[0],
-                scale_weight: probe.weights[1],
-                constant: probe.centroid_score,
-                threshold,
-                first_position: (index * MAX_LIST_ROWS) as u32,
-            };
-            let is_lazy = range.match_share >= MIN_LAZY_MATCH_SHARE;
-            self.instruction_set.scan_signs(&scan, if is_lazy { &mut self.candidates } else { &mut self.selected });
-            self.row_count += probe.rows.len();
-        }
-        let (scores, positions) = self.selected.split_mut();
-        let Ok(()) = visit_rows::<Infallible>(
-            &self.probes,
-            positions,
-            #[inline(always)]
-            |index, probe, offset| {
-                let is_matching = self.ranges[probe.range_index as usize].0.is_matching(offset);
-                // All bits set is a NaN, which no selection accepts.
-                scores[index] = f32::from_bits(scores[index].to_bits() | u32::from(is_matching).wrapping_sub(1));
-                Ok(())
-            },
-        );
-        self.instruction_set.select_candidates(&self.selected, threshold, f32::INFINITY, &mut self.candidates);
-    }
-
-    /// Raises the threshold with the best `count` candidates, and removes them and all below it.
-    pub fn prune_candidates(&mut self, count: usize, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let Self { instruction_set, ranges, probes, candidates, selected, .. } = self;
-        instruction_set.vectorize(
+    /// Selects those of the best `share` of the blocks of `range` that have not been scanned, and lowers its cutoff.
+    pub fn select_blocks(&mut self, range: &mut ListedRange<'_>, query: &ListQuery, share: f32) {
+        let Self { instruction_set, list_scores, priorities, selected, .. } = self;
+        let (directory, uses_biases) = (&range.lists.directory, range.form.uses_biases);
+        let cutoff = instruction_set.vectorize(
             #[inline(always)]
             || {
-                let cutoff = find_cutoff(candidates.get_scores(), count, count / 2);
-                selected.clear();
-                instruction_set.select_candidates(candidates, cutoff, f32::INFINITY, selected);
-                visit_rows(
-                    probes,
-                    selected.get_positions(),
-                    #[inline(always)]
-                    |_, probe, offset| {
-                        let range = &ranges[probe.range_index as usize].0;
-                        if range.is_matching(offset) { range.push_row(offset, probe.depth, byte_stage) } else { Ok(()) }
-                    },
-                )?;
-                byte_stage.raise_threshold();
-                selected.clear();
-                instruction_set.select_candidates(candidates, byte_stage.get_threshold(), cutoff, selected);
-                std::mem::swap(candidates, selected);
-                Ok(())
+                let scores = priorities.resize_indexed(directory.radii.len());
+                directory.compute_priorities(*instruction_set, &query.centroid_query, uses_biases, list_scores, scores);
+                estimate_cutoff(scores, (share * scores.len() as f32) as usize + 1)
             },
-        )
+        );
+        selected.clear();
+        instruction_set.select_candidates(priorities, cutoff, range.cutoff, selected);
+        range.cutoff = range.cutoff.min(cutoff);
+    }
+
+    /// Scans the selected blocks of `range`.
+    pub fn scan_blocks(&mut self, range_index: u32, range: &ListedRange<'_>, query: &ListQuery) {
+        self.instruction_set.vectorize(
+            #[inline(always)]
+            || {
+                // The constant length lets the compiler keep the tables of one slice in registers.
+                match (&query.tables[..], range.form.uses_biases) {
+                    (&[tables], false) => self.scan_blocks_with(range, query, &[tables], false),
+                    (tables, uses_biases) => self.scan_blocks_with(range, query, tables, uses_biases),
+                }
+                let ScannedBlocks { bounds, origins, maxima } = &mut self.blocks;
+                let start = origins.len();
+                for (maximum, bounds) in maxima.resize_indexed(bounds.len())[start..].iter_mut().zip(&bounds[start..]) {
+                    // Keeps the compiler from vectorizing across blocks, with gathers.
+                    *maximum = std::hint::black_box(bounds).compute_maximum();
+                }
+                let blocks = &self.selected.get_positions()[..bounds.len() - start];
+                origins.extend(blocks.iter().map(|&block| BlockOrigin { range_index, block }));
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn scan_blocks_with(
+        &mut self,
+        range: &ListedRange<'_>,
+        query: &ListQuery,
+        tables: &[SignTables],
+        uses_biases: bool,
+    ) {
+        let (lists, constant, blocks) = (range.lists, range.form.constant, self.selected.get_positions());
+        let get_signs = |block: u32| &lists.signs[block as usize * tables.len()..][..tables.len()];
+        let prefetch_block = |block: u32| {
+            prefetch_slice(get_signs(block));
+            prefetch(lists.details.as_ptr().wrapping_add(block as usize));
+            if uses_biases {
+                prefetch(&lists.penalties[block as usize]);
+            }
+        };
+        let distance = PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>());
+        blocks.iter().take(distance).for_each(|&block| prefetch_block(block));
+        let (deviation, level_step, min_level) =
+            (query.centroid_query.deviation, query.level_step, query.zero_level as u8);
+        let radius_weight = (self.margin - PRIORITY_DEVIATIONS) * deviation - query.zero_level * level_step;
+        let coherence_weight = COMMON_ERROR / 255.0 * deviation;
+        for (index, (&block, &priority)) in blocks.iter().zip(self.selected.get_scores()).enumerate() {
+            if index % STEP_BLOCKS == 0 && should_stop(STEP_BLOCKS * 20 * tables.len()) {
+                return;
+            }
+            prefetch_block(blocks[(index + distance).min(blocks.len() - 1)]);
+            let (details, radius) = (lists.details[block as usize], lists.directory.radii[block as usize].to_f32());
+            let offset =
+                priority + constant + radius * (radius_weight + coherence_weight * f32::from(details.coherence));
+            let weight = radius * level_step;
+            let mask_start = SIGN_BLOCK_ROWS.saturating_sub(details.row_count.into());
+            let mut levels: LaneBytes = *LANE_MASKS.as_flattened()[mask_start..].first_chunk().expect("a whole mask");
+            let estimates = compute_levels(self.instruction_set, get_signs(block), tables);
+            for lane in 0..SIGN_BLOCK_ROWS {
+                // A negative estimate, scaled by the radius, would be too low for a row with a shorter offset.
+                levels[lane] &= estimates[lane].max(min_level);
+            }
+            if uses_biases {
+                let factor = u32::from((256.0 * details.penalty_step.to_f32() / weight) as u16);
+                for (level, &penalty) in levels.iter_mut().zip(&lists.penalties[block as usize]) {
+                    let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
+                    *level = u16::from(*level).saturating_sub(decrement) as u8;
+                }
+            }
+            self.blocks.bounds.push(BlockBounds { levels, offset, weight });
+        }
     }
 }
 
-/// Calls `visit` with the index, the probe and the row offset of each candidate at `positions`, until it fails.
+/// Returns for each row the rounded mean of its slices' sums of table entries.
 #[inline(always)]
-fn visit_rows<E>(
-    probes: &[Probe<'_>],
-    positions: &[u32],
-    mut visit: impl FnMut(usize, &Probe<'_>, u32) -> Result<(), E>,
-) -> Result<(), E> {
-    let mut offsets = [&0; ROW_BATCH_LENGTH];
-    for (batch_index, positions) in positions.chunks(ROW_BATCH_LENGTH).take_while(|_| !should_stop(200)).enumerate() {
-        for (offset, &position) in offsets.iter_mut().zip(positions) {
-            *offset = &probes[position as usize / MAX_LIST_ROWS].rows[position as usize % MAX_LIST_ROWS];
-            prefetch(*offset);
-        }
-        for (index, (&&offset, &position)) in offsets.iter().zip(positions).enumerate() {
-            visit(batch_index * ROW_BATCH_LENGTH + index, &probes[position as usize / MAX_LIST_ROWS], offset)?;
+fn compute_levels(instruction_set: InstructionSet, signs: &[SignSlice], tables: &[SignTables]) -> LaneBytes {
+    if let ([signs], [tables]) = (signs, tables) {
+        return instruction_set.sum_entries(signs, tables);
+    }
+    let mut totals = [tables.len() as u16 / 2; SIGN_BLOCK_ROWS];
+    for (signs, tables) in signs.iter().zip(tables) {
+        let sums = instruction_set.sum_entries(signs, tables);
+        for (total, &sum) in totals.iter_mut().zip(&sums) {
+            *total += u16::from(sum);
         }
     }
-    Ok(())
+    let (mut levels, reciprocal) = ([0; SIGN_BLOCK_ROWS], (1u32 << 16).div_ceil(tables.len() as u32) as u16);
+    for (level, &total) in levels.iter_mut().zip(&totals) {
+        *level = ((u32::from(total) * u32::from(reciprocal)) >> 16) as u8;
+    }
+    levels
 }

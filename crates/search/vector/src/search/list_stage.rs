@@ -1,59 +1,54 @@
-//! The first stage for large tenants: chooses the most promising lists of all sources.
+//! The first stage for large tenants: scans a calibrated share of the blocks of each source, and refines all of them
+//! under one threshold.
 //!
-//! Lists are scanned by descending priority, in rounds. The first rounds only collect candidates and refine the best
-//! few to raise the threshold. [`super::probe_depth`] decides when to stop.
+//! The share depends on how many rows of the source, matching or not, are expected to score as high as the hits. If the
+//! best rows match less often than expected, the hits lie in later blocks, and the share is raised.
 
 use raftsearch_runtime::should_stop;
 
 use super::byte_stage::ByteStage;
-use super::list_query::SIGN_MARGINS;
-use super::list_scanner::{ListScanner, MAX_LIST_COUNT, Probe};
-use super::listed_range::ListedRange;
-use super::margins::PROMISED_RANKS;
-use super::probe_depth::{compute_required_depth, compute_share};
-use super::selection::{count_promising_candidates, find_cutoff};
+use super::list_query::ListQuery;
+use super::list_refinement::ListRefinement;
+use super::list_scanner::ListScanner;
+use super::listed_range::{ListedRange, MatchingRows};
+use super::margins::{Margins, PROMISED_RANKS};
 use super::source::SourceCorruption;
-use crate::kernels::{BLOCK_ROWS, Candidates, CodeWidth, InstructionSet};
-use crate::lists::AuditState;
+use crate::encoding::get_code_model;
+use crate::kernels::{CodeWidth, InstructionSet, SIGN_BLOCK_ROWS};
+use crate::lists::Lists;
 
-/// The depth before the first round, and the least and the greatest increase by a round.
-const START_DEPTH: f32 = -3.9;
-const MIN_DEPTH_STEP: f32 = 0.1;
-const MAX_DEPTH_STEP: f32 = 0.5;
+/// The margins of an estimate from signs, and from signs and low bits, in standard deviations of its error.
+const SIGN_MARGINS: Margins = Margins { strict: 2.7, relaxed: 1.4 };
+const LOW_BIT_MARGINS: Margins = Margins { strict: 2.6, relaxed: 1.6 };
 
 /// Searching lists costs the first of these for each of their rows, plus the second times the square root of the share
 /// of hits among the matching rows. The unit is the time of reading one byte row.
 const MIN_ROW_COST: f32 = 0.015;
 const HIT_SHARE_COST: f32 = 1.2;
 
-/// The first threshold is derived from at least this many rows for each hit.
-const MIN_FIRST_ROWS_PER_HIT: usize = 24;
+/// A share is raised by this many times its excess over [`MAX_UNRAISED_SHARE`]. Such lists tell little, so one query's
+/// hits may all lie in late blocks, and those blocks add few candidates.
+const SHARE_EXCESS_FACTOR: f32 = 2.0;
+const MAX_UNRAISED_SHARE: f32 = 0.4;
 
-/// An audit's hits replace those of its search if that has missed this many of the best rows.
-const MIN_CORRECTED_MISSES: usize = 2;
+/// The share is raised if the best rows match less often than this times the assumed selectivity.
+const MIN_SELECTIVITY_RATIO: f32 = 0.55;
 
-/// The lists of all ranges, in their order.
-#[derive(Default)]
-struct ScoredLists {
-    /// The position of each is its index.
-    priorities: Candidates,
-    centroid_scores: Vec<f32>,
-    /// The lists with at least this priority have been scanned.
-    cutoff: f32,
-    /// The lists of the current round.
-    selected: Candidates,
-}
+/// The first round refines this many matching rows for each hit, and at least the second number.
+const FIRST_ROWS_PER_HIT: usize = 3;
+const MIN_FIRST_ROWS: usize = 32;
 
-/// Collects lists from all sources, so that they compete by priority.
+/// Collects the lists of all sources.
 pub(super) struct ListStage<'a> {
     instruction_set: InstructionSet,
     limit: usize,
-    /// The length of the ranking that the hits become part of.
+    /// The length of the ranking that the hits become part of, and the share of it that this search is expected to fill.
     pub window: usize,
-    /// The number of candidates with which a round raises the threshold.
-    promising_count: usize,
-    lists: ScoredLists,
-    scanner: ListScanner<'a>,
+    pub window_share: f32,
+    ranges: Vec<ListedRange<'a>>,
+    queries: Vec<ListQuery>,
+    /// The lanes of the scanned blocks.
+    pub row_count: usize,
 }
 
 impl<'a> ListStage<'a> {
@@ -62,190 +57,136 @@ impl<'a> ListStage<'a> {
             instruction_set,
             limit,
             window: limit,
-            promising_count: count_promising_candidates(limit),
-            lists: ScoredLists { cutoff: f32::INFINITY, ..Default::default() },
-            scanner: ListScanner::new(instruction_set),
+            window_share: 1.0,
+            ranges: Vec::new(),
+            queries: Vec::new(),
+            row_count: 0,
         }
     }
 
-    /// Returns the number of lanes of the scanned lists.
-    pub fn get_row_count(&self) -> usize {
-        self.scanner.row_count
-    }
-
-    /// Adds `range`, whose form is 0 or the last one of `byte_stage`.
+    /// Adds `rows` of a partition of `row_count` rows. Their form is 0 or the last one of `byte_stage`.
     #[inline(always)]
-    pub fn push_range(&mut self, range: ListedRange<'a>, byte_stage: &ByteStage<'a>) {
-        let ListScanner { ranges, queries, .. } = &mut self.scanner;
-        if ranges.last().is_none_or(|(last, _)| last.form_index != range.form_index) {
-            queries.push(byte_stage.forms.create_list_query(range.form_index));
+    pub fn push_range(
+        &mut self,
+        rows: MatchingRows<'a>,
+        lists: Lists<'a>,
+        row_count: usize,
+        byte_stage: &ByteStage<'a>,
+    ) {
+        let (form, query) = byte_stage.forms.get_list_form(rows.form_index);
+        if form.is_centered || self.ranges.last().is_none_or(|last| last.form.is_centered) {
+            self.queries.push(ListQuery::new(query));
         }
-        ranges.push((range, queries.len() - 1));
+        let (match_count, query_index) = (rows.mask.estimate_match_count(&rows.rows), self.queries.len() - 1);
+        self.ranges.push(ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY });
     }
 
-    /// Scans lists until few of the best rows remain in others, and passes each row that may be among the best to
-    /// `byte_stage`.
-    pub fn scan_lists(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        self.push_sparse_ranges(byte_stage)?;
-        // The largest segment is the last to be merged away.
-        let all_lists = self.scanner.ranges.iter().map(|(range, _)| &range.lists);
-        let Some(audit) = all_lists.max_by_key(|lists| lists.rows.len()).map(|lists| lists.audit) else {
+    /// Passes each row that may be among the best to `byte_stage`. The search has `other_match_count` matching rows
+    /// outside of lists.
+    pub fn scan_lists(
+        &mut self,
+        other_match_count: usize,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<(), SourceCorruption> {
+        let match_count = (other_match_count + self.count_matches()).max(1);
+        self.push_sparse_ranges(match_count, byte_stage)?;
+        if self.ranges.is_empty() {
             return Ok(());
-        };
-        let (extra_depth, is_audit) = audit.begin_search();
-        self.score_lists();
-        self.run_rounds(extra_depth, byte_stage)?;
-        if is_audit { self.run_audit(audit, byte_stage) } else { Ok(()) }
+        }
+        let row_count: usize = self.ranges.iter().map(|range| range.row_count).sum();
+        let mut selectivity = self.count_matches() as f32 / row_count as f32;
+        let mut rank_per_row = self.window_share / match_count as f32;
+        while self.ranges.iter().any(|range| range.cutoff > f32::NEG_INFINITY) && !should_stop(0) {
+            let observed_selectivity = self.run_pass(rank_per_row, selectivity, byte_stage)?;
+            let ratio = observed_selectivity * byte_stage.get_filter_selectivity() / selectivity;
+            if rank_per_row == f32::INFINITY {
+                break;
+            } else if byte_stage.get_threshold() == f32::NEG_INFINITY {
+                rank_per_row = f32::INFINITY;
+            } else if ratio < MIN_SELECTIVITY_RATIO {
+                (rank_per_row, selectivity) = (rank_per_row / ratio, selectivity * ratio);
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn count_matches(&self) -> usize {
+        self.ranges.iter().map(|range| range.match_count).sum()
+    }
+
+    /// Returns the rank up to which the hits are likely to be part of the ranking.
+    fn compute_threshold_rank(&self) -> usize {
+        ((2.0 * self.window_share * self.window as f32) as usize + 1).max(3).min(self.limit)
     }
 
     /// Removes the ranges in which so few rows match that their byte rows cost less than the lists, and passes these
     /// rows to `byte_stage`.
-    fn push_sparse_ranges(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let ranges = &mut self.scanner.ranges;
-        let match_count: usize = ranges.iter().map(|(range, _)| range.match_count).sum();
-        let row_cost = MIN_ROW_COST + HIT_SHARE_COST * (self.limit as f32 / match_count.max(1) as f32).sqrt();
-        for (range, _) in ranges.extract_if(.., |(range, _)| range.match_share < row_cost) {
+    fn push_sparse_ranges(
+        &mut self,
+        match_count: usize,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<(), SourceCorruption> {
+        let row_cost =
+            MIN_ROW_COST + HIT_SHARE_COST * (self.compute_threshold_rank() as f32 / match_count as f32).sqrt();
+        for range in self.ranges.extract_if(.., |range| (range.match_count as f32) < row_cost * range.row_count as f32)
+        {
             self.instruction_set.vectorize(
                 #[inline(always)]
-                || range.push_matching_rows(byte_stage),
+                || range.rows.push_all_rows(byte_stage),
             )?;
         }
         Ok(())
     }
 
-    fn score_lists(&mut self) {
-        let ListScanner { ranges, queries, probes, .. } = &mut self.scanner;
-        let ScoredLists { priorities, centroid_scores, .. } = &mut self.lists;
-        let list_count: usize = ranges.iter().map(|(range, _)| range.lists.list_count).sum();
-        assert!(list_count <= MAX_LIST_COUNT, "a search has {list_count} lists, more than {MAX_LIST_COUNT}");
-        priorities.reserve(list_count + BLOCK_ROWS);
-        centroid_scores.reserve(list_count + BLOCK_ROWS);
-        probes.reserve(list_count / 2);
-        self.instruction_set.vectorize(
-            #[inline(always)]
-            || {
-                for (range, query_index) in
-                    ranges.iter().take_while(|(range, _)| !should_stop(range.lists.list_count * 10))
-                {
-                    queries[*query_index].score_centroids(
-                        self.instruction_set,
-                        &range.lists,
-                        priorities,
-                        centroid_scores,
-                    );
-                }
-            },
-        );
-    }
-
-    /// Scans lists up to `extra_depth` beyond the required depth, and refines all candidates.
-    fn run_rounds(&mut self, extra_depth: f32, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let (mut depth, mut required_depth, mut depths) = (START_DEPTH, f32::INFINITY, Vec::new());
-        while self.lists.cutoff > f32::NEG_INFINITY && !should_stop(self.lists.priorities.len()) {
-            let next_depth = required_depth.clamp(depth + MIN_DEPTH_STEP, depth + MAX_DEPTH_STEP);
-            let count = (compute_share(next_depth) * (self.lists.priorities.len() + 1) as f32) as usize;
-            self.run_round(count, (depth + next_depth) / 2.0, byte_stage)?;
-            depth = next_depth;
-            for is_final in [false, true] {
-                if byte_stage.get_threshold() > f32::NEG_INFINITY {
-                    byte_stage.list_depths(byte_stage.get_threshold(), &mut depths);
-                    required_depth = compute_required_depth(&depths, self.window) + extra_depth;
-                }
-                if required_depth > depth + MIN_DEPTH_STEP / 2.0 {
-                    break;
-                } else if is_final {
-                    return Ok(());
-                }
-                self.refine_candidates(byte_stage)?;
+    /// Scans and refines the blocks that are due if `rank_per_row` × n of all rows score as high as rank n of the
+    /// ranking. Returns the share of matches among their best rows.
+    fn run_pass(
+        &mut self,
+        rank_per_row: f32,
+        selectivity: f32,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<f32, SourceCorruption> {
+        let Self { instruction_set, window, .. } = *self;
+        self.ranges[0].lists.directory.prefetch_start();
+        let compute_share = |range: &ListedRange<'_>| {
+            let [promised_rank, window_rank] =
+                [window.min(PROMISED_RANKS), window].map(|rank| rank as f32 * rank_per_row * range.row_count as f32);
+            let share = range.lists.directory.header.shares.compute_share(promised_rank, window_rank);
+            (share + SHARE_EXCESS_FACTOR * (share - MAX_UNRAISED_SHARE).max(0.0)).min(1.0)
+        };
+        let shares: Vec<f32> = self.ranges.iter().map(compute_share).collect();
+        let count_blocks =
+            |(range, share): (&ListedRange<'_>, &f32)| (share * range.lists.details.len() as f32) as usize;
+        let block_count: usize = self.ranges.iter().zip(&shares).map(count_blocks).sum();
+        let margin = SIGN_MARGINS.interpolate(window) * get_code_model(CodeWidth::OneBit).error;
+        let mut scanner = ListScanner::new(instruction_set, margin, block_count + block_count / 4);
+        for (index, share) in shares.into_iter().enumerate() {
+            let range = &mut self.ranges[index];
+            if should_stop(range.lists.details.len()) {
+                break;
             }
+            let query = &self.queries[range.query_index];
+            scanner.select_blocks(range, query, share);
+            self.ranges.get(index + 1).inspect(|next| next.lists.directory.prefetch_start());
+            scanner.scan_blocks(index as u32, &self.ranges[index], query);
         }
-        self.refine_candidates(byte_stage)
-    }
+        self.row_count += scanner.blocks.bounds.len() * SIGN_BLOCK_ROWS;
 
-    /// Scans all remaining lists, and records in `audit` how many of the best rows they hold.
-    fn run_audit(&mut self, audit: &AuditState, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let (mut audit_stage, mut depths, row_count) = (byte_stage.clone(), Vec::new(), self.scanner.row_count);
-        self.run_round(usize::MAX, f32::INFINITY, &mut audit_stage)?;
-        self.refine_candidates(&mut audit_stage)?;
-        // Later searches share `audit`.
-        if should_stop(0) {
-            return Ok(());
-        }
-        let promised_count = (PROMISED_RANKS * self.limit).div_ceil(self.window).min(self.limit);
-        audit_stage.list_depths(audit_stage.find_lower_bound(promised_count), &mut depths);
-        let missed_count = depths.iter().filter(|depth| depth.is_infinite()).count().min(promised_count);
-        audit.record_audit(missed_count, promised_count);
-        match missed_count >= MIN_CORRECTED_MISSES.min(promised_count) {
-            true => *byte_stage = audit_stage,
-            false => self.scanner.row_count = row_count,
-        }
-        Ok(())
-    }
-
-    /// Scans those of the best `count` lists that have not been scanned. Their rows get `depth`.
-    fn run_round(&mut self, count: usize, depth: f32, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let (first_probe, threshold) = (self.scanner.probes.len(), byte_stage.get_threshold());
-        if count <= first_probe && count < self.lists.priorities.len() {
-            return Ok(());
-        }
-        self.instruction_set.vectorize(
+        let low_bit_margin = LOW_BIT_MARGINS.interpolate(window) * get_code_model(CodeWidth::TwoBits).error;
+        let refinement = ListRefinement {
+            instruction_set,
+            ranges: &self.ranges,
+            queries: &self.queries,
+            blocks: &scanner.blocks,
+            threshold_rank: self.compute_threshold_rank(),
+            margin_reduction: if self.queries[0].has_low_bits() { margin - low_bit_margin } else { 0.0 },
+        };
+        let first_count = ((FIRST_ROWS_PER_HIT * self.limit).max(MIN_FIRST_ROWS) as f32 / selectivity) as usize;
+        instruction_set.vectorize(
             #[inline(always)]
-            || {
-                let ScoredLists { priorities, cutoff, selected, .. } = &mut self.lists;
-                let last_cutoff = *cutoff;
-                *cutoff = match count < priorities.len() {
-                    true => find_cutoff(priorities.get_scores(), count, count / 8),
-                    false => f32::NEG_INFINITY,
-                };
-                selected.clear();
-                self.instruction_set.select_candidates(priorities, *cutoff, last_cutoff, selected);
-                self.push_probes(depth, threshold);
-                self.scanner.scan_probes(first_probe, threshold);
-            },
-        );
-        // A threshold from few rows is too low to be worth their refinement.
-        if threshold == f32::NEG_INFINITY && self.scanner.get_candidate_count() < MIN_FIRST_ROWS_PER_HIT * self.limit {
-            return Ok(());
-        }
-        self.scanner.prune_candidates(self.promising_count, byte_stage)
-    }
-
-    /// Appends a probe for each selected list.
-    #[inline(always)]
-    fn push_probes(&mut self, depth: f32, threshold: f32) {
-        let ListScanner { ranges, queries, probes, .. } = &mut self.scanner;
-        let margins = SIGN_MARGINS.map(|margins| margins.interpolate(self.window));
-        let (mut positions, mut first_list) = (self.lists.selected.get_positions(), 0);
-        for ((ListedRange { lists, .. }, query_index), range_index) in ranges.iter().zip(0..) {
-            let query = &queries[*query_index];
-            while let Some((&position, later_positions)) = positions.split_first()
-                && (position as usize) < first_list + lists.list_count
-            {
-                let (list, centroid_score) =
-                    (lists.get_list(position as usize - first_list), self.lists.centroid_scores[position as usize]);
-                let width = query.choose_width(&list, threshold - centroid_score, margins[0]);
-                probes.push(Probe {
-                    blocks: list.blocks,
-                    low_blocks: if width == CodeWidth::TwoBits { list.low_blocks } else { &[] },
-                    rows: list.rows,
-                    range_index,
-                    weights: query.compute_weights(&list, width, margins[width as usize - 1]),
-                    centroid_score,
-                    depth,
-                });
-                positions = later_positions;
-            }
-            first_list += lists.list_count;
-        }
-    }
-
-    /// Passes all candidates to `byte_stage`, the best first, except those that its rising threshold removes.
-    fn refine_candidates(&mut self, byte_stage: &mut ByteStage<'a>) -> Result<(), SourceCorruption> {
-        let mut count = self.promising_count;
-        while self.scanner.get_candidate_count() > 0 && !should_stop(self.scanner.get_candidate_count()) {
-            count = count.saturating_mul(4);
-            self.scanner.prune_candidates(count, byte_stage)?;
-        }
-        Ok(())
+            || refinement.refine_blocks(first_count, byte_stage),
+        )
     }
 }

@@ -5,11 +5,11 @@ mod byte_stage;
 mod code_stage;
 mod exact_stage;
 mod list_query;
+mod list_refinement;
 mod list_scanner;
 mod list_stage;
 mod listed_range;
 mod margins;
-mod probe_depth;
 mod query;
 mod row_mask;
 mod selection;
@@ -22,7 +22,7 @@ use byte_stage::{ByteStage, RowReference};
 use code_stage::CodeStage;
 use exact_stage::ExactStage;
 use list_stage::ListStage;
-use listed_range::ListedRange;
+use listed_range::MatchingRows;
 use query::QueryForms;
 use raftsearch_blockfile::prefetch;
 use raftsearch_model::Metric;
@@ -116,9 +116,11 @@ impl<'a> VectorSearch<'a> {
     }
 
     /// Declares that the hits are merged with those of other searches into a ranking of `window` rows, which is at
-    /// least `limit`. The worse hits then matter less, and the search takes less time to be sure of them.
-    pub fn set_window(&mut self, window: usize) {
-        self.list_stage.window = window.max(self.limit);
+    /// least `limit`, and that this search covers about `share` of the rows of all searches, chosen at random. Its worse
+    /// hits then matter less, and it takes less time to be sure of them.
+    pub fn set_window(&mut self, window: usize, share: f32) {
+        self.list_stage.window = window.clamp(self.limit, u32::MAX as usize);
+        self.list_stage.window_share = if share > 0.0 { share.min(1.0) } else { 1.0 };
     }
 
     /// Restricts the search to the rows that `filter` accepts, in addition to the masks. Set it before adding a source.
@@ -228,7 +230,7 @@ impl<'a> VectorSearch<'a> {
         }
         let mut one_bit_code_count = 0;
         if let Some(byte_stage) = &mut self.byte_stage {
-            self.list_stage.scan_lists(byte_stage)?;
+            self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
             for RowReference { source_index, row, .. } in byte_stage.finish().take_while(|_| !should_stop(0)) {
                 self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
@@ -238,7 +240,7 @@ impl<'a> VectorSearch<'a> {
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,
-            list_row_count: self.list_stage.get_row_count(),
+            list_row_count: self.list_stage.row_count,
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };
@@ -280,7 +282,7 @@ impl<'a> VectorSearch<'a> {
     ) -> Result<(), SourceCorruption> {
         let (first_row, kind, lists) = source.tag_error(segment.read_lists(rows.start))?;
         let form_index = self.add_form(source, segment, kind)?;
-        let Some(byte_stage) = &self.byte_stage else {
+        let Some(byte_stage) = &mut self.byte_stage else {
             return self.add_range(source, rows, PartitionKind::Exact, 0, mask);
         };
         let mut norms: &[f32] = &[];
@@ -288,10 +290,9 @@ impl<'a> VectorSearch<'a> {
             let blocks = first_row as usize / BLOCK_ROWS..(partition_end as usize).div_ceil(BLOCK_ROWS);
             norms = &source.read_norms(&blocks)?.as_flattened()[first_row as usize % BLOCK_ROWS..];
         }
-        let match_count = mask.estimate_match_count(&rows);
-        let match_share = match_count as f32 / (partition_end - first_row) as f32;
-        let range = ListedRange { source, lists, first_row, rows, mask, match_count, match_share, norms, form_index };
-        self.list_stage.push_range(range, byte_stage);
+        let rows = MatchingRows { source, first_row, rows, mask, norms, form_index };
+        let Some(lists) = lists else { return rows.push_all_rows(byte_stage) };
+        self.list_stage.push_range(rows, lists, (partition_end - first_row) as usize, byte_stage);
         Ok(())
     }
 

@@ -8,9 +8,11 @@
 
 use raftsearch_model::Metric;
 
-use super::list_query::ListQuery;
-use crate::encoding::{BYTE_DEVIATION, get_code_model, prepare_vector, round_to_byte};
+use crate::encoding::{
+    BYTE_DEVIATION, UNDERFLOW_ERROR, get_code_model, get_max_magnitude, prepare_vector, quantize_slices,
+};
 use crate::kernels::{BYTE_BIAS, CodeWidth, QuerySlice, SLICE_DIMENSIONS, ScoreFormula};
+use crate::lists::uses_biases;
 use crate::rotation::rotate_vector;
 use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 
@@ -27,11 +29,17 @@ const BYTE_MARGIN: f32 = 3.5;
 /// Bounds the relative `f32` rounding error of normalization, rotation and the formulas.
 const ROUNDING_ERROR: f32 = 2e-6;
 
-/// Bounds the absolute error from `f32` underflow. Queries with only smaller components are quantized to zero.
-pub(super) const UNDERFLOW_ERROR: f32 = 1e-30;
+/// How the score of a row of lists follows from s·r.
+#[derive(Clone, Copy)]
+pub(super) struct ListForm {
+    pub constant: f32,
+    /// Whether the score includes -|r|²/2.
+    pub uses_biases: bool,
+    /// Whether s is relative to the center. Otherwise it is the same for all sources.
+    pub is_centered: bool,
+}
 
 /// The formulas for the rows of one center.
-#[derive(Clone)]
 pub(super) struct Bounds {
     /// The upper bounds from a 1-bit and a 2-bit code.
     code_uppers: [ScoreFormula; 2],
@@ -67,7 +75,6 @@ pub(super) fn tighten_unit_threshold(
 }
 
 /// A query, quantized relative to each center that the search has met. Form 0 is relative to the origin.
-#[derive(Clone)]
 pub(super) struct QueryForms {
     metric: Metric,
     rotated: Vec<f32>,
@@ -95,16 +102,18 @@ impl QueryForms {
         Some(forms)
     }
 
-    /// Returns the query for lists whose form has `index`, which is 0 or the last.
+    /// Returns the form and the vector s for lists whose rows have the form with `index`, which is 0 or the last.
     #[inline(always)]
-    pub fn create_list_query(&self, index: u32) -> ListQuery {
-        let constant = self.bounds[index as usize].byte_upper.constant;
-        match (index, self.metric) {
-            // These lists have no biases, because every norm is 1.
-            (0, Metric::Cosine) => ListQuery::new(&self.rotated, constant - 0.5),
-            (0, _) => ListQuery::new(&self.rotated, constant),
-            _ => ListQuery::new(&self.difference, constant),
+    pub fn get_list_form(&self, index: u32) -> (ListForm, &[f32]) {
+        let mut constant = self.bounds[index as usize].byte_upper.constant;
+        let difference = if index == 0 { &self.rotated } else { &self.difference };
+        let uses_biases = uses_biases(self.metric, compute_squared_norm(difference) as f32);
+        if self.metric == Metric::Cosine && !uses_biases {
+            // For unit vectors, the function of the score also equals q·r + q·c - 1 = q·r - q·(q - c).
+            constant = ROUNDING_ERROR - compute_dot_product(&self.rotated, difference) as f32;
         }
+        let is_centered = uses_biases && index > 0;
+        (ListForm { constant, uses_biases, is_centered }, if is_centered { difference } else { &self.rotated })
     }
 
     /// Adds the form for the rotated `center` and returns its index.
@@ -173,32 +182,4 @@ impl QueryForms {
             byte_bias: component_sum * i32::from(BYTE_BIAS),
         });
     }
-}
-
-#[inline(always)]
-pub(super) fn get_max_magnitude(values: &[f32]) -> f32 {
-    f32::from_bits(values.iter().fold(0, |max, value| max.max(value.abs().to_bits())))
-}
-
-/// Appends `values` to `slices`, scaled so that `max_magnitude` becomes `max_component`. Returns the step and the sum of
-/// the components.
-#[inline(always)]
-pub(super) fn quantize_slices(
-    values: &[f32],
-    max_magnitude: f32,
-    max_component: i8,
-    slices: &mut Vec<QuerySlice>,
-) -> (f32, i32) {
-    let step = max_magnitude / f32::from(max_component);
-    let scale = if max_magnitude > UNDERFLOW_ERROR { 1.0 / step } else { 0.0 };
-    let mut component_sum = 0;
-    for values in values.as_chunks::<SLICE_DIMENSIONS>().0 {
-        let mut slice = [0; SLICE_DIMENSIONS];
-        for (byte, value) in slice.iter_mut().zip(values) {
-            *byte = round_to_byte(value * scale);
-            component_sum += i32::from(*byte);
-        }
-        slices.push(slice);
-    }
-    (step, component_sum)
 }

@@ -3,6 +3,10 @@
 /// Counting is vectorized and free of branches, so this many passes cost less than one exact selection.
 const MAX_BISECTION_STEPS: usize = 14;
 
+/// About this many scores of a sample reach its cutoff. A denser sample than the given stride saves no time.
+const SAMPLE_COUNT: usize = 256;
+const MIN_SAMPLE_STRIDE: usize = 5;
+
 /// Returns the least number of candidates that are refined to raise the threshold of the best `limit` rows.
 pub(super) fn count_promising_candidates(limit: usize) -> usize {
     limit + limit / 4 + 4
@@ -37,6 +41,18 @@ pub(super) fn find_cutoff(scores: &[f32], count: usize, tolerance: usize) -> f32
         }
     }
     select_exactly(scores, count)
+}
+
+/// Returns a value that about `count` of `scores` reach, and at least one. Returns negative infinity if there are fewer
+/// than `count` scores. `count` is positive.
+#[inline(always)]
+pub(super) fn estimate_cutoff(scores: &[f32], count: usize) -> f32 {
+    let stride = (count / SAMPLE_COUNT) | 1;
+    if stride < MIN_SAMPLE_STRIDE || scores.len() < count {
+        return find_cutoff(scores, count, count / 16);
+    }
+    let sample: Vec<f32> = scores.iter().step_by(stride).copied().collect();
+    find_cutoff(&sample, count / stride, SAMPLE_COUNT / 32)
 }
 
 /// Converts between the bits of a float and an integer of the same order, whose minimum and maximum vectorize.

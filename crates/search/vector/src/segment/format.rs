@@ -3,13 +3,12 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 
+use super::version_1;
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::lists::{AuditState, ListCounts};
+use crate::lists::ListCounts;
 use crate::space::VectorSpace;
-
-pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The number of rows in each group except the last.
 pub(crate) const GROUP_ROWS: usize = 1024;
@@ -125,7 +124,6 @@ pub(super) struct ListLocation {
     pub rows: Range<u32>,
     pub offset: usize,
     pub record: ListRecord,
-    pub audit: AuditState,
     /// The number of blocks without codes in this and all earlier partitions.
     pub omitted_block_count: usize,
 }
@@ -153,10 +151,12 @@ impl Layout {
             if PartitionKind::decode(kind_tag) == PartitionKind::Lists {
                 let record = records[list_locations.len()];
                 omitted_block_count += get_inner_blocks(&(start_row as usize..end_row as usize)).len();
-                let (rows, audit) = (start_row..end_row, AuditState::default());
-                list_locations.push(ListLocation { rows, offset, record, audit, omitted_block_count });
+                list_locations.push(ListLocation { rows: start_row..end_row, offset, record, omitted_block_count });
                 let has_biases = PartitionKind::decode(record.kind_tag).has_biases(space.metric);
-                let [.., length] = record.counts.compute_offsets(space.padded_dimensions, has_biases);
+                let length = match footer.version == FormatVersion::V1 as u32 {
+                    true => version_1::compute_list_length(record.counts, space.padded_dimensions, has_biases),
+                    false => record.counts.compute_length(space.padded_dimensions, has_biases),
+                };
                 offset = (offset + length).min(usize::MAX / 2);
             }
             start_row = end_row;

@@ -15,9 +15,12 @@
 //!
 //! Byte rows and vectors are interleaved so that the writer can stream both. Codes are contiguous for the scan. A
 //! space that is not quantized has no byte rows, codes or norms.
+//!
+//! Format versions 1 and 2 differ only in their lists. A section of version 1 is written without any.
 
 mod format;
 mod reader;
+mod version_1;
 mod writer;
 
 pub(crate) use format::{GROUP_ROWS, PartitionKind};

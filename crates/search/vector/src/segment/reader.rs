@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, Priority, Section, prefetch, prefetch_lines};
+use raftsearch_model::FormatVersion;
 
-use super::format::{
-    FORMAT_VERSION, Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes,
-};
+use super::format::{Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
 use crate::lists::Lists;
 use crate::space::{VectorSpace, filter_present};
@@ -18,6 +17,7 @@ pub struct SegmentVectors {
     section: Section,
     space: VectorSpace,
     row_count: u32,
+    version: FormatVersion,
     /// The kind of all rows if there is only one partition, which saves a search one cache miss.
     only_kind: Option<PartitionKind>,
     layout: Layout,
@@ -34,7 +34,10 @@ impl SegmentVectors {
             true => Ok(()),
             false => Err(section.create_error(format_args!("vector {name} is {actual}, expected {expected}"))),
         };
-        check_field("format version", footer.version as usize, FORMAT_VERSION as usize)?;
+        let Some(version) = u8::try_from(footer.version).ok().and_then(|number| number.try_into().ok()) else {
+            let (actual, latest) = (footer.version, FormatVersion::LATEST as u32);
+            return Err(section.create_error(format_args!("vector format version is {actual}, expected 1 to {latest}")));
+        };
         check_field("dimensions", footer.dimensions as usize, space.dimensions)?;
         check_field("metric tag", footer.metric_tag as usize, encode_metric(space.metric) as usize)?;
 
@@ -72,7 +75,7 @@ impl SegmentVectors {
         check_field("footer offset", footer_offset, layout.footer)?;
         section.slice(0, footer.row_count as usize * get_row_bytes(&space))?.set_priority(Priority::Medium);
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
-        Ok(Self { section, space, layout, row_count: footer.row_count, only_kind, partitions })
+        Ok(Self { section, space, layout, row_count: footer.row_count, version, only_kind, partitions })
     }
 
     /// Starts loading the fields that a search reads.
@@ -174,14 +177,14 @@ impl SegmentVectors {
     }
 
     /// Returns the first row, the kind of the byte rows and the lists of the partition of `row`, which has lists.
-    pub(crate) fn read_lists(&self, row: u32) -> Result<(u32, PartitionKind, Lists<'_>), Corruption> {
+    /// Those of version 1 are not returned.
+    pub(crate) fn read_lists(&self, row: u32) -> Result<(u32, PartitionKind, Option<Lists<'_>>), Corruption> {
         let locations = &self.layout.list_locations;
         let location = &locations[locations.partition_point(|location| location.rows.end <= row)];
         let kind = PartitionKind::decode(location.record.kind_tag);
         let (length, has_biases) = (self.space.padded_dimensions, kind.has_biases(self.space.metric));
-        let lists =
-            Lists::read(&self.section, location.offset, location.record.counts, length, has_biases, &location.audit)?;
-        Ok((location.rows.start, kind, lists))
+        let read_lists = || Lists::read(&self.section, location.offset, location.record.counts, length, has_biases);
+        Ok((location.rows.start, kind, (self.version > FormatVersion::V1).then(read_lists).transpose()?))
     }
 
     /// Returns the rotated center with `index`.

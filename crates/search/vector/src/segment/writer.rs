@@ -4,11 +4,10 @@ use std::io::{self, Write};
 
 use bytemuck::{bytes_of, cast_slice};
 use raftsearch_blockfile::ReadScope;
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 
 use super::format::{
-    FORMAT_VERSION, Footer, GROUP_ROWS, ListRecord, Partition, PartitionKind, encode_metric, get_inner_blocks,
-    get_row_bytes,
+    Footer, GROUP_ROWS, ListRecord, Partition, PartitionKind, encode_metric, get_inner_blocks, get_row_bytes,
 };
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
@@ -56,6 +55,7 @@ fn visit_groups<'a, E: From<io::Error> + 'static>(
 /// codes, lists and norms of all rows.
 pub struct SegmentVectorsWriter {
     space: VectorSpace,
+    version: FormatVersion,
     row_count: usize,
     /// The vectors and byte rows of the current group.
     vectors: Vec<f32>,
@@ -77,10 +77,11 @@ pub struct SegmentVectorsWriter {
 }
 
 impl SegmentVectorsWriter {
-    /// Creates a writer of a section that starts at a multiple of 64 bytes.
-    pub fn new(space: VectorSpace) -> Self {
+    /// Creates a writer of a section of format `version` that starts at a multiple of 64 bytes.
+    pub fn new(space: VectorSpace, version: FormatVersion) -> Self {
         Self {
             space,
+            version,
             row_count: 0,
             vectors: Vec::new(),
             byte_rows: Vec::new(),
@@ -117,7 +118,7 @@ impl SegmentVectorsWriter {
     ) -> Result<(), E> {
         let (space, first_row) = (self.space, self.row_count);
         let mut listed = None;
-        if row_count >= MIN_LISTED_VECTORS {
+        if row_count >= MIN_LISTED_VECTORS && self.version > FormatVersion::V1 {
             let mut moments = self.begin_moments();
             visit_groups(space, first_row, row_count, &read_vector, |vectors| {
                 self.add_moments(&mut moments, vectors);
@@ -146,7 +147,7 @@ impl SegmentVectorsWriter {
         })?;
         if let Some((kind, rows)) = listed {
             let has_biases = kind.has_biases(self.space.metric);
-            let counts = build_lists(self.space.instruction_set, &rows, has_biases, &mut self.lists);
+            let counts = build_lists(space.instruction_set, &rows, space.metric, has_biases, &mut self.lists);
             self.list_records.push(ListRecord { kind_tag: kind.encode(), counts });
             self.omitted_block_count += get_inner_blocks(&(first_row..self.row_count)).len();
             self.resize_codes();
@@ -168,7 +169,7 @@ impl SegmentVectorsWriter {
             norm_block_count: (self.norms.len() / BLOCK_ROWS) as u32,
             center_count: self.center_count,
             partition_count: self.partitions.len() as u32,
-            version: FORMAT_VERSION,
+            version: self.version as u32,
         };
         let group_bytes = self.row_count * get_row_bytes(&self.space);
         output.write_all(&[0; LINE_BYTES][..group_bytes.next_multiple_of(LINE_BYTES) - group_bytes])?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::Section;
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{
     MemtableVectors, RowFilter, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch,
     VectorSpace,
@@ -17,7 +17,16 @@ pub type Row = Option<Vec<f32>>;
 
 /// Returns the section of `rows`, with a new tenant every `tenant_size` rows.
 pub fn write_section(space: VectorSpace, rows: &[Row], tenant_size: usize) -> Vec<u8> {
-    let (mut writer, mut bytes) = (SegmentVectorsWriter::new(space), Vec::new());
+    write_versioned_section(space, FormatVersion::LATEST, rows, tenant_size)
+}
+
+pub fn write_versioned_section(
+    space: VectorSpace,
+    version: FormatVersion,
+    rows: &[Row],
+    tenant_size: usize,
+) -> Vec<u8> {
+    let (mut writer, mut bytes) = (SegmentVectorsWriter::new(space, version), Vec::new());
     for tenant_rows in rows.chunks(tenant_size) {
         writer.push_tenant(&tenant_rows.iter().map(Option::as_deref).collect::<Vec<_>>(), &mut bytes).unwrap();
     }

@@ -6,11 +6,11 @@ use std::sync::LazyLock;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use raftsearch_blockfile::{Corruption, Section};
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{InstructionSet, SegmentVectors, VectorSearch, VectorSpace};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::fixture::{ALL_METRICS, Row, write_section};
+use crate::fixture::{ALL_METRICS, Row, write_section, write_versioned_section};
 
 /// Returns rows that depend on no random number or math library.
 fn generate_sample_rows(space: VectorSpace, rows: Range<usize>) -> Vec<Row> {
@@ -31,7 +31,7 @@ fn generate_sample_rows(space: VectorSpace, rows: Range<usize>) -> Vec<Row> {
 
 /// Returns a section with every kind of partition that has no lists.
 fn write_sample_section(space: VectorSpace) -> Vec<u8> {
-    write_section(space, &generate_sample_rows(space, 0..1210), 100)
+    write_versioned_section(space, FormatVersion::V1, &generate_sample_rows(space, 0..1210), 100)
 }
 
 #[test]
@@ -60,8 +60,8 @@ fn a_section_of_another_version_or_space_is_refused() {
         |space, bytes: &[u8]| SegmentVectors::open(space, Section::from_bytes(bytes)).err().unwrap().to_string();
     assert!(get_error(VectorSpace::new(65, Metric::L2), &bytes).contains("dimensions is 64, expected 65"));
     assert!(get_error(VectorSpace::new(64, Metric::Dot), &bytes).contains("metric tag is 2, expected 1"));
-    *bytes.iter_mut().nth_back(3).unwrap() = 2;
-    assert!(get_error(space, &bytes).contains("format version is 2, expected 1"));
+    *bytes.iter_mut().nth_back(3).unwrap() = 3;
+    assert!(get_error(space, &bytes).contains("format version is 3, expected 1 to 2"));
 }
 
 /// Opens `bytes`, reads every row and searches it in both modes.
@@ -129,7 +129,7 @@ proptest! {
 #[test]
 fn hash_of_the_vectors_ignores_their_byte_rows_and_codes() {
     let (space, mut bytes) = (VectorSpace::new(64, Metric::Dot), Vec::new());
-    let mut writer = raftsearch_vector::SegmentVectorsWriter::new(space);
+    let mut writer = raftsearch_vector::SegmentVectorsWriter::new(space, FormatVersion::LATEST);
     writer.push_tenant(&[Some(&[0.5; 64])], &mut bytes).unwrap();
     writer.finish(&mut bytes).unwrap();
     let hash_vectors = |bytes: &[u8]| SegmentVectors::open(space, Section::from_bytes(bytes))?.hash_vectors(0);

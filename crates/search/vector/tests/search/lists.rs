@@ -98,7 +98,7 @@ fn recall_holds_if_the_filter_excludes_the_nearest_lists() {
 
 /// Hashed words with TF-IDF weights: rows are clustered by their topic, but a rare word outweighs it.
 #[test]
-fn audits_restore_recall_where_the_best_rows_are_scattered() {
+fn recall_holds_where_the_best_rows_are_scattered() {
     let mut generator = Generator::new(Distribution::Uniform, 256, 8);
     let words: Vec<_> = (0..4100).map(|_| generator.generate_vector()).collect();
     let mut generate_text = || {
@@ -167,6 +167,6 @@ fn stored_lists_are_the_same_on_every_cpu() {
     for instruction_set in InstructionSet::iterate_supported() {
         let space = VectorSpace::new(40, Metric::Cosine).with_instruction_set(instruction_set);
         let hash = xxh3_64(&write_section(space, &generate_mixed_rows(), 4099));
-        assert_eq!(hash, 17047583349556336492, "{instruction_set}: a change of these bytes needs a new format version");
+        assert_eq!(hash, 18103384890185890395, "{instruction_set}: a change of these bytes needs a new format version");
     }
 }

@@ -1,0 +1,172 @@
+//! Measures, while the lists are built, which share of their blocks a search must scan.
+//!
+//! The queries are the offsets of sampled rows. An offset is what the clustering cannot explain, as is a query from
+//! another distribution than the rows. Rows themselves would be far easier queries than real ones.
+//!
+//! Level `l` has one in 2^`l` rows, so a query's best row in it stands for the best [`FIRST_RANK`] × 2^`l` of all rows.
+
+use bytemuck::{Pod, Zeroable};
+use raftsearch_model::Metric;
+
+use super::centroids::CentroidCodes;
+use super::clustering::ByteRows;
+use super::{BlockDirectory, CentroidQuery, uses_biases};
+use crate::kernels::InstructionSet;
+use crate::space::compute_squared_norm;
+
+const LEVEL_COUNT: usize = 12;
+const FIRST_RANK: f32 = 1.5;
+
+const MAX_QUERY_COUNT: usize = 1024;
+const MIN_ROWS_PER_QUERY: usize = 16;
+
+/// The share of the best rows that the scanned blocks hold, for the promised ranks and for a whole ranking.
+const PROMISED_RECALL: f32 = 0.98;
+const WINDOW_RECALL: f32 = 0.96;
+
+/// Below [`FIRST_RANK`], the share keeps falling as it does over this many levels above it, for as many halvings of the
+/// rank, and by no more than [`MIN_HALVING_RATIO`] for each.
+const EXTRAPOLATED_LEVELS: usize = 4;
+const MIN_HALVING_RATIO: f32 = 0.85;
+
+/// For each level, the share of the blocks that reaches each of the two recalls.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct ShareTable {
+    promised: [f32; LEVEL_COUNT],
+    window: [f32; LEVEL_COUNT],
+}
+
+impl ShareTable {
+    /// Returns the share of the blocks to scan, given how many of all rows of the lists are expected to score as high
+    /// as the last promised hit, and as the last hit of the ranking.
+    pub fn compute_share(&self, promised_rank: f32, window_rank: f32) -> f32 {
+        interpolate_share(&self.promised, promised_rank).max(interpolate_share(&self.window, window_rank))
+    }
+}
+
+/// Uses no logarithm, whose result may differ between platforms.
+fn interpolate_share(shares: &[f32; LEVEL_COUNT], rank: f32) -> f32 {
+    let ratio = (shares[0] / shares[EXTRAPOLATED_LEVELS]).sqrt().sqrt().max(MIN_HALVING_RATIO);
+    let get_share = |index: usize| match index.checked_sub(EXTRAPOLATED_LEVELS) {
+        Some(level) => shares.get(level).copied().unwrap_or(1.0),
+        None => (index..EXTRAPOLATED_LEVELS).fold(shares[0], |share, _| share * ratio),
+    };
+    let position = (rank / FIRST_RANK * (1 << EXTRAPOLATED_LEVELS) as f32).max(1.0);
+    let index = (position as u64).ilog2() as usize;
+    let fraction = (position / (1u64 << index) as f32 - 1.0).min(1.0);
+    get_share(index) + (get_share(index + 1) - get_share(index)) * fraction
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct RowLocation {
+    pub cluster: u32,
+    pub block: u32,
+}
+
+/// The calibration queries, and the location of each row.
+pub(super) struct Calibration<'a> {
+    rows: &'a ByteRows,
+    metric: Metric,
+    has_biases: bool,
+    locations: Vec<RowLocation>,
+    /// One in this many rows yields a query.
+    stride: usize,
+    codes: CentroidCodes,
+    /// The following have one element for each query.
+    queries: Vec<CentroidQuery>,
+    steps: Vec<f32>,
+    /// 1 if the query uses the biases, and otherwise 0.
+    bias_weights: Vec<f32>,
+    /// The cluster of the query's row. It holds that row and its duplicates, which do not count as neighbors.
+    clusters: Vec<u32>,
+}
+
+impl<'a> Calibration<'a> {
+    pub fn new(rows: &'a ByteRows, metric: Metric, has_biases: bool) -> Self {
+        let row_count = rows.rows.len();
+        let stride = row_count.div_ceil(MAX_QUERY_COUNT).max(MIN_ROWS_PER_QUERY) | 1;
+        let codes = CentroidCodes::new(rows.length, row_count.div_ceil(stride));
+        let (queries, steps, bias_weights, clusters) = Default::default();
+        let locations = vec![RowLocation::default(); row_count];
+        Self { rows, metric, has_biases, locations, stride, codes, queries, steps, bias_weights, clusters }
+    }
+
+    /// Records the `location` and the `offset` of the row at `index`.
+    #[inline(always)]
+    pub fn add_row(&mut self, index: usize, location: RowLocation, offset: &[f32]) {
+        self.locations[index] = location;
+        if !index.is_multiple_of(self.stride) {
+            return;
+        }
+        let norm = self.rows.norms[index];
+        let scale = f64::from(norm) / compute_squared_norm(offset).sqrt().max(f32::MIN_POSITIVE.into());
+        let mut query: Vec<f32> = offset.iter().map(|&component| (f64::from(component) * scale) as f32).collect();
+        self.steps.push(self.codes.quantize_centroid(self.queries.len(), &mut query));
+        self.queries.push(CentroidQuery::new(&query));
+        self.bias_weights.push(f32::from(self.has_biases && uses_biases(self.metric, norm * norm)));
+        self.clusters.push(location.cluster);
+    }
+
+    /// Call it after all rows have been added.
+    #[inline(always)]
+    pub fn measure_shares(&self, instruction_set: InstructionSet, directory: &BlockDirectory<'_>) -> ShareTable {
+        let best_blocks = self.find_best_blocks(instruction_set);
+        let (mut list_scores, mut priorities) = (Vec::new(), vec![0.0; directory.radii.len()]);
+        let mut block_ranks: [Vec<u32>; LEVEL_COUNT] = Default::default();
+        for (index, query) in self.queries.iter().enumerate() {
+            let uses_biases = self.bias_weights[index] > 0.0;
+            directory.compute_priorities(instruction_set, query, uses_biases, &mut list_scores, &mut priorities);
+            for (ranks, blocks) in block_ranks.iter_mut().zip(&best_blocks) {
+                let minimum = priorities.get(blocks[index] as usize).copied().unwrap_or(f32::NEG_INFINITY);
+                let mut rank = 0;
+                for &priority in &priorities {
+                    rank += u32::from(priority >= minimum);
+                }
+                ranks.push(rank);
+            }
+        }
+        let [promised, window] = [PROMISED_RECALL, WINDOW_RECALL].map(|recall| {
+            let mut max_rank = 0;
+            block_ranks.each_mut().map(|ranks| {
+                max_rank = max_rank.max(*ranks.select_nth_unstable((self.queries.len() as f32 * recall) as usize).1);
+                max_rank as f32 / priorities.len() as f32
+            })
+        });
+        ShareTable { promised, window }
+    }
+
+    /// Returns for each level and query the block of the best row, or `u32::MAX` if there is none.
+    #[inline(always)]
+    fn find_best_blocks(&self, instruction_set: InstructionSet) -> [Vec<u32>; LEVEL_COUNT] {
+        let count = self.queries.len();
+        let (mut best_scores, mut best_blocks) = (vec![f32::NEG_INFINITY; count], vec![u32::MAX; count]);
+        let mut levels: [Vec<u32>; LEVEL_COUNT] = Default::default();
+        for (level, blocks) in levels.iter_mut().enumerate().rev() {
+            let (start, stride) = if level == LEVEL_COUNT - 1 { (0, 1 << level) } else { (1 << level, 2 << level) };
+            let added_rows: Vec<u32> = (start..self.locations.len() as u32).step_by(stride).collect();
+            self.rows.visit_products(
+                instruction_set,
+                &added_rows,
+                &self.codes,
+                #[inline(always)]
+                |row| {
+                    let (RowLocation { cluster, block }, bias) =
+                        (self.locations[row.index as usize], -0.5 * row.norm * row.norm);
+                    let (products, steps, clusters) =
+                        (&row.products[..count], &self.steps[..count], &self.clusters[..count]);
+                    let (bias_weights, scores, blocks) =
+                        (&self.bias_weights[..count], &mut best_scores[..count], &mut best_blocks[..count]);
+                    for query in 0..count {
+                        let score = row.scale_product(products[query]) * steps[query] + bias * bias_weights[query];
+                        let is_better = (score > scores[query]) & (clusters[query] != cluster);
+                        scores[query] = if is_better { score } else { scores[query] };
+                        blocks[query] = if is_better { block } else { blocks[query] };
+                    }
+                },
+            );
+            blocks.clone_from(&best_blocks);
+        }
+        levels
+    }
+}
