@@ -45,6 +45,11 @@ pub trait Tasks: Send + Sync {
         Box::pin(tokio::task::yield_now())
     }
 
+    /// Returns false if few tasks wait for the shared workers, so that [`Tasks::yield_to_io`] may be skipped.
+    fn has_backlog(&self) -> bool {
+        true
+    }
+
     /// Returns the number of cores that the process may use.
     fn get_parallelism(&self) -> usize;
 

@@ -62,7 +62,7 @@ impl SearchExecutor {
         Self {
             runtime,
             time_slice,
-            inline: Scheduler::new(core_count, MAX_INLINE_WAIT, MIN_REFUSING_INLINE_LENGTH),
+            inline: Scheduler::new(core_count * INLINE_SLOTS_PER_CORE, MAX_INLINE_WAIT, MIN_REFUSING_INLINE_LENGTH),
             offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0)
                 .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
@@ -80,7 +80,11 @@ impl<'a> StepRunner<'a> {
     pub async fn acquire_inline_slot(self) -> Result<Slot<'a>, ExecutionError> {
         let slot = self.acquire_slot(&self.executor.inline).await?;
         // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
-        self.executor.runtime.tasks.yield_to_io().await;
+        // Without a backlog, the search continues on the core that has its request in the cache.
+        let tasks = &self.executor.runtime.tasks;
+        if slot.was_queued || tasks.has_backlog() {
+            tasks.yield_to_io().await;
+        }
         Ok(slot)
     }
 

@@ -100,6 +100,8 @@ pub(crate) mod executor {
     /// The waits beyond which cheap and costly searches are refused.
     pub const MAX_INLINE_WAIT: Duration = Duration::from_millis(50);
     pub const MAX_OFFLOADED_WAIT: Duration = Duration::from_millis(500);
+    /// With one slot per core, the searches of a backlog would reach the workers one at a time instead of in batches.
+    pub const INLINE_SLOTS_PER_CORE: usize = 8;
     /// The cheap searches that may always wait.
     pub const MIN_REFUSING_INLINE_LENGTH: usize = 256;
 }

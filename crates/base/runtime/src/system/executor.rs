@@ -1,9 +1,12 @@
 //! The shared worker threads: an executor that keeps as few of them awake as the load needs.
 //!
 //! Waking a thread costs more CPU time than most tasks do, and the woken thread starts with cold caches. So a new task
-//! wakes a worker only if none is running, and otherwise joins the one queue of all workers. A monitor adds a worker for
-//! each [`MONITOR_INTERVAL`] in which the workers never ran out of tasks, and a worker that finds none sleeps again. Busy
+//! wakes a worker only if none is running, and otherwise joins the one queue of all workers. The workers wake another for
+//! each [`GROWTH_INTERVAL`] in which they never ran out of tasks, and a worker that finds none sleeps again. Busy
 //! workers also collect more messages into each frame. See `journal/executor.md`.
+//!
+//! A worker takes up to [`MAX_BATCH_TASKS`] tasks at once. Adjacent tasks were mostly woken by one event, so they use the
+//! same code and data. A monitor thread replaces a worker that is blocked or preempted, and requeues its batch.
 //!
 //! Sockets and timers are those of a single-threaded Tokio runtime, which the workers take turns to poll.
 //!
@@ -13,7 +16,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -22,15 +25,31 @@ use super::allocator::enable_thread_cache;
 use super::tasks::start_thread;
 use crate::BoxFuture;
 
-/// A task waits for at most about two of these intervals while a core is free.
-const MONITOR_INTERVAL: Duration = Duration::from_micros(500);
-/// The monitor adds one more worker at a time for each this many that are awake, so many cores are soon in use.
+/// Workers that have been busy for this long wake another before they start a task.
+const GROWTH_INTERVAL: Duration = Duration::from_millis(4);
+/// A task waits behind a blocked worker for at most about two of these intervals.
+const MONITOR_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_BATCH_TASKS: usize = 16;
+/// One more worker is added at a time for each this many that are awake, so many cores are soon in use.
 const GROWTH_DIVISOR: usize = 4;
 /// Busy workers poll for events after this many tasks.
 const TASKS_PER_POLL: u32 = 61;
 
+/// The tasks that one worker has taken and not started. The alignment prevents false sharing between workers.
+#[derive(Default)]
+#[repr(align(64))]
+struct Batch {
+    tasks: VecDeque<Runnable>,
+    /// Whether the batch was taken before the monitor's last check.
+    is_overdue: bool,
+}
+
 #[derive(Default)]
 struct State {
+    /// The batch of each worker.
+    batches: Vec<&'static Mutex<Batch>>,
+    /// When another worker is added, unless one runs out of tasks first.
+    growth_deadline: Option<Instant>,
     /// Each task is in the queue at most once.
     ready_tasks: VecDeque<Runnable>,
     /// The tasks that continue after the next poll for events.
@@ -97,6 +116,11 @@ impl Executor {
         .await;
     }
 
+    /// Returns whether more tasks are ready than the workers take in one batch each.
+    pub fn has_backlog(&self) -> bool {
+        self.state.lock().ready_tasks.len() > MAX_BATCH_TASKS * self.max_worker_count
+    }
+
     fn schedule_task(&self, runnable: Runnable) {
         let mut state = self.state.lock();
         state.ready_tasks.push_back(runnable);
@@ -107,29 +131,50 @@ impl Executor {
         }
     }
 
-    fn run_worker(&self) {
+    fn run_worker(&'static self) {
         enable_thread_cache();
+        let batch: &Mutex<Batch> = Box::leak(Box::default());
         let mut state = self.state.lock();
+        state.batches.push(batch);
         loop {
             if !state.is_polling && (state.ready_tasks.is_empty() || state.tasks_since_poll >= TASKS_PER_POLL) {
                 self.poll_events(&mut state);
             }
-            if let Some(runnable) = state.ready_tasks.pop_front() {
-                state.tasks_since_poll = state.tasks_since_poll.saturating_add(1);
+            if !state.ready_tasks.is_empty() {
+                let task_count = state.ready_tasks.len().min(MAX_BATCH_TASKS);
+                state.tasks_since_poll = state.tasks_since_poll.saturating_add(task_count as u32);
                 if !std::mem::replace(&mut state.was_busy, true) {
                     self.monitor_wakeup.notify_one();
                 }
-                // This gives the task the reactor, and a budget after which a socket that is always ready makes it yield.
-                MutexGuard::unlocked(&mut state, || self.reactor.handle().block_on(async { runnable.run() }));
+                let mut locked_batch = batch.lock();
+                locked_batch.is_overdue = false;
+                locked_batch.tasks.extend(state.ready_tasks.drain(..task_count));
+                drop(locked_batch);
+                let growth_deadline = *state.growth_deadline.get_or_insert_with(|| Instant::now() + GROWTH_INTERVAL);
+                MutexGuard::unlocked(&mut state, || self.run_batch(batch, growth_deadline));
             } else if state.is_polling && !state.yielded_tasks.is_empty() {
                 Self::resume_yielded_tasks(&mut state);
             } else if state.is_polling {
-                if self.are_all_workers_awake(&state) {
-                    self.monitor_wakeup.notify_one();
-                }
                 state.sleeping_count += 1;
                 self.worker_wakeup.wait(&mut state);
             }
+        }
+    }
+
+    fn run_batch(&'static self, batch: &Mutex<Batch>, mut growth_deadline: Instant) {
+        for runnable in std::iter::from_fn(|| batch.lock().tasks.pop_front()) {
+            let now = Instant::now();
+            if now >= growth_deadline {
+                let mut state = self.state.lock();
+                if state.waiting_poller.is_none() && state.growth_deadline.is_some_and(|deadline| deadline <= now) {
+                    state.growth_deadline = Some(now + GROWTH_INTERVAL);
+                    self.add_workers(&mut state);
+                }
+                let next_deadline = state.growth_deadline.filter(|&deadline| deadline > now);
+                growth_deadline = next_deadline.unwrap_or(now + GROWTH_INTERVAL);
+            }
+            // This gives the task the reactor, and a budget after which a socket that is always ready makes it yield.
+            self.reactor.handle().block_on(async { runnable.run() });
         }
     }
 
@@ -149,7 +194,9 @@ impl Executor {
             false => self.reactor.block_on(tokio::task::yield_now()),
         });
         state.is_polling = false;
-        state.was_idle |= may_wait;
+        if may_wait {
+            (state.was_idle, state.growth_deadline) = (true, None);
+        }
         Self::resume_yielded_tasks(state);
     }
 
@@ -166,21 +213,30 @@ impl Executor {
             MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
             let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));
             let is_waiting = state.waiting_poller.is_some();
-            if self.are_all_workers_awake(&state) {
-                // No task start wakes the monitor while this is set.
-                state.was_busy = true;
-                self.monitor_wakeup.wait(&mut state);
+            let mut overdue_tasks = Vec::new();
+            for batch in &state.batches {
+                let mut batch = batch.lock();
+                if std::mem::replace(&mut batch.is_overdue, true) {
+                    overdue_tasks.extend(batch.tasks.drain(..));
+                }
+            }
+            overdue_tasks.into_iter().rev().for_each(|runnable| state.ready_tasks.push_front(runnable));
+            if !state.ready_tasks.is_empty()
+                && let Some(poller) = state.waiting_poller.take()
+            {
+                MutexGuard::unlocked(&mut state, || poller.wake());
             } else if !is_waiting && !was_idle {
-                let awake_count = state.worker_count - state.sleeping_count;
-                (0..=awake_count / GROWTH_DIVISOR).for_each(|_| self.add_worker(&mut state));
+                self.add_workers(&mut state);
             } else if is_waiting && !was_busy {
+                // No batch was taken since the last check, so all batches are empty now.
                 self.monitor_wakeup.wait(&mut state);
             }
         }
     }
 
-    fn are_all_workers_awake(&self, state: &State) -> bool {
-        state.worker_count == self.max_worker_count && state.sleeping_count == 0
+    fn add_workers(&'static self, state: &mut MutexGuard<State>) {
+        let awake_count = state.worker_count - state.sleeping_count;
+        (0..=awake_count / GROWTH_DIVISOR).for_each(|_| self.add_worker(state));
     }
 
     fn add_worker(&'static self, state: &mut MutexGuard<State>) {
@@ -233,6 +289,29 @@ mod tests {
     }
 
     #[test]
+    fn batch_of_a_blocked_worker_is_requeued() {
+        let executor = Executor::start(2);
+        // In the first round the second worker is not started yet. In the others it sleeps or waits for events.
+        for idle_intervals in [0, 0, 1, 5] {
+            thread::sleep(MONITOR_INTERVAL * idle_intervals);
+            let (index_sender, index_receiver) = mpsc::channel();
+            let (result_sender, result_receiver) = mpsc::channel();
+            let blocked_task = async move { result_sender.send(Vec::from_iter(index_receiver)).unwrap() };
+            let mut tasks: Vec<BoxFuture<()>> = vec![Box::pin(blocked_task)];
+            for (index, sender) in std::iter::repeat_n(index_sender, MAX_BATCH_TASKS - 1).enumerate() {
+                tasks.push(Box::pin(async move { sender.send(index).unwrap() }));
+            }
+            // The tasks enter the queue under one lock, so they form one batch.
+            let (runnables, _handles): (Vec<_>, Vec<_>) =
+                tasks.into_iter().map(|task| async_task::spawn(task, |_| unreachable!())).unzip();
+            executor.state.lock().ready_tasks.extend(runnables);
+            executor.spawn(Box::pin(async {}));
+            let indexes = result_receiver.recv_timeout(Duration::from_secs(60)).expect("another worker runs the batch");
+            assert_eq!(indexes, Vec::from_iter(0..MAX_BATCH_TASKS - 1));
+        }
+    }
+
+    #[test]
     fn timer_fires_while_another_task_is_always_ready_or_blocks_its_worker() {
         for (worker_count, is_blocking) in [(1, false), (2, true)] {
             let has_fired = Arc::new(AtomicBool::new(false));
@@ -259,7 +338,7 @@ mod tests {
                 for step in index..index + 300 {
                     match step % 30 {
                         0 => tokio::time::sleep(Duration::from_millis(1)).await,
-                        1 => thread::sleep(MONITOR_INTERVAL),
+                        1 => thread::sleep(GROWTH_INTERVAL),
                         2..10 => tokio::task::spawn_blocking(|| ()).await.unwrap(),
                         _ => executor.yield_to_io().await,
                     }

@@ -129,6 +129,10 @@ impl Tasks for SystemTasks {
         Box::pin(WORKERS.yield_to_io())
     }
 
+    fn has_backlog(&self) -> bool {
+        WORKERS.has_backlog()
+    }
+
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
         start_thread(name, move || {
             enable_thread_cache();
