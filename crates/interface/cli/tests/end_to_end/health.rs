@@ -69,3 +69,23 @@ fn only_replica_of_a_shard_is_never_safe_to_stop() {
         (1..=3).all(is_expected).then_some(())
     });
 }
+
+#[test]
+fn each_problem_has_a_gauge_and_an_alert() {
+    let cluster = TestCluster::get_shared();
+    let alerts = include_str!("../../../../../deploy/alerts.yaml");
+    for name in [
+        "disk_full",
+        "raft_stalled_replicas",
+        "raft_failing_checkpoints",
+        "wal_growing",
+        "raft_unrepaired_replicas",
+        "disputed_replicas",
+    ] {
+        assert!(alerts.contains(&format!("expr: raftsearch_{name} > 0\n")), "{name} has no alert");
+        wait_for(&format!("the gauge {name} to be 0"), || {
+            let metrics = cluster.connect(1).get("/metrics").expect_success();
+            metrics.as_str().unwrap().contains(&format!("\nraftsearch_{name} 0\n")).then_some(())
+        });
+    }
+}
