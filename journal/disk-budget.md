@@ -23,7 +23,16 @@ three margins. [data-directory.md](../docs/data-directory.md#a-full-disk) has th
 
 ## Measurements
 
-RESULTS
+Three nodes with `--cores 2` on tmpfs, 12 shards, and 8 clients with batches of 1,000 documents of 80 words and 64 dimensions. One
+run each, on a busy machine. The 610,000 documents take 773 MiB after a purge, so the 1,000 MiB disks are 1.29 times the live data.
+
+| Phase | Peak use | Time | Segments written | Lines refused with 429 | With 507 |
+|---|---:|---:|---:|---:|---:|
+| Load | 952 MiB | 58 s | 3.7 GB | 30,224 | 0 |
+| As many random overwrites | 984 MiB | 227 s | 21 GB | 245,214 | 0 |
+
+Refused lines were retried during a phase's first 200 s. The data fits, but overwrites then write it 26 times, against twice on a
+large disk. An earlier build also loaded and overwrote one shard of 752 MiB without a 507; six batches ended as `outcome_unknown`.
 
 ## What failed
 
@@ -38,3 +47,10 @@ RESULTS
   change alone was not measured.
 - The reserve file was released whole at the first failed write, where a program that keeps writing would take it. Each write now
   releases only what it needs.
+- A rewrite could use the last margins only on a full disk, so overwrites at 1.3 times got 507 for half of their lines. Allowing it
+  whenever bulk writes wait used up the reserve while writes were in flight. It now waits for 500 ms without any job.
+- Further seeds of the 6 MB scenarios found four more ways to lose the reserve. One full replica let small bulk entries past the back
+  pressure of the others. A follower's allowance was renewed whenever its level flapped. A failed checkpoint forgot the files that it
+  would have freed. And checkpoints that free nothing took the space of those that do.
+- A full leader refused writes for up to one tick before it handed over, in about 1 of 500 seeds. It now accepts them while a majority
+  has space.

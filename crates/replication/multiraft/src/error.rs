@@ -17,7 +17,7 @@ pub enum ProposeError {
     /// Too many entries wait to be committed, applied or indexed.
     #[error("too many entries are pending")]
     Overloaded,
-    /// The leader's disk is full, or the disks of so many followers that no majority can append.
+    /// No majority has space for the entry, or it is a large bulk write and any live replica has none.
     #[error("the disk is full")]
     DiskFull,
     /// The entry is empty or larger than [`crate::MAX_ENTRY_BYTES`].

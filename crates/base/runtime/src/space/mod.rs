@@ -30,6 +30,8 @@ const FILE_DIVISOR: u64 = 12;
 const FULL_DELAY: Duration = Duration::from_secs(2);
 /// What no other file takes from the log, unless the disk is tiny.
 const MIN_LOG_SPACE_BYTES: u64 = 256 << 10;
+/// By then, the writes in flight have arrived, and the checkpoints that could free space have run.
+const IDLE_DELAY: Duration = Duration::from_millis(500);
 /// The reserve file holds the node's stored bytes divided by this.
 const RESERVE_FILE_DIVISOR: u64 = 8;
 const MIN_RESERVE_FILE_BYTES: u64 = 1 << 20;
@@ -117,11 +119,18 @@ struct Ledger {
     reserved_bytes: u64,
     /// Whether a reservation has ended since the last measurement.
     has_finished_work: bool,
+    last_work_time: Instant,
+    /// Whether no job has run for [`IDLE_DELAY`].
+    is_idle: bool,
     shortage_start: Option<Instant>,
     status: SpaceStatus,
 }
 
 impl Ledger {
+    fn sum_obsolete_bytes(&self) -> u64 {
+        self.sum_usages(|usage| usage.obsolete_bytes + usage.expiring_bytes)
+    }
+
     fn sum_usages(&self, get_bytes: fn(&SpaceUsage) -> u64) -> u64 {
         self.iterate_usages().map(get_bytes).sum()
     }
@@ -171,22 +180,27 @@ impl DiskBudget {
         let mut ledger = self.ledger.lock();
         let (free_bytes, margin_bytes) = (self.count_free_bytes(space), compute_margin(space));
         let pending_bytes = ledger.sum_usages(|usage| usage.pending_bytes);
-        let rewrite_bytes = ledger.iterate_usages().map(|usage| usage.rewrite_bytes).max().unwrap_or(0);
-        let transient_bytes =
-            ledger.reserved_bytes + ledger.sum_usages(|usage| usage.obsolete_bytes + usage.expiring_bytes);
+        let rewrite_bytes =
+            ledger.iterate_usages().map(|usage| usage.rewrite_bytes).fold(ledger.reserved_bytes, u64::max);
+        let transient_bytes = ledger.reserved_bytes + ledger.sum_obsolete_bytes();
         let headroom_bytes = free_bytes as i64 - (pending_bytes + rewrite_bytes + 3 * margin_bytes) as i64;
         let final_headroom_bytes =
             headroom_bytes + (transient_bytes + ledger.sum_usages(|usage| usage.garbage_bytes)) as i64;
 
         let is_working = std::mem::take(&mut ledger.has_finished_work) || ledger.reservation_count > 0;
+        if is_working {
+            ledger.last_work_time = now;
+        }
+        ledger.is_idle = now >= ledger.last_work_time + IDLE_DELAY;
         let is_short = final_headroom_bytes < 0 || (headroom_bytes < 0 && !is_working);
         ledger.shortage_start = is_short.then(|| ledger.shortage_start.unwrap_or(now));
         let is_full = ledger.shortage_start.is_some_and(|start| now >= start + FULL_DELAY)
             || (final_headroom_bytes < 0 && free_bytes + ledger.reserved_bytes < margin_bytes)
-            || (ledger.status.level >= SpaceLevel::Full && headroom_bytes < 0);
+            || (ledger.status.level >= SpaceLevel::Full && headroom_bytes < margin_bytes as i64 / 2);
         let mut status =
             SpaceStatus { level: SpaceLevel::Ample, free_bytes, headroom_bytes, transient_bytes, margin_bytes };
-        if is_full && -final_headroom_bytes > margin_bytes as i64 {
+        let uses_reserve = headroom_bytes + ((transient_bytes + margin_bytes) as i64) < 0;
+        if is_full && (uses_reserve || ledger.status.level == SpaceLevel::Exhausted) {
             status.level = SpaceLevel::Exhausted;
         } else if is_full {
             status.level = SpaceLevel::Full;
@@ -196,10 +210,9 @@ impl DiskBudget {
             status.level = SpaceLevel::Low;
         }
         if status.level >= SpaceLevel::Low {
-            let accounts = ledger
-                .accounts
-                .values()
-                .filter(|(usage, _)| usage.obsolete_bytes > usage.stored_bytes / MARGIN_DIVISOR);
+            let accounts = ledger.accounts.values().filter(|(usage, _)| {
+                usage.obsolete_bytes > if is_full { 0 } else { usage.stored_bytes / MARGIN_DIVISOR }
+            });
             accounts.for_each(|(_, checkpoint_request)| checkpoint_request.store(true, Relaxed));
         }
         ledger.status = status;
@@ -216,10 +229,17 @@ impl DiskBudget {
     }
 
     /// Reserves `byte_count` bytes of `space` for new files, if that leaves two margins to the log and to checkpoints.
-    /// On a full disk, one job at a time may take most of those too, because nothing else frees space.
+    /// Once nothing else frees space, one job at a time may take most of those too.
     pub fn reserve_space(&self, byte_count: u64, space: DiskSpace) -> Option<SpaceReservation> {
         let mut ledger = self.ledger.lock();
-        let is_last_resort = ledger.status.level >= SpaceLevel::Full && ledger.reserved_bytes == 0;
+        let is_idle = ledger.is_idle && !ledger.has_finished_work && ledger.reservation_count == 0;
+        // The checkpoint that removes the last job's inputs needs space too, so it goes first.
+        let awaits_checkpoint = ledger.sum_obsolete_bytes() > 0;
+        let is_last_resort = match ledger.status.level {
+            SpaceLevel::Ample | SpaceLevel::Low => false,
+            SpaceLevel::Throttled => is_idle,
+            SpaceLevel::Full | SpaceLevel::Exhausted => is_idle || (ledger.reserved_bytes == 0 && !awaits_checkpoint),
+        };
         // Checkpoints store the documents of memtables, which take about half as much space as their segments.
         let checkpoint_bytes = ledger.sum_usages(|usage| usage.pending_bytes).saturating_sub(byte_count) / 2;
         let needed_bytes = ledger.reserved_bytes + byte_count;
@@ -227,24 +247,38 @@ impl DiskBudget {
         {
             return None;
         }
-        let reservation = self.add_reservation(&mut ledger, byte_count);
+        let reservation =
+            self.leaves_log_space(needed_bytes, space).then(|| self.add_reservation(&mut ledger, byte_count))?;
         drop(ledger);
-        self.claim_space(needed_bytes, space).then_some(reservation)
+        self.claim_space(needed_bytes, space);
+        Some(reservation)
+    }
+
+    /// Like [`Self::claim_space`], for a checkpoint that lets its owner remove `freed_bytes`. One that frees less than it
+    /// takes leaves a margin to those that free more.
+    pub fn claim_checkpoint_space(&self, byte_count: u64, freed_bytes: u64, space: DiskSpace) -> bool {
+        let margin_bytes = compute_margin(space);
+        let must_yield = byte_count > freed_bytes
+            && byte_count + margin_bytes > self.count_free_bytes(space)
+            && self.ledger.lock().sum_obsolete_bytes() > freed_bytes + margin_bytes;
+        !must_yield && self.claim_space(byte_count, space)
     }
 
     /// Returns whether `byte_count` bytes leave enough of `space` to log deletions and drops. If so, it takes what is
     /// missing from the reserve file. It blocks.
     pub fn claim_space(&self, byte_count: u64, space: DiskSpace) -> bool {
-        let free_bytes = self.count_free_bytes(space);
-        let log_bytes = (free_bytes / 4).max(MIN_LOG_SPACE_BYTES).min(compute_margin(space) / 4);
-        let fits = byte_count + log_bytes <= free_bytes;
+        let fits = self.leaves_log_space(byte_count, space);
         if fits {
             // `byte_count` is an estimate.
-            self.release_reserve_file(
-                (byte_count + (byte_count / 4).min(log_bytes / 2)).saturating_sub(space.available_bytes),
-            );
+            let slack_bytes = (byte_count / 4).min((self.count_free_bytes(space).saturating_sub(byte_count)) / 2);
+            self.release_reserve_file((byte_count + slack_bytes).saturating_sub(space.available_bytes));
         }
         fits
+    }
+
+    fn leaves_log_space(&self, byte_count: u64, space: DiskSpace) -> bool {
+        let free_bytes = self.count_free_bytes(space);
+        byte_count + (free_bytes / 4).max(MIN_LOG_SPACE_BYTES).min(compute_margin(space) / 4) <= free_bytes
     }
 
     fn count_free_bytes(&self, space: DiskSpace) -> u64 {
@@ -351,16 +385,18 @@ mod tests {
         assert_eq!([measure_level(999, 1), measure_level(999, 10)], [Throttled, Throttled]);
         drop(checkpoint);
         assert_eq!([measure_level(999, 11), measure_level(999, 13)], [Throttled, Full]);
-        assert_eq!([849, 999, 1000].map(|bytes| measure_level(bytes, 14)), [Exhausted, Full, Low]);
+        assert_eq!([850, 849, 1049, 1050].map(|bytes| measure_level(bytes, 14)), [Full, Exhausted, Exhausted, Low]);
     }
 
     #[test]
-    fn only_a_full_disk_gives_its_margins_to_one_job() {
+    fn one_job_gets_the_margins_once_nothing_else_frees_space() {
         let (budget, space) = (DiskBudget::default(), create_space(300));
         let first = budget.reserve_space(60, space).unwrap();
         assert!(budget.reserve_space(41, space).is_none() && budget.reserve_space(40, space).is_some());
         drop(first);
-        budget.record_space(create_space(0), Instant::default());
+        budget.record_space(create_space(299), Instant::default());
+        assert!(budget.reserve_space(250, space).is_none());
+        assert_eq!(budget.record_space(create_space(299), Instant::default() + IDLE_DELAY).level, Throttled);
         let _second = budget.reserve_space(250, space).unwrap();
         assert!(budget.reserve_space(1, space).is_none());
     }

@@ -257,6 +257,7 @@ impl Driver {
             self.maintenance.cache_bytes += group.get_cache_bytes();
         }
         if horizons.may_rewrite {
+            self.maintenance.rewrite_tick = self.context.tick;
             self.maintenance.rewrite_bytes = Some(self.context.writer.get_written_bytes());
         }
         // The groups' state in memory may rely on records that are not durable yet.

@@ -29,7 +29,7 @@ pub(crate) struct Horizons {
     /// The checkpoints that may still start.
     pub checkpoint_budget: usize,
     pub may_rewrite: bool,
-    /// The bytes of entries for whose second copy the disk still has space.
+    /// The bytes of records for whose second copy the disk still has space.
     pub rewrite_budget_bytes: u64,
     /// Applied entries must not be written again, because they may hold purged data.
     pub is_purging: bool,
@@ -207,7 +207,10 @@ impl Group {
         }
         let oldest_entry = self.raft.store().get_location(checkpoint_index + 1);
         let is_old = oldest_entry.is_some_and(|location| location.position < horizons.checkpoint_position);
-        let is_due = is_old && applied_index > checkpoint_index
+        // The last margin goes to the checkpoints that remove files.
+        let space = &context.space;
+        let must_yield = space.free_bytes < space.margin_bytes && space.transient_bytes > space.margin_bytes;
+        let is_due = is_old && !must_yield && applied_index > checkpoint_index
             || self
                 .handle
                 .machine_checkpoint_request
@@ -243,7 +246,10 @@ impl Group {
 
     /// Writes again what no checkpoint can replace: the replica record, and entries that stay unapplied.
     fn rewrite_old_records(&mut self, context: &mut Context, horizons: &mut Horizons, record_position: u64) {
-        if record_position < horizons.retention_position {
+        // A replica record counts a quarter, because nothing else lets the WAL advance past it.
+        let record_bytes = self.checkpoints.newest.state.as_ref().map_or(0, |state| state.data.len() as u64 / 4);
+        if record_position < horizons.retention_position && record_bytes <= horizons.rewrite_budget_bytes {
+            horizons.rewrite_budget_bytes -= record_bytes;
             self.write_replica_record(context, false);
         }
         let has_backlog = self.get_cache_bytes() > context.shared.tuning.max_append_bytes;

@@ -15,15 +15,7 @@ use crate::{EntryClass, GroupId, Member, ProposeError};
 /// again in a segment, and other leaders fill the same disk at the same time.
 const IN_FLIGHT_DIVISOR: u64 = 8;
 /// A smaller bulk write is an application's edit, which a minority of full disks does not stop.
-const MIN_LOAD_BYTES: usize = 16 << 10;
-
-/// What the disks of a group's replicas allow.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Restriction {
-    DelayBulkWrites,
-    RefuseLoads,
-    RefuseWrites,
-}
+const MIN_LOAD_BYTES: usize = 4 << 10;
 
 impl Group {
     /// Returns `None` if `member` is not live.
@@ -40,18 +32,6 @@ impl Group {
         self.configuration.has_quorum(has_space)
     }
 
-    fn find_restriction(&self, context: &Context) -> Option<Restriction> {
-        let list_healths =
-            || self.configuration.iter_members().filter_map(|member| self.find_member_health(context, member));
-        if !list_healths().any(|health| health.is_disk_full) {
-            list_healths().any(|health| health.delays_bulk_writes).then_some(Restriction::DelayBulkWrites)
-        } else if (self.is_leader() && context.peers.own_health.is_disk_full) || !self.has_quorum_with_space(context) {
-            Some(Restriction::RefuseWrites)
-        } else {
-            Some(Restriction::RefuseLoads)
-        }
-    }
-
     /// Refuses the queued proposals that must not take space now.
     pub(super) fn refuse_proposals_without_space(&mut self, context: &Context) {
         // Without a leader, full disks may be what keeps the group from electing one.
@@ -59,31 +39,38 @@ impl Group {
         if self.id == GroupId::METADATA || !is_responsible || !self.handle.has_quorum_contact() {
             return;
         }
-        let restriction = self.find_restriction(context);
+        let list_healths =
+            || self.configuration.iter_members().filter_map(|member| self.find_member_health(context, member));
+        let refuses_loads = list_healths().any(|health| health.is_disk_full);
+        let refuses_writes = refuses_loads && !self.has_quorum_with_space(context);
+        let has_backlog = list_healths().any(|health| health.delays_bulk_writes && !health.is_disk_full);
         let max_in_flight_bytes =
             (context.space.headroom_bytes.max(0) as u64 + context.space.margin_bytes) / IN_FLIGHT_DIVISOR;
         let mut in_flight_bytes = context.shared.unapplied_bytes.load(Relaxed);
         // The unapplied entries of a stalled group do not stop the other groups.
         let mut has_entries_in_flight = self.handle.tail_bytes.load(Relaxed) > 0;
-        let refused_proposals = self.proposals.extract_if(.., |proposal| {
-            let classify_entry = || context.shared.factory.classify_entry(&proposal.data);
-            let is_refused = match restriction {
-                Some(Restriction::RefuseWrites) => classify_entry() != EntryClass::Maintenance,
-                Some(Restriction::RefuseLoads) if proposal.data.len() < MIN_LOAD_BYTES => false,
-                None if !has_entries_in_flight || in_flight_bytes <= max_in_flight_bytes => false,
-                _ => classify_entry() == EntryClass::BulkWrite,
-            };
-            if !is_refused {
-                in_flight_bytes += proposal.data.len() as u64;
-                has_entries_in_flight = true;
-            }
-            is_refused
-        });
-        let error = match restriction {
-            None | Some(Restriction::DelayBulkWrites) => ProposeError::Overloaded,
-            Some(Restriction::RefuseLoads | Restriction::RefuseWrites) => ProposeError::DiskFull,
-        };
-        refuse_proposals(context, refused_proposals, error);
+        let mut errors = Vec::new();
+        let refused_proposals = Vec::from_iter(self.proposals.extract_if(.., |proposal| {
+            let delays_bulk_writes = has_backlog || (has_entries_in_flight && in_flight_bytes > max_in_flight_bytes);
+            let class =
+                (refuses_loads || delays_bulk_writes).then(|| context.shared.factory.classify_entry(&proposal.data));
+            errors.push(match class {
+                Some(EntryClass::Write | EntryClass::BulkWrite) if refuses_writes => ProposeError::DiskFull,
+                Some(EntryClass::BulkWrite) if refuses_loads && proposal.data.len() >= MIN_LOAD_BYTES => {
+                    ProposeError::DiskFull
+                }
+                Some(EntryClass::BulkWrite) if delays_bulk_writes => ProposeError::Overloaded,
+                _ => {
+                    in_flight_bytes += proposal.data.len() as u64;
+                    has_entries_in_flight = true;
+                    return false;
+                }
+            });
+            true
+        }));
+        for (proposal, error) in refused_proposals.into_iter().zip(errors) {
+            refuse_proposals(context, std::iter::once(proposal), error);
+        }
     }
 
     /// Returns whether this follower ignores the append in `envelope`, to keep what is left of its reserve. It then

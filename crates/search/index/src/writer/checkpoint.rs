@@ -5,9 +5,10 @@
 
 use std::borrow::Cow;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
 use raftsearch_runtime::DiskBudget;
@@ -75,6 +76,9 @@ pub struct CheckpointJob {
     format_version: FormatVersion,
     directory: Arc<Directory>,
     disk_budget: DiskBudget,
+    /// The bytes of the files that only earlier checkpoints need.
+    freed_bytes: u64,
+    state: Weak<Mutex<State>>,
     log_index: LogIndex,
     layout: Layout,
     snapshots: Vec<Snapshot>,
@@ -86,8 +90,14 @@ pub struct CheckpointJob {
 impl CheckpointJob {
     /// Makes the files and their directory entries durable. It blocks, and may run while the index is written.
     pub fn run(mut self) -> Result<Checkpoint> {
-        let request = self.request.take();
-        self.write_files().inspect_err(|_| request.iter().for_each(|request| request.store(true, Ordering::Relaxed)))
+        let (request, state) = (self.request.take(), self.state.clone());
+        self.write_files().inspect_err(|_| {
+            request.iter().for_each(|request| request.store(true, Ordering::Relaxed));
+            if let Some(state) = state.upgrade() {
+                let state = &mut *state.lock();
+                state.obsolete_bytes += std::mem::take(&mut state.expiring_bytes);
+            }
+        })
     }
 
     fn write_files(self) -> Result<Checkpoint> {
@@ -107,7 +117,11 @@ impl CheckpointJob {
         let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
             Manifest::Inline(state)
         } else {
-            if !self.disk_budget.claim_space(state.len() as u64, self.directory.get_space()?) {
+            if !self.disk_budget.claim_checkpoint_space(
+                state.len() as u64,
+                self.freed_bytes,
+                self.directory.get_space()?,
+            ) {
                 let message = format!("a state file of {} bytes would leave no disk space for the log", state.len());
                 return Err(io::Error::other(message).into());
             }
@@ -150,12 +164,15 @@ impl State {
     pub(super) fn begin_checkpoint(&mut self) -> CheckpointJob {
         self.snapshots.iter().for_each(Snapshot::mark_checkpointed);
         self.expiring_bytes += std::mem::take(&mut self.obsolete_bytes);
+        let freed_bytes = self.expiring_bytes + self.saved_memtable_bytes;
         self.saved_memtable_bytes = sum_memtable_bytes(&self.snapshots);
         self.report_space_usage();
         CheckpointJob {
             format_version: self.builder.format_version,
             request: self.checkpoint_request.swap(false, Ordering::Relaxed).then(|| self.checkpoint_request.clone()),
             directory: self.builder.directory.clone(),
+            freed_bytes,
+            state: self.this.clone(),
             disk_budget: self.options.disk_budget.clone(),
             log_index: self.log_index,
             layout: self.layout.clone(),

@@ -47,7 +47,7 @@ async fn put_document(harness: &Harness<'_>, id: usize) -> Result<(), ErrorCode>
 
 #[test]
 fn overwrites_that_fit_wait_for_a_follower_with_slow_builds() {
-    run_scenario(0..1, (1, 3), async |harness| {
+    run_scenario(0..8, (1, 3), async |harness| {
         create_collection_on_small_disks(harness, 3..4).await;
         let latency = std::time::Duration::from_millis(40);
         harness.cluster.get_member(3).host.set_pool_latency(Pool::Background, latency..=latency);
@@ -65,7 +65,7 @@ fn overwrites_that_fit_wait_for_a_follower_with_slow_builds() {
 #[test]
 fn deletions_and_a_purge_free_full_disks() {
     for nodes in [1..4, 3..4] {
-        run_scenario(0..1, (1, 3), async |harness| {
+        run_scenario(0..2, (1, 3), async |harness| {
             create_collection_on_small_disks(harness, nodes.clone()).await;
             let refused_batch = fill_disks(harness).await;
             let expected_codes = [HealthCode::NoWritableMajority, HealthCode::DiskFull];
@@ -80,7 +80,7 @@ fn deletions_and_a_purge_free_full_disks() {
 
 #[test]
 fn full_follower_stalls_no_single_write_and_catches_up_after_deletions() {
-    run_scenario(0..1, (1, 3), async |harness| {
+    run_scenario(0..8, (1, 3), async |harness| {
         create_collection_on_small_disks(harness, 3..4).await;
         let first_id = fill_disks(harness).await * BATCH_SIZE;
         harness.wait_for_health(&[HealthCode::DiskFull]).await;
