@@ -164,9 +164,9 @@ fn backup_restores_and_takes_an_increment() {
 }
 
 #[test]
-#[ignore = "records the archive with the binary of release 0.1.0 in RAFTSEARCH_RELEASED_BINARY"]
+#[ignore = "records the archive with the binary of release 0.1.0 in RAFTSEARCH_PREVIOUS_BINARY"]
 fn record_archive() {
-    let mut fixture = Fixture::start_empty(&std::env::var("RAFTSEARCH_RELEASED_BINARY").unwrap());
+    let mut fixture = Fixture::start_empty(&std::env::var("RAFTSEARCH_PREVIOUS_BINARY").unwrap());
     let settings = json!({"dimensions": DIMENSIONS, "shards": 1, "multi_tenant": true});
     fixture.send_as_admin("PUT", TICKETS, settings);
     let settings =

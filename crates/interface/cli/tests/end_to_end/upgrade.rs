@@ -10,13 +10,8 @@ use crate::harness::*;
 const UPGRADE_PATH: &str = "/v1/cluster/upgrade";
 const PREVIOUS_BINARY_VARIABLE: &str = "RAFTSEARCH_PREVIOUS_BINARY";
 
-/// Returns the binary of the previous release, or reports that the calling test is skipped.
-pub fn find_previous_binary() -> Option<PathBuf> {
-    let path = std::env::var_os(PREVIOUS_BINARY_VARIABLE).map(PathBuf::from);
-    if path.is_none() {
-        eprintln!("skipped: {PREVIOUS_BINARY_VARIABLE} does not name a binary of the previous release");
-    }
-    path
+pub fn get_previous_binary() -> PathBuf {
+    std::env::var_os(PREVIOUS_BINARY_VARIABLE).expect(PREVIOUS_BINARY_VARIABLE).into()
 }
 
 fn wait_until_upgraded(cluster: &TestCluster) {
@@ -77,8 +72,9 @@ fn held_version_rises_on_request_once_every_node_answers() {
 }
 
 #[test]
+#[ignore = "needs the binary of the previous release in RAFTSEARCH_PREVIOUS_BINARY"]
 fn cluster_of_the_previous_release_rises_by_itself_and_then_refuses_that_release() {
-    let Some(previous_binary) = find_previous_binary() else { return };
+    let previous_binary = get_previous_binary();
     let mut cluster = TestCluster::start_with(3, |config| config.binary = previous_binary);
     let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 3}));
     let tokens = collections[0].load(generate_tickets(50));
