@@ -106,8 +106,12 @@ impl Inverter {
 
     fn encode_lists(&mut self, row_count: u32) -> InvertedPiece {
         let (lists_start, first_entry) = (self.lists.len(), self.entries.len());
-        for tokens in self.sorter.sort(&self.tokens, |token| token.hash).chunk_by(|left, right| left.hash == right.hash)
-        {
+        let terms = self.sorter.sort(&self.tokens, |token| token.hash).chunk_by(|left, right| left.hash == right.hash);
+        // Terms arrive in the order of their slots. In a table that is too small for all, they would form one cluster.
+        if !self.vocabulary.has_capacity(self.tokens.len()) {
+            self.vocabulary.reserve(terms.clone().count());
+        }
+        for tokens in terms {
             let first = &tokens[0];
             let ordinal = self.vocabulary.find_or_insert(first.hash, || {
                 let (length, bytes) = self.term_text[first.term_offset as usize..].split_at(1);
@@ -162,11 +166,19 @@ impl TermTable {
         prefetch(self.slots.as_ptr().wrapping_add(get_home_slot(hash, self.slots.len())));
     }
 
-    #[inline]
-    fn find_or_insert<'a>(&mut self, hash: u64, get_bytes: impl FnOnce() -> &'a [u8]) -> u32 {
-        if self.terms.len() * 2 >= self.slots.len() {
+    fn has_capacity(&self, additional_count: usize) -> bool {
+        (self.terms.len() + additional_count) * 2 <= self.slots.len()
+    }
+
+    fn reserve(&mut self, additional_count: usize) {
+        while !self.has_capacity(additional_count) {
             self.grow();
         }
+    }
+
+    #[inline]
+    fn find_or_insert<'a>(&mut self, hash: u64, get_bytes: impl FnOnce() -> &'a [u8]) -> u32 {
+        self.reserve(1);
         let index = find_slot(&self.slots, hash);
         if self.slots[index].number == 0 {
             let start = self.bytes.len() as u32;
