@@ -38,7 +38,7 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
 }
 
 /// Returns whether `operation` is an otherwise valid patch of named fields to an unnamed text. Format version 1 replaces
-/// that text, and version 2 refuses. A history does not show which version applied a write.
+/// that text, and version 2 refuses.
 pub(super) fn erases_plain_text(state: &State, operation: &Operation) -> bool {
     let old_text = state.as_ref().and_then(|document| document.content.text.as_ref());
     let new_text = operation.change.get_content().and_then(|content| content.text.as_ref());

@@ -42,6 +42,8 @@ pub(super) struct Timeline<'a> {
     pub key: &'a DocumentKey,
     pub shard: ShardId,
     order: &'a ShardOrder,
+    /// Whether the collection was created at format version 1, which may then have applied any write.
+    may_be_version_1: bool,
     /// By ascending index, a write before the reads at its index.
     points: Vec<Point<'a>>,
     /// The unlocated writes, newest first, each with an index that its own must exceed.
@@ -71,7 +73,9 @@ pub(super) fn replay_documents<'a>(
     let replay = |(key, records): (&'a DocumentKey, Records<'a>)| {
         let shard = key.compute_shard(history.settings.shards);
         let order = &orders[shard as usize];
-        let mut timeline = Timeline { key, shard, order, points: Vec::new(), unlocated_writes: Vec::new() };
+        let may_be_version_1 = history.settings.analyzer_version == 1;
+        let mut timeline =
+            Timeline { key, shard, order, may_be_version_1, points: Vec::new(), unlocated_writes: Vec::new() };
         timeline.replay_facts(history, &records, verdict);
         timeline.check_failed_writes(&records, verdict);
         timeline.check_absences(history, &records, verdict);
@@ -150,7 +154,8 @@ impl<'a> Timeline<'a> {
         let (mut state, mut is_consistent) = (state.clone(), true);
         for (line, operation) in write.operations.iter().enumerate().filter(|(_, line)| line.key == *self.key) {
             let is_invalid = matches!(&write.outcome, Outcome::Evaluated(results) if results[line] == Err(ErrorCode::InvalidRequest));
-            if is_invalid && erases_plain_text(&state, operation) {
+            if (is_invalid || !self.may_be_version_1) && erases_plain_text(&state, operation) {
+                is_consistent &= is_invalid || write.outcome == Outcome::Unknown;
                 continue;
             }
             let result = apply_operation(&mut state, operation, version);
