@@ -1,4 +1,4 @@
-//! Replaces the relative times and the months of a filter with timestamps, so that all shards use the same bounds.
+//! Replaces the relative times, months and years of a filter with timestamps, so that all shards use the same bounds.
 
 use std::ops::RangeInclusive;
 
@@ -9,49 +9,90 @@ use crate::relative_time::{is_relative_time, resolve_relative_time};
 use crate::{Error, Filter, Predicate, Result, Scalar, Timestamp};
 
 impl Filter {
-    /// Replaces each relative time and each month with timestamps, as of `unix_time_ms`. A second call changes nothing.
+    /// Replaces each relative time, month and year with timestamps, as of `unix_time_ms`. A second call changes nothing.
     /// Fails for a bound that is meant as a time but is not one, which would otherwise match no timestamp.
     pub fn resolve_times(&mut self, unix_time_ms: u64) -> Result<()> {
         match self {
+            Self::Or(filters) if filters.len() == 2 && is_expanded_period(filters) => {}
             Self::And(filters) | Self::Or(filters) => {
                 filters.iter_mut().try_for_each(|filter| filter.resolve_times(unix_time_ms))?;
             }
             Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.resolve_times(unix_time_ms)?,
-            Self::Condition { key, predicate } => resolve_predicate(key, predicate, unix_time_ms)?,
+            Self::Condition { key, predicate } => match expand_period(key, predicate) {
+                Some(alternatives) => *self = Self::Or(alternatives.into()),
+                None => resolve_predicate(key, predicate, unix_time_ms)?,
+            },
             Self::Id(_) => {}
         }
         Ok(())
     }
 }
 
+/// Returns the string bound of a range, and whether a period stands for its end there.
+fn get_bound(predicate: &mut Predicate) -> Option<(&mut String, bool)> {
+    match predicate {
+        Predicate::Greater(Scalar::String(bound)) | Predicate::LessOrEqual(Scalar::String(bound)) => {
+            Some((bound, true))
+        }
+        Predicate::GreaterOrEqual(Scalar::String(bound)) | Predicate::Less(Scalar::String(bound)) => {
+            Some((bound, false))
+        }
+        _ => None,
+    }
+}
+
+/// If the bound of `predicate` is `YYYY-MM` or `YYYY`, returns its condition on timestamps and that on other strings,
+/// because a stored month or year is a string. A month compares only with strings that begin like one.
+fn expand_period(key: &str, predicate: &Predicate) -> Option<[Filter; 2]> {
+    let mut on_timestamps = (!matches!(predicate, Predicate::In(_))).then(|| predicate.clone())?;
+    let (bound, uses_period_end) = get_bound(&mut on_timestamps)?;
+    let (first_day, period, is_month) = match bound.len() {
+        4 => (format!("{bound}-01-01"), "now/y", false),
+        7 => (format!("{bound}-01"), "now/M", true),
+        _ => return None,
+    };
+    let first_instant = Timestamp::parse(&first_day).filter(|_| has_recent_year(bound))?.get_instant();
+    let period = resolve_relative_time(period, OffsetDateTime::from_unix_timestamp_nanos(first_instant).ok()?)?;
+    *bound = format_bound(period, uses_period_end)?;
+    let create_condition = |predicate| Filter::Condition { key: key.to_owned(), predicate };
+    let mut on_strings = vec![create_condition(predicate.clone())];
+    if is_month {
+        on_strings
+            .push(Filter::Or(["19", "20"].map(|century| create_condition(Predicate::Prefix(century.into()))).into()));
+    }
+    Some([create_condition(on_timestamps), Filter::And(on_strings)])
+}
+
+fn is_expanded_period(filters: &[Filter]) -> bool {
+    matches!(&filters[1], Filter::And(on_strings) if matches!(on_strings.first(),
+        Some(Filter::Condition { key, predicate }) if expand_period(key, predicate).is_some_and(|expanded| expanded == filters)))
+}
+
+fn format_bound(period: RangeInclusive<OffsetDateTime>, uses_period_end: bool) -> Option<String> {
+    if uses_period_end { period.end() } else { period.start() }.format(&Rfc3339).ok()
+}
+
 fn resolve_predicate(key: &str, predicate: &mut Predicate, unix_time_ms: u64) -> Result<()> {
     let create_error = |operand: &str, reason: &str| {
         Error::invalid_request(format!("in `filter`, `{key:.64}` has the operand \"{operand:.64}\", which {reason}"))
     };
-    let (bound, uses_period_end) = match predicate {
-        Predicate::Greater(Scalar::String(bound)) | Predicate::LessOrEqual(Scalar::String(bound)) => (bound, true),
-        Predicate::GreaterOrEqual(Scalar::String(bound)) | Predicate::Less(Scalar::String(bound)) => (bound, false),
-        Predicate::In(operands) => {
-            let mut texts = operands.iter().filter_map(Scalar::as_str);
-            // The word `now` alone is an ordinary value.
-            let relative = texts.find(|text| text.len() > 4 && resolve_period(text, unix_time_ms).is_some());
-            return relative.map_or(Ok(()), |text| {
-                Err(create_error(text, "is a relative time; only `$gt`, `$gte`, `$lt` and `$lte` take one"))
-            });
-        }
-        _ => return Ok(()),
-    };
+    if let Predicate::In(operands) = predicate {
+        let mut texts = operands.iter().filter_map(Scalar::as_str);
+        // The word `now` alone is an ordinary value.
+        let relative = texts.find(|text| text.len() > 4 && resolve_period(text, unix_time_ms).is_some());
+        return relative.map_or(Ok(()), |text| {
+            Err(create_error(text, "is a relative time; only `$gt`, `$gte`, `$lt` and `$lte` take one"))
+        });
+    }
+    let Some((bound, uses_period_end)) = get_bound(predicate) else { return Ok(()) };
     let period = if is_relative_time(bound) {
         resolve_period(bound, unix_time_ms)
-    } else if let Some(month) = parse_month(bound) {
-        Some(month)
     } else if resembles_timestamp(bound) && Timestamp::parse(bound).is_none() {
         return Err(create_error(bound, "is not a valid timestamp such as 2024-03-15 or 2024-03-15T10:00:00Z"));
     } else {
         return Ok(());
     };
-    let instant = period.map(|period| if uses_period_end { *period.end() } else { *period.start() });
-    *bound = instant.and_then(|instant| instant.format(&Rfc3339).ok()).ok_or_else(|| {
+    *bound = period.and_then(|period| format_bound(period, uses_period_end)).ok_or_else(|| {
         let reason = "is not a relative time in the years 0 to 9999, such as now-30d or now-1M/M; the units are y, M \
                       (months), w, d, h, m (minutes) and s";
         create_error(bound, reason)
@@ -62,12 +103,6 @@ fn resolve_predicate(key: &str, predicate: &mut Predicate, unix_time_ms: u64) ->
 fn resolve_period(text: &str, unix_time_ms: u64) -> Option<RangeInclusive<OffsetDateTime>> {
     let nanoseconds = is_relative_time(text).then(|| i128::from(unix_time_ms) * 1_000_000)?;
     resolve_relative_time(text, OffsetDateTime::from_unix_timestamp_nanos(nanoseconds).ok()?)
-}
-
-/// Parses `YYYY-MM`.
-fn parse_month(text: &str) -> Option<RangeInclusive<OffsetDateTime>> {
-    let first_day = (text.len() == 7 && has_recent_year(text)).then(|| Timestamp::parse(&format!("{text}-01")))??;
-    resolve_relative_time("now/M", OffsetDateTime::from_unix_timestamp_nanos(first_day.get_instant()).ok()?)
 }
 
 fn has_recent_year(text: &str) -> bool {

@@ -103,9 +103,11 @@ fn searches_round_trip() {
 }
 
 #[test]
-fn search_defaults_follow_the_limit() {
+fn default_window_follows_the_limit_only_in_a_sorted_search() {
     assert_eq!(decode_search_request(br#"{"limit": null, "tokens": null}"#).unwrap(), SearchRequest::default());
-    assert_eq!(decode_search_request(br#"{"limit": 80, "offset": 80}"#).unwrap().rank_window, 50);
+    let get_window = |body: &str| decode_search_request(body.as_bytes()).unwrap().rank_window;
+    assert_eq!(get_window(r#"{"text": "a", "vector": [1], "limit": 80, "offset": 80}"#), 50);
+    assert_eq!(get_window(r#"{"vector": [1], "sort": [{"a": "asc"}], "limit": 80, "offset": 80}"#), 80);
 }
 
 #[test]

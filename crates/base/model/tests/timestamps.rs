@@ -72,7 +72,7 @@ fn invalid_and_ambiguous_spellings_are_not_timestamps() {
 }
 
 #[test]
-fn relative_times_and_months_resolve_to_the_ends_of_their_periods() {
+fn relative_times_resolve_to_the_ends_of_their_periods() {
     let now_ms = (Timestamp::parse("2024-03-31T10:20:30.5Z").unwrap().get_instant() / 1_000_000) as u64;
     for (operator, bound, expected) in [
         ("$lt", "now", "2024-03-31T10:20:30.5Z"),
@@ -83,7 +83,6 @@ fn relative_times_and_months_resolve_to_the_ends_of_their_periods() {
         ("$lt", "now/w", "2024-03-25T00:00:00Z"),
         ("$lte", "now+1w/d", "2024-04-07T23:59:59.999999999Z"),
         ("$gt", "now/y", "2024-12-31T23:59:59.999999999Z"),
-        ("$lte", "2024-02", "2024-02-29T23:59:59.999999999Z"),
         ("$eq", "now", "now"),
         ("$lt", "nowhere", "nowhere"),
     ] {
@@ -93,5 +92,16 @@ fn relative_times_and_months_resolve_to_the_ends_of_their_periods() {
             filter.resolve_times(unix_time_ms).unwrap();
             assert_eq!(filter, parse_filter(expected));
         }
+    }
+}
+
+#[test]
+fn month_resolves_once_to_a_timestamp_and_a_string() {
+    let mut filter = decode_filter(r#"{"at": {"$lte": "2024-02"}}"#).unwrap();
+    let expected = r#"{"$or": [{"at": {"$lte": "2024-02-29T23:59:59.999999999Z"}},
+        {"$and": [{"at": {"$lte": "2024-02"}}, {"$or": [{"at": {"$prefix": "19"}}, {"at": {"$prefix": "20"}}]}]}]}"#;
+    for _ in 0..2 {
+        filter.resolve_times(0).unwrap();
+        assert_eq!(filter, decode_filter(expected).unwrap());
     }
 }

@@ -175,3 +175,23 @@ fn a_blank_text_leaves_the_selection_to_the_filter() {
     assert_eq!(collection.post("/count", body.clone()).expect_success()["count"], 1);
     assert_eq!(collection.post("/scroll", body).expect_success()["documents"][0]["id"], "1");
 }
+
+#[test]
+fn month_and_year_bounds_compare_with_timestamps_and_with_stored_months() {
+    let cluster = TestCluster::get_shared();
+    let collection = &cluster.create_collection(json!({"dimensions": 1, "shards": 1}))[0];
+    let values = ["2024-05", "2024-06", "2024-06-30T23:00:00Z", "2025-01-01T00:00:00Z", "", "unknown"];
+    let tokens =
+        collection.load(values.iter().enumerate().map(|(id, value)| json!({"id": id, "metadata": {"at": value}})));
+    for (range, expected) in [
+        (json!({"$gte": "2024-06"}), "1 2 3"),
+        (json!({"$lte": "2024-06"}), "0 1 2"),
+        (json!({"$gte": "2024", "$lt": "2025"}), "0 1 2"),
+    ] {
+        assert_eq!(
+            collection.search_ids(json!({"filter": {"at": range}, "tokens": tokens})).join(" "),
+            expected,
+            "{range}"
+        );
+    }
+}
