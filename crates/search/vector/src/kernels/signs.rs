@@ -18,7 +18,7 @@ pub(crate) type SignSlice = [LaneBytes; SLICE_DIMENSIONS / 8];
 pub(crate) type SignTables = [SignSlice; 2];
 
 /// The upper bounds of the scores of one scanned block: `offset` + `weight` × level.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct BlockBounds {
     pub levels: LaneBytes,
     pub offset: f32,

@@ -10,19 +10,23 @@ use raftsearch_model::Metric;
 
 use super::centroids::CentroidCodes;
 use super::clustering::ByteRows;
-use super::{BlockDirectory, CentroidQuery, uses_biases};
+use super::{BlockDirectory, CentroidQuery, PRIORITY_DEVIATIONS, uses_biases};
 use crate::kernels::InstructionSet;
 use crate::space::compute_squared_norm;
 
 const LEVEL_COUNT: usize = 12;
 const FIRST_RANK: f32 = 1.5;
 
+/// Within these bounds, there are twice as many queries as the square root of the row count.
+const MIN_QUERY_COUNT: usize = 256;
 const MAX_QUERY_COUNT: usize = 1024;
-const MIN_ROWS_PER_QUERY: usize = 16;
+
+/// [`ShareTable::max_deviations`] is this times what the best rows of [`PROMISED_RECALL`] of the queries stay below.
+const DEVIATION_SLACK: f32 = 1.25;
 
 /// The share of the best rows that the scanned blocks hold, for the promised ranks and for a whole ranking.
 const PROMISED_RECALL: f32 = 0.98;
-const WINDOW_RECALL: f32 = 0.96;
+const WINDOW_RECALL: f32 = 0.95;
 
 /// Below [`FIRST_RANK`], the share keeps falling as it does over this many levels above it, for as many halvings of the
 /// rank, and by no more than [`MIN_HALVING_RATIO`] for each.
@@ -35,6 +39,8 @@ const MIN_HALVING_RATIO: f32 = 0.85;
 pub(crate) struct ShareTable {
     promised: [f32; LEVEL_COUNT],
     window: [f32; LEVEL_COUNT],
+    /// No row is expected to exceed the mean score of its block by more standard deviations.
+    pub max_deviations: f32,
 }
 
 impl ShareTable {
@@ -85,7 +91,7 @@ pub(super) struct Calibration<'a> {
 impl<'a> Calibration<'a> {
     pub fn new(rows: &'a ByteRows, metric: Metric, has_biases: bool) -> Self {
         let row_count = rows.rows.len();
-        let stride = row_count.div_ceil(MAX_QUERY_COUNT).max(MIN_ROWS_PER_QUERY) | 1;
+        let stride = row_count.div_ceil((2 * row_count.isqrt()).clamp(MIN_QUERY_COUNT, MAX_QUERY_COUNT)) | 1;
         let codes = CentroidCodes::new(rows.length, row_count.div_ceil(stride));
         let (queries, steps, bias_weights, clusters) = Default::default();
         let locations = vec![RowLocation::default(); row_count];
@@ -111,12 +117,18 @@ impl<'a> Calibration<'a> {
     /// Call it after all rows have been added.
     #[inline(always)]
     pub fn measure_shares(&self, instruction_set: InstructionSet, directory: &BlockDirectory<'_>) -> ShareTable {
-        let best_blocks = self.find_best_blocks(instruction_set);
+        let mut deviations = Vec::with_capacity(self.queries.len());
+        let (best_blocks, best_scores) = self.find_best_blocks(instruction_set);
         let (mut list_scores, mut priorities) = (Vec::new(), vec![0.0; directory.radii.len()]);
         let mut block_ranks: [Vec<u32>; LEVEL_COUNT] = Default::default();
         for (index, query) in self.queries.iter().enumerate() {
             let uses_biases = self.bias_weights[index] > 0.0;
             directory.compute_priorities(instruction_set, query, uses_biases, &mut list_scores, &mut priorities);
+            let block = best_blocks[0][index] as usize;
+            deviations.push(directory.radii.get(block).map_or(f32::INFINITY, |radius| {
+                let excess = (best_scores[index] - priorities[block]) / (radius.to_f32() * query.deviation);
+                PRIORITY_DEVIATIONS + excess.max(1.0)
+            }));
             for (ranks, blocks) in block_ranks.iter_mut().zip(&best_blocks) {
                 let minimum = priorities.get(blocks[index] as usize).copied().unwrap_or(f32::NEG_INFINITY);
                 let mut rank = 0;
@@ -133,12 +145,15 @@ impl<'a> Calibration<'a> {
                 max_rank as f32 / priorities.len() as f32
             })
         });
-        ShareTable { promised, window }
+        let quantile_index = (deviations.len() as f32 * PROMISED_RECALL) as usize;
+        let max_deviations = DEVIATION_SLACK * *deviations.select_nth_unstable_by(quantile_index, f32::total_cmp).1;
+        ShareTable { promised, window, max_deviations }
     }
 
-    /// Returns for each level and query the block of the best row, or `u32::MAX` if there is none.
+    /// Returns for each level and query the block of the best row, or `u32::MAX` if there is none, and for each
+    /// query its best score.
     #[inline(always)]
-    fn find_best_blocks(&self, instruction_set: InstructionSet) -> [Vec<u32>; LEVEL_COUNT] {
+    fn find_best_blocks(&self, instruction_set: InstructionSet) -> ([Vec<u32>; LEVEL_COUNT], Vec<f32>) {
         let count = self.queries.len();
         let (mut best_scores, mut best_blocks) = (vec![f32::NEG_INFINITY; count], vec![u32::MAX; count]);
         let mut levels: [Vec<u32>; LEVEL_COUNT] = Default::default();
@@ -167,6 +182,6 @@ impl<'a> Calibration<'a> {
             );
             blocks.clone_from(&best_blocks);
         }
-        levels
+        (levels, best_scores)
     }
 }

@@ -7,6 +7,7 @@ use super::list_query::ListQuery;
 use super::listed_range::ListedRange;
 use super::prefetch_slice;
 use super::selection::estimate_cutoff;
+use super::unscanned_sample::UnscannedSample;
 use crate::kernels::{
     BLOCK_ROWS, BlockBounds, Candidates, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
 };
@@ -48,33 +49,51 @@ pub(super) struct ListScanner {
     priorities: Candidates,
     selected: Candidates,
     pub blocks: ScannedBlocks,
+    pub unscanned: UnscannedSample,
 }
 
 impl ListScanner {
     /// Reserves memory for `block_count` scanned blocks.
-    pub fn new(instruction_set: InstructionSet, margin: f32, block_count: usize) -> Self {
+    pub fn new(instruction_set: InstructionSet, margin: f32, range_count: usize, block_count: usize) -> Self {
         let (list_scores, priorities, selected, maxima) = Default::default();
         let (bounds, origins) = (Vec::with_capacity(block_count), Vec::with_capacity(block_count));
         let mut blocks = ScannedBlocks { bounds, origins, maxima };
         blocks.maxima.reserve(block_count);
-        Self { instruction_set, margin, list_scores, priorities, selected, blocks }
+        Self {
+            instruction_set,
+            margin,
+            list_scores,
+            priorities,
+            selected,
+            blocks,
+            unscanned: UnscannedSample::new(range_count),
+        }
     }
 
-    /// Selects those of the best `share` of the blocks of `range` that have not been scanned, and lowers its cutoff.
-    pub fn select_blocks(&mut self, range: &mut ListedRange<'_>, query: &ListQuery, share: f32) {
-        let Self { instruction_set, list_scores, priorities, selected, .. } = self;
-        let (directory, uses_biases) = (&range.lists.directory, range.form.uses_biases);
-        let cutoff = instruction_set.vectorize(
+    /// Selects those of the best `share` of the blocks of `range` that have not been scanned and may reach `threshold`,
+    /// and lowers its cutoff.
+    pub fn select_blocks(&mut self, range: &mut ListedRange<'_>, query: &ListQuery, share: f32, threshold: f32) {
+        let Self { instruction_set, list_scores, priorities, selected, unscanned, .. } = self;
+        let (directory, query, last_cutoff) = (range.lists.directory, &query.centroid_query, range.cutoff);
+        instruction_set.vectorize(
             #[inline(always)]
             || {
                 let scores = priorities.resize_indexed(directory.radii.len());
-                directory.compute_priorities(*instruction_set, &query.centroid_query, uses_biases, list_scores, scores);
-                estimate_cutoff(scores, (share * scores.len() as f32) as usize + 1)
+                directory.compute_priorities(*instruction_set, query, range.form.uses_biases, list_scores, scores);
+                range.cutoff = last_cutoff.min(estimate_cutoff(scores, (share * scores.len() as f32) as usize + 1));
+                unscanned.add_range(range, scores, query.deviation);
+                if threshold > f32::NEG_INFINITY {
+                    let radius_weight =
+                        (directory.header.shares.max_deviations - PRIORITY_DEVIATIONS) * query.deviation;
+                    for (score, radius) in scores.iter_mut().zip(directory.radii) {
+                        let max_score = *score + range.form.constant + radius.to_f32() * radius_weight;
+                        *score = if max_score < threshold { f32::NAN } else { *score };
+                    }
+                }
             },
         );
         selected.clear();
-        instruction_set.select_candidates(priorities, cutoff, range.cutoff, selected);
-        range.cutoff = range.cutoff.min(cutoff);
+        instruction_set.select_candidates(priorities, range.cutoff, last_cutoff, selected);
     }
 
     /// Scans the selected blocks of `range`.
@@ -122,30 +141,34 @@ impl ListScanner {
             (query.centroid_query.deviation, query.level_step, query.zero_level as u8);
         let radius_weight = (self.margin - PRIORITY_DEVIATIONS) * deviation - query.zero_level * level_step;
         let coherence_weight = COMMON_ERROR / 255.0 * deviation;
-        for (index, (&block, &priority)) in blocks.iter().zip(self.selected.get_scores()).enumerate() {
+        let start = self.blocks.bounds.len();
+        self.blocks.bounds.resize(start + blocks.len(), BlockBounds::default());
+        let outputs = self.selected.get_scores().iter().zip(&mut self.blocks.bounds[start..]);
+        for (index, (&block, (&priority, BlockBounds { levels, offset, weight }))) in
+            blocks.iter().zip(outputs).enumerate()
+        {
             if index % STEP_BLOCKS == 0 && should_stop(STEP_BLOCKS * 20 * tables.len()) {
                 return;
             }
             prefetch_block(blocks[(index + distance).min(blocks.len() - 1)]);
             let (details, radius) = (lists.details[block as usize], lists.directory.radii[block as usize].to_f32());
-            let offset =
-                priority + constant + radius * (radius_weight + coherence_weight * f32::from(details.coherence));
-            let weight = radius * level_step;
+            *offset = priority + constant + radius * (radius_weight + coherence_weight * f32::from(details.coherence));
+            *weight = radius * level_step;
             let mask_start = SIGN_BLOCK_ROWS.saturating_sub(details.row_count.into());
-            let mut levels: LaneBytes = *LANE_MASKS.as_flattened()[mask_start..].first_chunk().expect("a whole mask");
-            let estimates = compute_levels(self.instruction_set, get_signs(block), tables);
+            let mask: &LaneBytes = LANE_MASKS.as_flattened()[mask_start..].first_chunk().expect("a whole mask");
+            let mut estimates = compute_levels(self.instruction_set, get_signs(block), tables);
             for lane in 0..SIGN_BLOCK_ROWS {
                 // A negative estimate, scaled by the radius, would be too low for a row with a shorter offset.
-                levels[lane] &= estimates[lane].max(min_level);
+                estimates[lane] = estimates[lane].max(min_level) & mask[lane];
             }
+            *levels = estimates;
             if uses_biases {
-                let factor = u32::from((256.0 * details.penalty_step.to_f32() / weight) as u16);
+                let factor = u32::from((256.0 * details.penalty_step.to_f32() / *weight) as u16);
                 for (level, &penalty) in levels.iter_mut().zip(&lists.penalties[block as usize]) {
                     let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
                     *level = u16::from(*level).saturating_sub(decrement) as u8;
                 }
             }
-            self.blocks.bounds.push(BlockBounds { levels, offset, weight });
         }
     }
 }

@@ -2,7 +2,8 @@
 //! under one threshold.
 //!
 //! The share depends on how many rows of the source, matching or not, are expected to score as high as the hits. If the
-//! best rows match less often than expected, the hits lie in later blocks, and the share is raised.
+//! best rows match less often than expected, the hits lie in later blocks, and the share is raised. So it is if
+//! [`super::unscanned_sample`] expects too many hits in the other blocks.
 
 use raftsearch_runtime::should_stop;
 
@@ -13,9 +14,11 @@ use super::list_scanner::ListScanner;
 use super::listed_range::{ListedRange, MatchingRows};
 use super::margins::{Margins, PROMISED_RANKS};
 use super::source::SourceCorruption;
+use super::unscanned_sample::UnscannedSample;
 use crate::encoding::get_code_model;
 use crate::kernels::{CodeWidth, InstructionSet, SIGN_BLOCK_ROWS};
-use crate::lists::Lists;
+use crate::lists::{Lists, keeps_codes};
+use crate::space::VectorSpace;
 
 /// The margins of an estimate from signs, and from signs and low bits, in standard deviations of its error.
 const SIGN_MARGINS: Margins = Margins { strict: 2.7, relaxed: 1.4 };
@@ -26,6 +29,9 @@ const LOW_BIT_MARGINS: Margins = Margins { strict: 2.6, relaxed: 1.6 };
 const MIN_ROW_COST: f32 = 0.015;
 const HIT_SHARE_COST: f32 = 1.2;
 
+/// If the hits are a larger share of the matching rows, codes are scanned instead of lists where both exist.
+const MAX_HIT_SHARE: f32 = 1e-4;
+
 /// A share is raised by this many times its excess over [`MAX_UNRAISED_SHARE`]. Such lists tell little, so one query's
 /// hits may all lie in late blocks, and those blocks add few candidates.
 const SHARE_EXCESS_FACTOR: f32 = 2.0;
@@ -34,13 +40,39 @@ const MAX_UNRAISED_SHARE: f32 = 0.4;
 /// The share is raised if the best rows match less often than this times the assumed selectivity.
 const MIN_SELECTIVITY_RATIO: f32 = 0.55;
 
+/// The share is also raised while the unscanned blocks are expected to hold this part of the promised hits, of which
+/// at least [`MIN_CHECKED_HITS`] count. It grows by the square root of the excess, within [`SHARE_GROWTH`].
+const MAX_MISSED_SHARE: f32 = 0.08;
+const MIN_CHECKED_HITS: usize = 3;
+const SHARE_GROWTH: [f32; 2] = [1.5, 3.0];
+
+/// The sample of the unscanned blocks would not notice a cluster that is smaller than this share.
+const MIN_SHARE: f32 = 0.02;
+
+/// Without low bits, the scan takes most of the time. A first pass then scans this part of the share, and its threshold
+/// excludes the blocks of distant clusters.
+const FIRST_PASS_SHARE_FACTOR: f32 = 0.125;
+
 /// The first round refines this many matching rows for each hit, and at least the second number.
 const FIRST_ROWS_PER_HIT: usize = 3;
 const MIN_FIRST_ROWS: usize = 32;
 
+/// What determines the share of a pass.
+#[derive(Clone, Copy)]
+struct Depth {
+    /// This times n of all rows score as high as rank n of the ranking.
+    rank_per_row: f32,
+    /// The assumed share of matches among the best rows.
+    selectivity: f32,
+    /// Multiplies the calibrated share.
+    share_factor: f32,
+}
+
 /// Collects the lists of all sources.
 pub(super) struct ListStage<'a> {
     instruction_set: InstructionSet,
+    padded_dimensions: usize,
+    pub prefers_lists: bool,
     limit: usize,
     /// The length of the ranking that the hits become part of, and the share of it that this search is expected to fill.
     pub window: usize,
@@ -52,9 +84,11 @@ pub(super) struct ListStage<'a> {
 }
 
 impl<'a> ListStage<'a> {
-    pub fn new(instruction_set: InstructionSet, limit: usize) -> Self {
+    pub fn new(space: VectorSpace, limit: usize) -> Self {
         Self {
-            instruction_set,
+            instruction_set: space.instruction_set,
+            padded_dimensions: space.padded_dimensions,
+            prefers_lists: false,
             limit,
             window: limit,
             window_share: 1.0,
@@ -81,6 +115,18 @@ impl<'a> ListStage<'a> {
         self.ranges.push(ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY });
     }
 
+    /// Removes and returns the rows whose codes cost less than their lists.
+    pub fn take_code_ranges(&mut self) -> Vec<MatchingRows<'a>> {
+        if self.prefers_lists || self.compute_threshold_rank() as f32 <= MAX_HIT_SHARE * self.count_matches() as f32 {
+            return Vec::new();
+        }
+        let suits_codes = |range: &mut ListedRange<'_>| {
+            keeps_codes(self.padded_dimensions, range.row_count)
+                && range.match_count as f32 >= MIN_ROW_COST * range.row_count as f32
+        };
+        self.ranges.extract_if(.., suits_codes).map(|range| range.rows).collect()
+    }
+
     /// Passes each row that may be among the best to `byte_stage`. The search has `other_match_count` matching rows
     /// outside of lists.
     pub fn scan_lists(
@@ -94,22 +140,43 @@ impl<'a> ListStage<'a> {
             return Ok(());
         }
         let row_count: usize = self.ranges.iter().map(|range| range.row_count).sum();
-        let mut selectivity = self.count_matches() as f32 / row_count as f32;
-        let mut rank_per_row = self.window_share / match_count as f32;
-        while self.ranges.iter().any(|range| range.cutoff > f32::NEG_INFINITY) && !should_stop(0) {
-            let observed_selectivity = self.run_pass(rank_per_row, selectivity, byte_stage)?;
-            let ratio = observed_selectivity * byte_stage.get_filter_selectivity() / selectivity;
-            if rank_per_row == f32::INFINITY {
+        let mut depth = Depth {
+            rank_per_row: self.window_share / match_count as f32,
+            selectivity: self.count_matches() as f32 / row_count as f32,
+            share_factor: if self.queries[0].has_low_bits() { 1.0 } else { FIRST_PASS_SHARE_FACTOR },
+        };
+        let mut mask_selectivity = 1f32;
+        while depth.share_factor.is_finite() && !should_stop(0) {
+            let (observed_selectivity, unscanned) = self.run_pass(depth, byte_stage)?;
+            if self.ranges.iter().all(|range| range.cutoff == f32::NEG_INFINITY) {
                 break;
-            } else if byte_stage.get_threshold() == f32::NEG_INFINITY {
-                rank_per_row = f32::INFINITY;
-            } else if ratio < MIN_SELECTIVITY_RATIO {
-                (rank_per_row, selectivity) = (rank_per_row / ratio, selectivity * ratio);
+            }
+            mask_selectivity = mask_selectivity.min(observed_selectivity);
+            let ratio = mask_selectivity * byte_stage.get_filter_selectivity() / depth.selectivity;
+            if ratio < MIN_SELECTIVITY_RATIO {
+                (depth.rank_per_row, depth.selectivity) = (depth.rank_per_row / ratio, depth.selectivity * ratio);
+            } else if depth.share_factor < 1.0 {
+                depth.share_factor = 1.0;
+            } else if let excess @ 1.0.. = self.estimate_missed_share(&unscanned, byte_stage) / MAX_MISSED_SHARE {
+                depth.share_factor *= excess.sqrt().clamp(SHARE_GROWTH[0], SHARE_GROWTH[1]);
             } else {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Returns the expected share of the promised hits in `unscanned`, or infinity if hits are missing.
+    fn estimate_missed_share(&self, unscanned: &UnscannedSample, byte_stage: &ByteStage<'a>) -> f32 {
+        if byte_stage.get_threshold() == f32::NEG_INFINITY {
+            return f32::INFINITY;
+        }
+        let hit_count = ((self.window_share * PROMISED_RANKS as f32) as usize).max(MIN_CHECKED_HITS).min(self.limit);
+        let threshold = byte_stage.find_lower_bound(hit_count);
+        self.instruction_set.vectorize(
+            #[inline(always)]
+            || unscanned.estimate_row_count(threshold, self.padded_dimensions) / hit_count as f32,
+        )
     }
 
     fn count_matches(&self) -> usize {
@@ -140,35 +207,35 @@ impl<'a> ListStage<'a> {
         Ok(())
     }
 
-    /// Scans and refines the blocks that are due if `rank_per_row` × n of all rows score as high as rank n of the
-    /// ranking. Returns the share of matches among their best rows.
+    /// Scans and refines the further blocks up to `depth`. Returns the share of matches among their best rows.
     fn run_pass(
         &mut self,
-        rank_per_row: f32,
-        selectivity: f32,
+        depth: Depth,
         byte_stage: &mut ByteStage<'a>,
-    ) -> Result<f32, SourceCorruption> {
+    ) -> Result<(f32, UnscannedSample), SourceCorruption> {
+        let Depth { rank_per_row, selectivity, share_factor } = depth;
         let Self { instruction_set, window, .. } = *self;
         self.ranges[0].lists.directory.prefetch_start();
         let compute_share = |range: &ListedRange<'_>| {
             let [promised_rank, window_rank] =
                 [window.min(PROMISED_RANKS), window].map(|rank| rank as f32 * rank_per_row * range.row_count as f32);
             let share = range.lists.directory.header.shares.compute_share(promised_rank, window_rank);
-            (share + SHARE_EXCESS_FACTOR * (share - MAX_UNRAISED_SHARE).max(0.0)).min(1.0)
+            let raised_share = share + SHARE_EXCESS_FACTOR * (share - MAX_UNRAISED_SHARE).max(0.0);
+            (raised_share.clamp(MIN_SHARE, 1.0) * share_factor).min(1.0)
         };
         let shares: Vec<f32> = self.ranges.iter().map(compute_share).collect();
         let count_blocks =
             |(range, share): (&ListedRange<'_>, &f32)| (share * range.lists.details.len() as f32) as usize;
         let block_count: usize = self.ranges.iter().zip(&shares).map(count_blocks).sum();
         let margin = SIGN_MARGINS.interpolate(window) * get_code_model(CodeWidth::OneBit).error;
-        let mut scanner = ListScanner::new(instruction_set, margin, block_count + block_count / 4);
+        let mut scanner = ListScanner::new(instruction_set, margin, self.ranges.len(), block_count + block_count / 4);
         for (index, share) in shares.into_iter().enumerate() {
             let range = &mut self.ranges[index];
             if should_stop(range.lists.details.len()) {
                 break;
             }
             let query = &self.queries[range.query_index];
-            scanner.select_blocks(range, query, share);
+            scanner.select_blocks(range, query, share, byte_stage.get_threshold());
             self.ranges.get(index + 1).inspect(|next| next.lists.directory.prefetch_start());
             scanner.scan_blocks(index as u32, &self.ranges[index], query);
         }
@@ -184,9 +251,10 @@ impl<'a> ListStage<'a> {
             margin_reduction: if self.queries[0].has_low_bits() { margin - low_bit_margin } else { 0.0 },
         };
         let first_count = ((FIRST_ROWS_PER_HIT * self.limit).max(MIN_FIRST_ROWS) as f32 / selectivity) as usize;
-        instruction_set.vectorize(
+        let observed_selectivity = instruction_set.vectorize(
             #[inline(always)]
             || refinement.refine_blocks(first_count, byte_stage),
-        )
+        )?;
+        Ok((observed_selectivity, scanner.unscanned))
     }
 }

@@ -1,4 +1,4 @@
-//! The part of a search that lies in one partition that has no codes.
+//! The part of a search that lies in one partition that has lists.
 
 use std::ops::Range;
 
@@ -7,6 +7,7 @@ use super::query::ListForm;
 use super::row_mask::RowMask;
 use super::source::{Source, SourceCorruption};
 use crate::lists::Lists;
+use crate::segment::PartitionKind;
 
 /// The searched rows of one tenant in one segment.
 pub(super) struct MatchingRows<'a> {
@@ -14,6 +15,8 @@ pub(super) struct MatchingRows<'a> {
     /// The first row of the partition.
     pub first_row: u32,
     pub rows: Range<u32>,
+    /// The kind of the byte rows and codes.
+    pub kind: PartitionKind,
     pub mask: RowMask<'a>,
     /// The norm of each row from `first_row`. Empty if every norm is 1.
     pub norms: &'a [f32],

@@ -14,6 +14,7 @@ mod query;
 mod row_mask;
 mod selection;
 mod source;
+mod unscanned_sample;
 
 use std::ops::Range;
 
@@ -106,7 +107,7 @@ impl<'a> VectorSearch<'a> {
                     space,
                     limit,
                     sources: Vec::with_capacity(64),
-                    list_stage: ListStage::new(space.instruction_set, limit),
+                    list_stage: ListStage::new(space, limit),
                     code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
                     exact_stage: ExactStage::new(space, query, limit),
@@ -121,6 +122,11 @@ impl<'a> VectorSearch<'a> {
     pub fn set_window(&mut self, window: usize, share: f32) {
         self.list_stage.window = window.clamp(self.limit, u32::MAX as usize);
         self.list_stage.window_share = if share > 0.0 { share.min(1.0) } else { 1.0 };
+    }
+
+    /// Makes the search use all lists, even where a scan of codes would be faster. It serves tests and measurements.
+    pub fn prefer_lists(&mut self) {
+        self.list_stage.prefers_lists = true;
     }
 
     /// Restricts the search to the rows that `filter` accepts, in addition to the masks. Set it before adding a source.
@@ -228,6 +234,12 @@ impl<'a> VectorSearch<'a> {
         if self.sources.is_empty() {
             return Ok(Default::default());
         }
+        for MatchingRows { source, rows, kind, form_index, mask, .. } in self.list_stage.take_code_ranges() {
+            self.space.instruction_set.vectorize(
+                #[inline(always)]
+                || self.add_range(source, rows, kind, form_index, mask),
+            )?;
+        }
         let mut one_bit_code_count = 0;
         if let Some(byte_stage) = &mut self.byte_stage {
             self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
@@ -290,7 +302,7 @@ impl<'a> VectorSearch<'a> {
             let blocks = first_row as usize / BLOCK_ROWS..(partition_end as usize).div_ceil(BLOCK_ROWS);
             norms = &source.read_norms(&blocks)?.as_flattened()[first_row as usize % BLOCK_ROWS..];
         }
-        let rows = MatchingRows { source, first_row, rows, mask, norms, form_index };
+        let rows = MatchingRows { source, first_row, rows, kind, mask, norms, form_index };
         let Some(lists) = lists else { return rows.push_all_rows(byte_stage) };
         self.list_stage.push_range(rows, lists, (partition_end - first_row) as usize, byte_stage);
         Ok(())

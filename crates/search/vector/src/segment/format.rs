@@ -7,7 +7,7 @@ use raftsearch_model::{FormatVersion, Metric};
 
 use super::version_1;
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::lists::ListCounts;
+use crate::lists::{ListCounts, keeps_codes};
 use crate::space::VectorSpace;
 
 /// The number of rows in each group except the last.
@@ -18,7 +18,7 @@ pub(crate) const GROUP_ROWS: usize = 1024;
 pub(crate) enum PartitionKind {
     /// By codes, with no center. Every row has a vector and norm 1, so the scan skips the norms.
     Unit,
-    /// By lists, which replace the codes. These are all rows of one tenant, and a [`ListRecord`] has their kind.
+    /// By lists, and by codes if it keeps them. These are all rows of one tenant, and a [`ListRecord`] has their kind.
     Lists,
     /// By codes, with no center.
     Uncentered,
@@ -114,7 +114,7 @@ pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
     space.padded_dimensions + space.dimensions * size_of::<f32>()
 }
 
-/// Returns the blocks that lie completely within `rows`. If `rows` have lists, these blocks have no codes.
+/// Returns the blocks that lie completely within `rows`. If lists replace their codes, these blocks are omitted.
 pub(super) fn get_inner_blocks(rows: &Range<usize>) -> Range<usize> {
     rows.start.div_ceil(BLOCK_ROWS)..rows.end / BLOCK_ROWS
 }
@@ -144,16 +144,19 @@ pub(super) struct Layout {
 impl Layout {
     /// The `end_row` of `partitions` increases strictly, up to the footer's `row_count`. The offsets saturate.
     pub fn new(space: &VectorSpace, footer: &Footer, partitions: &[Partition], records: &[ListRecord]) -> Self {
-        let row_count = footer.row_count as usize;
+        let (row_count, is_version_1) = (footer.row_count as usize, footer.version == FormatVersion::V1 as u32);
         let mut offset = (row_count * get_row_bytes(space)).next_multiple_of(LINE_BYTES);
         let (mut list_locations, mut start_row, mut omitted_block_count) = (Vec::new(), 0, 0);
         for &Partition { end_row, kind_tag } in partitions {
             if PartitionKind::decode(kind_tag) == PartitionKind::Lists {
                 let record = records[list_locations.len()];
-                omitted_block_count += get_inner_blocks(&(start_row as usize..end_row as usize)).len();
+                let rows = start_row as usize..end_row as usize;
+                if is_version_1 || !keeps_codes(space.padded_dimensions, rows.len()) {
+                    omitted_block_count += get_inner_blocks(&rows).len();
+                }
                 list_locations.push(ListLocation { rows: start_row..end_row, offset, record, omitted_block_count });
                 let has_biases = PartitionKind::decode(record.kind_tag).has_biases(space.metric);
-                let length = match footer.version == FormatVersion::V1 as u32 {
+                let length = match is_version_1 {
                     true => version_1::compute_list_length(record.counts, space.padded_dimensions, has_biases),
                     false => record.counts.compute_length(space.padded_dimensions, has_biases),
                 };

@@ -4,7 +4,7 @@
 //! groups      for each GROUP_ROWS rows: their byte rows, their vectors, padding to a cache line
 //! lists       the lists of each partition that has them
 //! codes       one block of 2-bit codes for each BLOCK_ROWS rows, then the same for 1-bit codes;
-//!             blocks within a partition that has lists are omitted
+//!             blocks within a partition whose lists replace them are omitted
 //! norms       one f32 for each row, padded to whole blocks; NaN if the row has no vector;
 //!             empty if no partition needs norms
 //! centers     one rotated center for each centered partition

@@ -11,7 +11,7 @@ use super::format::{
 };
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
-use crate::lists::{ByteRows, MIN_LISTED_VECTORS, build_lists};
+use crate::lists::{ByteRows, MIN_LISTED_VECTORS, build_lists, keeps_codes};
 use crate::rotation::rotate_vector;
 use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_squared_norm};
 
@@ -128,6 +128,7 @@ impl SegmentVectorsWriter {
                 .filter(|&kind| moments.vector_count >= MIN_LISTED_VECTORS && kind != PartitionKind::Exact)
                 .map(|kind| (kind, ByteRows::new(space.padded_dimensions, moments.vector_count)));
         }
+        let has_codes = listed.is_none() || keeps_codes(space.padded_dimensions, row_count);
         visit_groups(space, first_row, row_count, &read_vector, |vectors| {
             let (kind, listed_rows) = match &mut listed {
                 Some((kind, rows)) => (*kind, Some((rows, first_row))),
@@ -140,7 +141,7 @@ impl SegmentVectorsWriter {
             let partition_kind = if listed_rows.is_some() { None } else { Some(kind) };
             space.instruction_set.vectorize(
                 #[inline(always)]
-                || self.encode_rows(vectors, kind, listed_rows),
+                || self.encode_rows(vectors, kind, has_codes, listed_rows),
             );
             partition_kind.inspect(|&kind| self.end_partition(kind, kind));
             if self.row_count.is_multiple_of(GROUP_ROWS) { self.write_group(output) } else { Ok(()) }
@@ -149,8 +150,10 @@ impl SegmentVectorsWriter {
             let has_biases = kind.has_biases(self.space.metric);
             let counts = build_lists(space.instruction_set, &rows, space.metric, has_biases, &mut self.lists);
             self.list_records.push(ListRecord { kind_tag: kind.encode(), counts });
-            self.omitted_block_count += get_inner_blocks(&(first_row..self.row_count)).len();
-            self.resize_codes();
+            if !has_codes {
+                self.omitted_block_count += get_inner_blocks(&(first_row..self.row_count)).len();
+                self.resize_codes();
+            }
             self.end_partition(PartitionKind::Lists, kind);
         }
         Ok(())
@@ -217,17 +220,18 @@ impl SegmentVectorsWriter {
     }
 
     /// Appends `vectors`, which fit into the current group, with their byte rows and norms. If `listed_rows` has the
-    /// tenant's byte rows and its first row, they are added there. Otherwise they get codes.
+    /// tenant's byte rows and its first row, they are added there.
     #[inline(always)]
     fn encode_rows(
         &mut self,
         vectors: &[Option<&[f32]>],
         kind: PartitionKind,
+        has_codes: bool,
         mut listed_rows: Option<(&mut ByteRows, usize)>,
     ) {
         let (space, length, first_row) = (self.space, self.space.padded_dimensions, self.row_count);
         self.row_count += vectors.len();
-        if listed_rows.is_none() {
+        if has_codes {
             self.resize_codes();
         }
         self.norms.resize(self.row_count.next_multiple_of(BLOCK_ROWS), ABSENT_COMPONENT);
@@ -250,6 +254,8 @@ impl SegmentVectorsWriter {
             self.norms[row] = encode_byte_row(&space, &mut self.residual, byte_row);
             if let Some((rows, tenant_row)) = &mut listed_rows {
                 rows.push_row((row - *tenant_row) as u32, byte_row, self.norms[row]);
+            }
+            if !has_codes {
                 continue;
             }
             for (width, lines) in &mut self.codes {

@@ -40,6 +40,8 @@ pub struct Fixture {
     pub rows: Vec<Row>,
     pub segment: SegmentVectors,
     pub memtable: MemtableVectors,
+    /// Whether tenants that have both lists and codes are searched by their lists, as they are on a large node.
+    pub prefers_lists: bool,
 }
 
 /// The parameters of a search. `is_matching` has one element for each row of the fixture.
@@ -58,7 +60,7 @@ impl Fixture {
         for (index, row) in memtable_rows.iter().enumerate() {
             assert_eq!(memtable.push_row(row.as_deref()) as usize, index);
         }
-        Self { space, segment: SegmentVectors::open(space, section).unwrap(), memtable, rows }
+        Self { space, segment: SegmentVectors::open(space, section).unwrap(), memtable, rows, prefers_lists: true }
     }
 
     /// Returns the index in `rows` of `row` of `source`.
@@ -85,6 +87,9 @@ impl Fixture {
         }
         let mask = request.is_matching.contains(&false).then_some(&mask[..]);
         let mut search = VectorSearch::new(self.space, request.query, request.limit, exact);
+        if self.prefers_lists {
+            search.prefer_lists();
+        }
         filter.inspect(|&filter| search.set_row_filter(filter));
         search.add_segment(SEGMENT, &self.segment, segment_rows, mask).unwrap();
         let mut mask = vec![0; (self.rows.len() - boundary as usize).div_ceil(64)];

@@ -10,6 +10,7 @@ use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{InstructionSet, SegmentVectors, VectorSearch, VectorSpace};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::distributions::{Distribution, Generator};
 use crate::fixture::{ALL_METRICS, Row, write_section, write_versioned_section};
 
 /// Returns rows that depend on no random number or math library.
@@ -50,6 +51,15 @@ fn stored_bytes_are_the_same_on_every_cpu() {
             "{instruction_set}: a change of these bytes needs a new format version"
         );
     }
+}
+
+/// The first release gives codes to tenants of one group each. Their unit vectors form one partition.
+#[test]
+fn a_large_tenant_of_version_1_is_stored_like_small_tenants() {
+    let space = VectorSpace::new(64, Metric::Cosine);
+    let rows = Generator::new(Distribution::Uniform, 64, 1).generate_rows(5000);
+    let [large, small] = [5000, 1024].map(|size| write_versioned_section(space, FormatVersion::V1, &rows, size));
+    assert!(large == small);
 }
 
 #[test]

@@ -117,6 +117,70 @@ fn recall_holds_where_the_best_rows_are_scattered() {
     assert!(recall >= 0.95, "recall {recall}");
 }
 
+/// Returns the mean recall of unfiltered searches of the segment.
+fn measure_query_recall(fixture: &Fixture, mut generate_query: impl FnMut() -> Vec<f32>) -> f64 {
+    let (rows, is_matching) = (0..fixture.segment.get_row_count(), &vec![true; fixture.rows.len()]);
+    let recalls = (0..QUERY_COUNT).map(|_| {
+        let request = Request { query: &generate_query(), limit: 10, rows: rows.clone(), is_matching };
+        fixture.check_hits(&request, &fixture.run_search(&request, false).0)
+    });
+    recalls.sum::<f64>() / QUERY_COUNT as f64
+}
+
+#[test]
+fn recall_holds_for_queries_of_another_norm_than_the_rows() {
+    let mut generator = Generator::new(Distribution::Uniform, 64, 9);
+    let mut generate_vector = |scale: f32| generator.generate_vector().iter().map(|value| value * scale).collect();
+    let rows = (0..32_000).map(|row| Some(generate_vector(0.5 + (row % 101) as f32 / 100.0))).collect();
+    let fixture = Fixture::new(VectorSpace::new(64, Metric::L2), rows, 32_000);
+    for scale in [0.1, 1.0, 2.0, 4.0, 100.0] {
+        let recall = measure_query_recall(&fixture, || generate_vector(scale));
+        assert!(recall >= 0.95, "recall {recall} at scale {scale}");
+    }
+}
+
+/// No calibration query has its best row in the tight cluster, because the other rows surround it.
+#[test]
+fn recall_holds_inside_a_large_tight_cluster() {
+    for (dimensions, metric) in [(64, Metric::Cosine), (64, Metric::L2), (192, Metric::Cosine)] {
+        let mut tight = Generator::new(Distribution::Offset, dimensions, 10);
+        let mut scattered = Generator::new(Distribution::Uniform, dimensions, 11);
+        let rows = [scattered.generate_rows(2000), tight.generate_rows(18_000)].concat();
+        let fixture = Fixture::new(VectorSpace::new(dimensions, metric), rows, 20_000);
+        let recall = measure_query_recall(&fixture, || tight.generate_vector());
+        assert!(recall >= 0.95, "recall {recall} for {metric:?} at {dimensions} dimensions");
+    }
+}
+
+#[test]
+fn recall_holds_if_the_row_filter_rejects_most_rows() {
+    let mut generator = Generator::new(Distribution::Anisotropic, 64, 12);
+    let fixture = Fixture::new(VectorSpace::new(64, Metric::Cosine), generator.generate_rows(32_000), 32_000);
+    for divisor in [3, 100, 5000] {
+        let is_matching: &Vec<bool> = &(0..32_000).map(|row| row % divisor == 0).collect();
+        let recalls = (0..QUERY_COUNT).map(|_| {
+            let query = &generator.generate_vector();
+            let request = Request { query, limit: 10, rows: 0..24_000, is_matching: &[true; 32_000] };
+            let hits = fixture.run_filtered_search(&request, false, Some(&|_, row| row % divisor == 0)).0;
+            fixture.check_hits(&Request { is_matching, ..request }, &hits)
+        });
+        let recall = recalls.sum::<f64>() / QUERY_COUNT as f64;
+        assert!(recall >= 0.95, "recall {recall} for one in {divisor} rows");
+    }
+}
+
+#[test]
+fn hits_do_not_depend_on_earlier_searches() {
+    let mut generator = Generator::new(Distribution::Sparse, 64, 13);
+    let fixture = Fixture::new(VectorSpace::new(64, Metric::Cosine), generator.generate_rows(16_000), 16_000);
+    let queries = generator.generate_rows(300);
+    let run_searches = || {
+        let create_request = |query| Request { query, limit: 10, rows: 0..12_000, is_matching: &[true; 16_000] };
+        queries.iter().flatten().map(|query| fixture.run_search(&create_request(query), false)).collect::<Vec<_>>()
+    };
+    assert!(run_searches() == run_searches());
+}
+
 #[test]
 fn no_tight_cluster_is_systematically_missed() {
     for seed in 0..40 {
@@ -162,11 +226,31 @@ fn rows_are_found_in_any_range_of_lists_and_codes() {
     assert_eq!((hits, counters.code_count), (fixture.compute_expected_hits(&request), 2 * 4099 - 2));
 }
 
+/// The first tenant has only lists. The second has codes as well, which follow the omitted ones of the first.
+#[test]
+fn a_search_for_many_of_few_rows_scans_their_codes() {
+    let mut generator = Generator::new(Distribution::Offset, 64, 14);
+    let rows = generator.generate_rows(52_000);
+    for metric in ALL_METRICS {
+        let fixture =
+            Fixture { prefers_lists: false, ..Fixture::new(VectorSpace::new(64, metric), rows.clone(), 33_001) };
+        let mut recall_sum = 0.0;
+        for (rows, code_count) in [(0..33_001, 0), (33_001..39_000, 5999)].into_iter().cycle().take(QUERY_COUNT) {
+            let request =
+                Request { query: &generator.generate_vector(), limit: 50, rows, is_matching: &[true; 52_000] };
+            let (hits, counters) = fixture.run_search(&request, false);
+            assert_eq!((counters.code_count, counters.list_row_count > 0), (code_count, code_count == 0));
+            recall_sum += fixture.check_hits(&request, &hits);
+        }
+        assert!(recall_sum >= 0.95 * QUERY_COUNT as f64, "recall sum {recall_sum} for {metric:?}");
+    }
+}
+
 #[test]
 fn stored_lists_are_the_same_on_every_cpu() {
     for instruction_set in InstructionSet::iterate_supported() {
         let space = VectorSpace::new(40, Metric::Cosine).with_instruction_set(instruction_set);
         let hash = xxh3_64(&write_section(space, &generate_mixed_rows(), 4099));
-        assert_eq!(hash, 18103384890185890395, "{instruction_set}: a change of these bytes needs a new format version");
+        assert_eq!(hash, 641854118763319062, "{instruction_set}: a change of these bytes needs a new format version");
     }
 }
