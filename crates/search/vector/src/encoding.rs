@@ -50,7 +50,7 @@ pub(crate) fn prepare_vector(metric: Metric, vector: &[f32], output: &mut [f32])
     is_bounded
 }
 
-/// Rounds `value`, which is in -127..=127, with operations that every SIMD instruction set has.
+/// Rounds `value`, which is in -128..=255, modulo 256, with operations that every SIMD instruction set has.
 #[inline(always)]
 pub(crate) fn round_to_byte(value: f32) -> i8 {
     const MANTISSA_SHIFT: f32 = (3 << 22) as f32;

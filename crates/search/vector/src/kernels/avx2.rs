@@ -8,8 +8,7 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
-    get_query_word,
+    Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables, get_query_word,
 };
 
 const LANES: usize = 8;
@@ -57,16 +56,10 @@ pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, ou
 }
 
 #[inline]
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-pub(super) fn select_bounds(
-    blocks: &[BlockBounds],
-    indexes: &[u32],
-    minimum: f32,
-    limit: f32,
-    output: &mut Candidates,
-) {
-    // SAFETY: this function requires the same target features.
-    unsafe { simd::select_bounds::<Avx2>(blocks, indexes, minimum, limit, output) }
+#[target_feature(enable = "avx2")]
+pub(super) fn compare_levels(levels: &LaneBytes, minimum: u8) -> u32 {
+    let maxima = _mm256_max_epu8(cast(*levels), _mm256_set1_epi8(minimum as i8));
+    _mm256_movemask_epi8(_mm256_cmpeq_epi8(maxima, cast(*levels))) as u32
 }
 
 struct Avx2;

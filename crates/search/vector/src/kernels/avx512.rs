@@ -9,8 +9,7 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
-    get_query_word,
+    Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables, get_query_word,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -56,16 +55,9 @@ pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, ou
 }
 
 #[inline]
-#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
-pub(super) fn select_bounds(
-    blocks: &[BlockBounds],
-    indexes: &[u32],
-    minimum: f32,
-    limit: f32,
-    output: &mut Candidates,
-) {
-    // SAFETY: this function requires the same target features.
-    unsafe { simd::select_bounds::<Avx512>(blocks, indexes, minimum, limit, output) }
+#[target_feature(enable = "avx512bw,avx512vl")]
+pub(super) fn compare_levels(levels: &LaneBytes, minimum: u8) -> u32 {
+    _mm256_cmpge_epu8_mask(cast(*levels), _mm256_set1_epi8(minimum as i8))
 }
 
 struct Avx512;

@@ -25,7 +25,7 @@ use std::fmt;
 
 pub(crate) use candidates::Candidates;
 use raftsearch_blockfile::prefetch;
-pub(crate) use signs::{BlockBounds, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables, pack_bits};
+pub(crate) use signs::{LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables, pack_bits};
 
 pub(crate) const BLOCK_ROWS: usize = 16;
 pub(crate) const LINE_BYTES: usize = 64;
@@ -224,6 +224,29 @@ impl InstructionSet {
         dispatch!(self, vectorize(function))
     }
 
+    /// Like [`Self::vectorize`], and passes this instruction set as a constant, so that the kernels that `function`
+    /// calls through it are inlined without a branch.
+    #[inline(always)]
+    pub(crate) fn specialize<T>(self, function: impl FnOnce(Self) -> T) -> T {
+        macro_rules! call_with {
+            ($level:expr) => {
+                Self($level).vectorize(
+                    #[inline(always)]
+                    || function(Self($level)),
+                )
+            };
+        }
+        match self.0 {
+            Level::Scalar => call_with!(Level::Scalar),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => call_with!(Level::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => call_with!(Level::Avx512),
+            #[cfg(target_arch = "aarch64")]
+            Level::Neon => call_with!(Level::Neon),
+        }
+    }
+
     /// Appends the rows of `scan` whose score reaches its threshold to `candidates`.
     pub(crate) fn scan_codes(self, scan: &CodeScan<'_>, candidates: &mut Candidates) {
         match scan.width {
@@ -238,17 +261,10 @@ impl InstructionSet {
         dispatch!(self, sum_entries(signs, tables))
     }
 
-    /// Appends the rows of the `blocks` at `indexes` whose bound is at least `minimum` and less than `limit` to
-    /// `output`, at the position `index × SIGN_BLOCK_ROWS + lane`.
-    pub(crate) fn select_bounds(
-        self,
-        blocks: &[BlockBounds],
-        indexes: &[u32],
-        minimum: f32,
-        limit: f32,
-        output: &mut Candidates,
-    ) {
-        dispatch!(self, select_bounds(blocks, indexes, minimum, limit, output))
+    /// Returns one bit for each of `levels` that is at least `minimum`.
+    #[inline(always)]
+    pub(crate) fn compare_levels(self, levels: &LaneBytes, minimum: u8) -> u32 {
+        dispatch!(self, compare_levels(levels, minimum))
     }
 
     /// Returns the dot products of each of `queries` with the codes of one `block` of centroids.

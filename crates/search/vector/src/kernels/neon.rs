@@ -8,8 +8,7 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
-    get_query_word,
+    Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables, get_query_word,
 };
 
 const LANES: usize = 4;
@@ -55,15 +54,12 @@ pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, ou
 
 #[inline]
 #[target_feature(enable = "neon")]
-pub(super) fn select_bounds(
-    blocks: &[BlockBounds],
-    indexes: &[u32],
-    minimum: f32,
-    limit: f32,
-    output: &mut Candidates,
-) {
-    // SAFETY: this function requires the same target features.
-    unsafe { simd::select_bounds::<Neon>(blocks, indexes, minimum, limit, output) }
+pub(super) fn compare_levels(levels: &LaneBytes, minimum: u8) -> u32 {
+    let mut bytes = [0; 4];
+    for (byte, levels) in bytes.iter_mut().zip(cast::<_, [uint8x8_t; 4]>(*levels)) {
+        *byte = vaddv_u8(vand_u8(vcge_u8(levels, vdup_n_u8(minimum)), cast([1u8, 2, 4, 8, 16, 32, 64, 128])));
+    }
+    u32::from_le_bytes(bytes)
 }
 
 struct Neon;

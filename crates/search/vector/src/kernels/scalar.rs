@@ -3,7 +3,7 @@
 use std::array;
 
 use super::signs::SignSlice;
-use super::{BLOCK_ROWS, BlockBounds, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, SignTables};
+use super::{BLOCK_ROWS, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, SignTables};
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
@@ -33,22 +33,9 @@ pub(super) fn sum_entries(signs: &SignSlice, [low_tables, high_tables]: &SignTab
     sums
 }
 
-pub(super) fn select_bounds(
-    blocks: &[BlockBounds],
-    indexes: &[u32],
-    minimum: f32,
-    limit: f32,
-    output: &mut Candidates,
-) {
-    for &index in indexes {
-        for (bounds, positions) in [0, 1].map(|half| blocks[index as usize].compute_half(index, half)) {
-            for (bound, position) in bounds.into_iter().zip(positions) {
-                if (minimum..limit).contains(&bound) {
-                    output.push(bound, position);
-                }
-            }
-        }
-    }
+#[inline(never)]
+pub(super) fn compare_levels(levels: &LaneBytes, minimum: u8) -> u32 {
+    levels.iter().rev().fold(0, |mask, &level| mask << 1 | u32::from(level >= minimum))
 }
 
 pub(super) fn multiply_centroids<const COUNT: usize>(

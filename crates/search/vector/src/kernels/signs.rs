@@ -1,9 +1,9 @@
-//! The blocks of lists, and the bounds that their scan yields.
+//! The blocks of lists.
 //!
 //! A block has one column of [`SIGN_BLOCK_ROWS`] bytes for each 8 dimensions, with one sign in each bit. A byte shuffle
 //! looks up the product of the query with 4 signs of all rows at once.
 
-use super::{BLOCK_ROWS, SLICE_DIMENSIONS, map_lanes};
+use super::SLICE_DIMENSIONS;
 
 pub(crate) const SIGN_BLOCK_ROWS: usize = 32;
 
@@ -14,40 +14,8 @@ pub(crate) type LaneBytes = [u8; SIGN_BLOCK_ROWS];
 pub(crate) type SignSlice = [LaneBytes; SLICE_DIMENSIONS / 8];
 
 /// The tables for the low and for the high half of each column of a slice. Any choice of one entry from each table
-/// adds up to at most 255.
+/// adds up to at most 254.
 pub(crate) type SignTables = [SignSlice; 2];
-
-/// The upper bounds of the scores of one scanned block: `offset` + `weight` × level.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct BlockBounds {
-    pub levels: LaneBytes,
-    pub offset: f32,
-    pub weight: f32,
-}
-
-impl BlockBounds {
-    #[inline(always)]
-    pub fn compute_maximum(&self) -> f32 {
-        let mut max_level = 0;
-        for level in self.levels {
-            max_level = max_level.max(level);
-        }
-        self.compute_bound(max_level)
-    }
-
-    /// Returns the bounds and the positions of the first or second `half` of the rows of the block at `index`.
-    #[inline(always)]
-    pub(super) fn compute_half(&self, index: u32, half: usize) -> ([f32; BLOCK_ROWS], [u32; BLOCK_ROWS]) {
-        let levels = &self.levels.as_chunks::<BLOCK_ROWS>().0[half];
-        let first_position = (index as usize * SIGN_BLOCK_ROWS + half * BLOCK_ROWS) as u32;
-        (map_lanes(|lane| self.compute_bound(levels[lane])), map_lanes(|lane| first_position | lane as u32))
-    }
-
-    #[inline(always)]
-    fn compute_bound(&self, level: u8) -> f32 {
-        f32::from(level) * self.weight + self.offset
-    }
-}
 
 /// Returns a byte whose bit `i` is `bits[i]`, which is 0 or 1.
 #[inline(always)]

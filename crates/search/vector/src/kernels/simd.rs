@@ -6,10 +6,7 @@
 use std::mem::MaybeUninit;
 
 use super::candidates::Appender;
-use super::{
-    BLOCK_ROWS, BlockBounds, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, SIGN_BLOCK_ROWS, ScoreFormula, map_lanes,
-    scalar,
-};
+use super::{BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, map_lanes, scalar};
 
 pub(super) type Products = [i32; BLOCK_ROWS];
 pub(super) type Scores = [f32; BLOCK_ROWS];
@@ -107,36 +104,6 @@ pub(super) unsafe fn scan_codes<T: BlockOperations, const BITS: usize, Q: Copy>(
                 selected_blocks
             },
         )
-    }
-}
-
-/// # Safety
-/// The CPU supports the instruction set of `T`.
-#[inline(always)]
-pub(super) unsafe fn select_bounds<T: BlockOperations>(
-    blocks: &[BlockBounds],
-    indexes: &[u32],
-    minimum: f32,
-    limit: f32,
-    output: &mut Candidates,
-) {
-    const STEP_BLOCKS: usize = 16;
-    let mut halves = [[(Scores::default(), Positions::default()); 2]; STEP_BLOCKS];
-    let mut masks = [[0; 2]; STEP_BLOCKS];
-    for indexes in indexes.chunks(STEP_BLOCKS) {
-        for ((&index, halves), masks) in indexes.iter().zip(&mut halves).zip(&mut masks) {
-            for half in 0..2 {
-                halves[half] = blocks[index as usize].compute_half(index, half);
-                let bounds = &halves[half].0;
-                // SAFETY: guaranteed by the caller.
-                masks[half] = unsafe { T::compare_scores(bounds, minimum) & !T::compare_scores(bounds, limit) };
-            }
-        }
-        let mut appender = output.create_appender(indexes.len() * SIGN_BLOCK_ROWS);
-        for ((bounds, positions), &mask) in halves[..indexes.len()].as_flattened().iter().zip(masks.as_flattened()) {
-            // SAFETY: the appender has room for all rows of these blocks.
-            unsafe { T::append_masked(&mut appender, mask, bounds, positions) };
-        }
     }
 }
 

@@ -106,19 +106,14 @@ fn sum_entries_equals_the_reference() {
 }
 
 #[test]
-fn select_bounds_equals_the_reference() {
+fn compare_levels_equals_the_reference() {
     let random = &mut StdRng::seed_from_u64(6);
-    let generate_block = |_| BlockBounds { levels: random.random(), offset: random.random(), weight: random.random() };
-    let blocks: Vec<_> = (0..100).map(generate_block).collect();
-    let indexes: Vec<u32> = (0..100).filter(|index| index % 3 > 0).collect();
-    let select_bounds = |instruction_set: InstructionSet| {
-        let mut output = Candidates::default();
-        instruction_set.select_bounds(&blocks, &indexes, 20.0, 90.0, &mut output);
-        output
-    };
-    assert!((500..1500).contains(&select_bounds(SCALAR).len()));
-    for instruction_set in InstructionSet::iterate_supported() {
-        assert_eq!(select_bounds(instruction_set), select_bounds(SCALAR), "{instruction_set}");
+    for minimum in 0..=u8::MAX {
+        let levels = random.random();
+        for instruction_set in InstructionSet::iterate_supported() {
+            let actual = instruction_set.compare_levels(&levels, minimum);
+            assert_eq!(actual, SCALAR.compare_levels(&levels, minimum), "{instruction_set}");
+        }
     }
 }
 

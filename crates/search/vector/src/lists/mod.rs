@@ -45,7 +45,7 @@ pub(crate) const MIN_LISTED_VECTORS: usize = 4096;
 const MAX_LIST_BLOCKS: usize = 32;
 
 /// The row of a lane that has none.
-pub(crate) const PADDING_ROW: u32 = u32::MAX;
+const PADDING_ROW: u32 = u32::MAX;
 
 /// Above this many dimensions, so few rows pass by their signs that low bits are not stored.
 const MAX_LOW_BIT_DIMENSIONS: usize = 128;
@@ -160,7 +160,6 @@ pub(crate) struct Lists<'a> {
     pub signs: &'a [SignSlice],
     pub penalties: &'a [LaneBytes],
     records: &'a [u32],
-    record_words: usize,
 }
 
 impl<'a> Lists<'a> {
@@ -192,13 +191,12 @@ impl<'a> Lists<'a> {
             signs: cast_slice(signs),
             penalties: cast_slice(penalties),
             records: cast_slice(records),
-            record_words: count_record_words(padded_dimensions),
         })
     }
 
-    /// Returns the row and the low bits of `lane` of `block`.
+    /// Returns the row and the low bits of each lane, which take `WORDS` words.
     #[inline(always)]
-    pub fn get_record(&self, block: usize, lane: usize) -> &'a [u32] {
-        &self.records[(block * SIGN_BLOCK_ROWS + lane) * self.record_words..][..self.record_words]
+    pub fn get_records<const WORDS: usize>(&self) -> &'a [[u32; WORDS]] {
+        self.records.as_chunks().0
     }
 }

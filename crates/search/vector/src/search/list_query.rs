@@ -76,20 +76,24 @@ impl ListQuery {
         }
     }
 
-    pub fn has_low_bits(&self) -> bool {
-        !self.planes.is_empty()
+    pub fn count_low_slices(&self) -> usize {
+        self.planes.len()
     }
 
-    /// Returns what the `low_bits` of a row add to the estimate from its signs.
+    /// Returns a function of a record: the levels that its low bits add to the estimate, less `reduction`.
     #[inline(always)]
-    pub fn compute_correction(&self, low_bits: &[u32]) -> f32 {
-        let mut product = 0;
-        for (planes, &words) in self.planes.iter().zip(low_bits.as_chunks::<2>().0) {
-            // Keeps the compiler from vectorizing a loop of one or two iterations.
-            std::hint::black_box(());
-            let count_bits = |bit: usize| (planes[bit] & bytemuck::cast::<_, u64>(words)).count_ones() as i32;
-            product += count_bits(0) + 2 * count_bits(1) + 4 * count_bits(2) - 8 * count_bits(3);
+    pub fn create_corrector<const WORDS: usize>(&self, reduction: f32) -> impl Fn(&[u32; WORDS]) -> f32 {
+        let levels_per_unit = if self.level_step > UNDERFLOW_ERROR { 1.0 / self.level_step } else { 0.0 };
+        let constant = -(self.plane_sum as f32 * self.plane_step + reduction) * levels_per_unit;
+        let (weight, planes) = (2.0 * self.plane_step * levels_per_unit, &self.planes[..WORDS / 2]);
+        #[inline(always)]
+        move |record| {
+            let mut product = 0;
+            for (planes, &words) in planes.iter().zip(record[1..].as_chunks::<2>().0) {
+                let count_bits = |bit: usize| (planes[bit] & bytemuck::cast::<_, u64>(words)).count_ones() as i32;
+                product += count_bits(0) + 2 * count_bits(1) + 4 * count_bits(2) - 8 * count_bits(3);
+            }
+            product as f32 * weight + constant
         }
-        (2 * product - self.plane_sum) as f32 * self.plane_step
     }
 }

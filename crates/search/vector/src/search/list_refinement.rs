@@ -5,70 +5,94 @@ use raftsearch_runtime::should_stop;
 
 use super::byte_stage::ByteStage;
 use super::list_query::ListQuery;
-use super::list_scanner::ScannedBlocks;
 use super::listed_range::ListedRange;
-use super::row_mask::iterate_set_bits;
-use super::selection::estimate_cutoff;
+use super::scanned_blocks::ScannedBlocks;
 use super::source::SourceCorruption;
-use crate::kernels::{Candidates, InstructionSet, SIGN_BLOCK_ROWS};
-use crate::lists::PADDING_ROW;
-
-/// The number of candidates whose records are prefetched together, and the bits of their mask.
-const BATCH_LENGTH: usize = u64::BITS as usize;
+use crate::kernels::InstructionSet;
 
 /// Each round refines this many times the candidates of the previous one.
-const ROUND_GROWTH: usize = 4;
+const ROUND_GROWTH: usize = 10;
+
+/// The most blocks whose candidates are collected at once, which bounds their memory.
+const STEP_BLOCKS: usize = 1024;
+
+/// The number of candidates by which the prefetch of records is ahead.
+const PREFETCH_DISTANCE: usize = 48;
 
 /// The refinement of one scan.
 pub(super) struct ListRefinement<'s, 'a> {
-    pub instruction_set: InstructionSet,
     pub ranges: &'s [ListedRange<'a>],
     pub queries: &'s [ListQuery],
-    pub blocks: &'s ScannedBlocks,
+    pub blocks: ScannedBlocks,
     /// The rank of the hit that a candidate must be able to reach.
     pub threshold_rank: usize,
     /// How much smaller the margin is with low bits, in standard deviations of the scores.
     pub margin_reduction: f32,
 }
 
-/// The candidates that have been tested against the masks.
+/// Candidates of one range.
 #[derive(Default)]
-struct MatchCounts {
-    tested_count: usize,
-    match_count: usize,
+struct Batch {
+    range_index: usize,
+    /// Each candidate's position in the scanned blocks, and the index of its record.
+    candidates: Vec<(u32, u32)>,
 }
 
 impl<'a> ListRefinement<'_, 'a> {
     /// Starts with the best `count` candidates. Returns the lowest share of matches among the best candidates.
     #[inline(always)]
-    pub fn refine_blocks(&self, mut count: usize, byte_stage: &mut ByteStage<'a>) -> Result<f32, SourceCorruption> {
-        let Self { instruction_set, blocks, .. } = *self;
-        let (mut candidates, mut selected) = (Candidates::default(), Candidates::default());
-        let (mut counts, mut selectivity) = (MatchCounts::default(), 1f32);
-        let (mut threshold, mut minimum) = (self.raise_threshold(byte_stage), f32::INFINITY);
-        while minimum > threshold && !should_stop(blocks.maxima.len()) {
-            // One pass over the blocks collects the candidates of two rounds.
-            let limit = minimum;
-            minimum = estimate_cutoff(blocks.maxima.get_scores(), count.saturating_mul(ROUND_GROWTH));
-            minimum = minimum.max(threshold).min(limit.next_down());
-            selected.clear();
-            instruction_set.select_candidates(&blocks.maxima, minimum, f32::INFINITY, &mut selected);
-            instruction_set.select_bounds(&blocks.bounds, selected.get_positions(), minimum, limit, &mut candidates);
-            loop {
-                let cutoff = estimate_cutoff(candidates.get_scores(), count);
-                count = count.saturating_mul(ROUND_GROWTH);
-                selected.clear();
-                instruction_set.select_candidates(&candidates, cutoff, f32::INFINITY, &mut selected);
-                self.refine_candidates(&selected, threshold, &mut counts, byte_stage)?;
-                selectivity = selectivity.min((counts.match_count + 1) as f32 / (counts.tested_count + 1) as f32);
-                threshold = threshold.max(self.raise_threshold(byte_stage));
-                selected.clear();
-                instruction_set.select_candidates(&candidates, threshold, cutoff, &mut selected);
-                std::mem::swap(&mut candidates, &mut selected);
-                if candidates.len() == 0 || should_stop(candidates.len()) {
-                    break;
+    pub fn refine_blocks(
+        mut self,
+        instruction_set: InstructionSet,
+        count: usize,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<f32, SourceCorruption> {
+        match self.queries[0].count_low_slices() {
+            0 => self.run_rounds::<1>(instruction_set, count, byte_stage),
+            1 => self.run_rounds::<3>(instruction_set, count, byte_stage),
+            2 => self.run_rounds::<5>(instruction_set, count, byte_stage),
+            count => unreachable!("{count} slices have low bits"),
+        }
+    }
+
+    /// A record has `WORDS` words.
+    #[inline(always)]
+    fn run_rounds<const WORDS: usize>(
+        &mut self,
+        instruction_set: InstructionSet,
+        mut count: usize,
+        byte_stage: &mut ByteStage<'a>,
+    ) -> Result<f32, SourceCorruption> {
+        let (mut batch, mut next_batch, mut positions) = (Batch::default(), Batch::default(), Vec::new());
+        let (mut tested_count, mut match_count, mut selectivity) = (1, 1, 1f32);
+        let (mut threshold, mut cutoff) = (self.raise_threshold(byte_stage), f32::INFINITY);
+        while cutoff > threshold {
+            cutoff = threshold.max(self.blocks.estimate_bound(count));
+            for (range_index, range) in self.ranges.iter().enumerate() {
+                let (indexes, records) =
+                    (self.blocks.get_range_blocks(range_index), range.lists.get_records::<WORDS>());
+                for start in indexes.clone().step_by(STEP_BLOCKS) {
+                    let step = start..indexes.end.min(start + STEP_BLOCKS);
+                    if should_stop(2 * step.len() + 10 * batch.candidates.len()) {
+                        return Ok(selectivity);
+                    }
+                    self.blocks.take_rows(instruction_set, step, cutoff, &mut positions);
+                    next_batch.range_index = range_index;
+                    next_batch
+                        .candidates
+                        .extend(positions.iter().map(|&position| (position, self.blocks.get_lane(position))));
+                    for &(_, lane) in next_batch.candidates.iter().take(PREFETCH_DISTANCE) {
+                        prefetch_record(records, lane);
+                    }
+                    tested_count += positions.len();
+                    match_count += self.refine_batch::<WORDS>(&mut batch, threshold, byte_stage)?;
+                    std::mem::swap(&mut batch, &mut next_batch);
                 }
             }
+            match_count += self.refine_batch::<WORDS>(&mut batch, threshold, byte_stage)?;
+            selectivity = selectivity.min(match_count as f32 / tested_count as f32);
+            threshold = threshold.max(self.raise_threshold(byte_stage));
+            count = count.saturating_mul(ROUND_GROWTH);
         }
         Ok(selectivity)
     }
@@ -82,59 +106,73 @@ impl<'a> ListRefinement<'_, 'a> {
         }
     }
 
-    /// Passes those of `candidates` to `byte_stage` that match, and reach `threshold` with their low bits.
+    /// Empties `batch`, and passes those candidates to `byte_stage` that match, and reach `threshold` with their low
+    /// bits. Returns the number that match.
     #[inline(always)]
-    fn refine_candidates(
+    fn refine_batch<const WORDS: usize>(
         &self,
-        candidates: &Candidates,
+        batch: &mut Batch,
         threshold: f32,
-        counts: &mut MatchCounts,
         byte_stage: &mut ByteStage<'a>,
-    ) -> Result<(), SourceCorruption> {
-        let mut batches = [[(&self.ranges[0], &[][..]); BATCH_LENGTH]; 2];
-        let [mut batch, mut next_batch] = batches.each_mut();
-        let all_positions = candidates.get_positions().chunks(BATCH_LENGTH);
-        let mut later_positions = all_positions.clone();
-        self.locate_records(later_positions.next().unwrap_or_default(), next_batch);
-        for (positions, bounds) in all_positions.zip(candidates.get_scores().chunks(BATCH_LENGTH)) {
-            if should_stop(10 * BATCH_LENGTH) {
-                break;
-            }
-            std::mem::swap(&mut batch, &mut next_batch);
-            self.locate_records(later_positions.next().unwrap_or_default(), next_batch);
-            let (mut matches, mut survivors) = (0u64, 0u64);
-            for (index, (range, record)) in batch[..positions.len()].iter().enumerate() {
-                matches |= u64::from(range.rows.contains_row(record[0])) << index;
-                counts.tested_count += usize::from(record[0] != PADDING_ROW);
-            }
-            counts.match_count += matches.count_ones() as usize;
-            let threshold = threshold.max(byte_stage.get_threshold());
-            for index in iterate_set_bits(matches) {
-                let (range, record) = batch[index];
-                let query = &self.queries[range.query_index];
-                let block = self.blocks.origins[positions[index] as usize / SIGN_BLOCK_ROWS].block;
-                let radius = range.lists.directory.radii[block as usize].to_f32();
-                let change =
-                    query.compute_correction(&record[1..]) - self.margin_reduction * query.centroid_query.deviation;
-                survivors |= u64::from(bounds[index] + radius * change >= threshold) << index;
-            }
-            for (range, record) in iterate_set_bits(survivors).map(|index| batch[index]) {
-                range.rows.push_row(record[0], byte_stage)?;
+    ) -> Result<usize, SourceCorruption> {
+        let range = &self.ranges[batch.range_index];
+        let (records, query, rows) =
+            (range.lists.get_records::<WORDS>(), &self.queries[range.query_index], &range.rows);
+        let (reduction, threshold) =
+            (self.margin_reduction * query.centroid_query.deviation, threshold.max(byte_stage.get_threshold()));
+        let compute_correction = query.create_corrector::<WORDS>(reduction);
+        let mut candidates = &mut batch.candidates[..];
+        if rows.mask.words.is_some() {
+            candidates = retain_candidates(
+                candidates,
+                Some(records),
+                #[inline(always)]
+                |_, lane| rows.contains_row(records[lane][0]),
+            );
+        }
+        let match_count = candidates.len();
+        candidates = retain_candidates(
+            candidates,
+            rows.mask.words.is_none().then_some(records),
+            #[inline(always)]
+            |position, lane| self.blocks.compute_bound(position, compute_correction(&records[lane])) >= threshold,
+        );
+        for &(_, lane) in &*candidates {
+            let offset = records[lane as usize][0];
+            if rows.contains_row(offset) {
+                rows.push_row(offset, byte_stage)?;
             }
         }
-        Ok(())
+        batch.candidates.clear();
+        Ok(match_count)
     }
+}
 
-    /// Writes the range and the record of each candidate at `positions` to `batch`, and prefetches the records.
-    #[inline(always)]
-    fn locate_records<'s>(&'s self, positions: &[u32], batch: &mut [(&'s ListedRange<'a>, &'a [u32]); BATCH_LENGTH]) {
-        for (entry, &position) in batch.iter_mut().zip(positions) {
-            let origin = self.blocks.origins[position as usize / SIGN_BLOCK_ROWS];
-            let range = &self.ranges[origin.range_index as usize];
-            let record = range.lists.get_record(origin.block as usize, position as usize % SIGN_BLOCK_ROWS);
-            prefetch(record.as_ptr());
-            prefetch(record.as_ptr_range().end.wrapping_sub(1));
-            *entry = (range, record);
+/// Moves the `candidates` that satisfy `predicate` to the front without a branch, and returns them. Prefetches the
+/// `records` of later candidates.
+#[inline(always)]
+fn retain_candidates<'c, const WORDS: usize>(
+    candidates: &'c mut [(u32, u32)],
+    records: Option<&[[u32; WORDS]]>,
+    predicate: impl Fn(usize, usize) -> bool,
+) -> &'c mut [(u32, u32)] {
+    let mut length = 0;
+    for index in 0..candidates.len() {
+        if let (Some(records), Some(&(_, lane))) = (records, candidates.get(index + PREFETCH_DISTANCE)) {
+            prefetch_record(records, lane);
         }
+        let (position, lane) = candidates[index];
+        candidates[length] = (position, lane);
+        length += usize::from(predicate(position as usize, lane as usize));
+    }
+    &mut candidates[..length]
+}
+
+#[inline(always)]
+fn prefetch_record<const WORDS: usize>(records: &[[u32; WORDS]], lane: u32) {
+    let record = records.as_ptr().wrapping_add(lane as usize).cast::<u32>();
+    prefetch(record);
+    if WORDS > 1 {
+        prefetch(record.wrapping_add(WORDS - 1));
     }
 }

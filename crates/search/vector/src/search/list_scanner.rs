@@ -1,17 +1,17 @@
 //! Selects blocks by priority, and scans them without a threshold or a branch that depends on their content.
 
-use raftsearch_blockfile::prefetch;
+use raftsearch_blockfile::{prefetch, prefetch_lines};
 use raftsearch_runtime::should_stop;
 
 use super::list_query::ListQuery;
 use super::listed_range::ListedRange;
-use super::prefetch_slice;
+use super::scanned_blocks::ScannedBlocks;
 use super::selection::estimate_cutoff;
 use super::unscanned_sample::UnscannedSample;
 use crate::kernels::{
-    BLOCK_ROWS, BlockBounds, Candidates, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
+    BLOCK_ROWS, Candidates, InstructionSet, LINE_BYTES, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
 };
-use crate::lists::PRIORITY_DEVIATIONS;
+use crate::lists::{BlockDetails, Lists, PRIORITY_DEVIATIONS};
 
 /// How far ahead of the scan its blocks are prefetched.
 const PREFETCH_BYTES: usize = 8 << 10;
@@ -21,25 +21,6 @@ const STEP_BLOCKS: usize = 256;
 
 /// The additional margin of a block whose rows all have the same offset, in standard deviations of the scores.
 const COMMON_ERROR: f32 = 2.0;
-
-/// The last `n` bytes of the first half and those that follow are the mask of the first `n` lanes.
-static LANE_MASKS: [LaneBytes; 2] = [[u8::MAX; SIGN_BLOCK_ROWS], [0; SIGN_BLOCK_ROWS]];
-
-/// Identifies a scanned block.
-#[derive(Clone, Copy)]
-pub(super) struct BlockOrigin {
-    pub range_index: u32,
-    pub block: u32,
-}
-
-/// The result of a scan. The three arrays have one element for each block.
-#[derive(Default)]
-pub(super) struct ScannedBlocks {
-    pub bounds: Vec<BlockBounds>,
-    pub origins: Vec<BlockOrigin>,
-    /// The greatest bound of each block, at the position that is its index.
-    pub maxima: Candidates,
-}
 
 pub(super) struct ListScanner {
     instruction_set: InstructionSet,
@@ -55,10 +36,8 @@ pub(super) struct ListScanner {
 impl ListScanner {
     /// Reserves memory for `block_count` scanned blocks.
     pub fn new(instruction_set: InstructionSet, margin: f32, range_count: usize, block_count: usize) -> Self {
-        let (list_scores, priorities, selected, maxima) = Default::default();
-        let (bounds, origins) = (Vec::with_capacity(block_count), Vec::with_capacity(block_count));
-        let mut blocks = ScannedBlocks { bounds, origins, maxima };
-        blocks.maxima.reserve(block_count);
+        let (list_scores, priorities, selected) = Default::default();
+        let blocks = ScannedBlocks::with_capacity(block_count);
         Self {
             instruction_set,
             margin,
@@ -75,11 +54,11 @@ impl ListScanner {
     pub fn select_blocks(&mut self, range: &mut ListedRange<'_>, query: &ListQuery, share: f32, threshold: f32) {
         let Self { instruction_set, list_scores, priorities, selected, unscanned, .. } = self;
         let (directory, query, last_cutoff) = (range.lists.directory, &query.centroid_query, range.cutoff);
-        instruction_set.vectorize(
+        instruction_set.specialize(
             #[inline(always)]
-            || {
+            |instruction_set| {
                 let scores = priorities.resize_indexed(directory.radii.len());
-                directory.compute_priorities(*instruction_set, query, range.form.uses_biases, list_scores, scores);
+                directory.compute_priorities(instruction_set, query, range.form.uses_biases, list_scores, scores);
                 range.cutoff = last_cutoff.min(estimate_cutoff(scores, (share * scores.len() as f32) as usize + 1));
                 unscanned.add_range(range, scores, query.deviation);
                 if threshold > f32::NEG_INFINITY {
@@ -97,77 +76,100 @@ impl ListScanner {
     }
 
     /// Scans the selected blocks of `range`.
-    pub fn scan_blocks(&mut self, range_index: u32, range: &ListedRange<'_>, query: &ListQuery) {
-        self.instruction_set.vectorize(
+    pub fn scan_blocks(&mut self, range: &ListedRange<'_>, query: &ListQuery) {
+        self.instruction_set.specialize(
             #[inline(always)]
-            || {
+            |instruction_set| {
+                let (start, blocks) = (self.blocks.levels.len(), self.selected.get_positions());
+                self.blocks.levels.resize(start + blocks.len(), LaneBytes::default());
+                let (levels, min_level) = (&mut self.blocks.levels[start..], query.zero_level as u8);
                 // The constant length lets the compiler keep the tables of one slice in registers.
-                match (&query.tables[..], range.form.uses_biases) {
-                    (&[tables], false) => self.scan_blocks_with(range, query, &[tables], false),
-                    (tables, uses_biases) => self.scan_blocks_with(range, query, tables, uses_biases),
+                match query.tables[..] {
+                    [tables] => scan_signs(instruction_set, range, blocks, &[tables], min_level, levels),
+                    ref tables => scan_signs(instruction_set, range, blocks, tables, min_level, levels),
                 }
-                let ScannedBlocks { bounds, origins, maxima } = &mut self.blocks;
-                let start = origins.len();
-                for (maximum, bounds) in maxima.resize_indexed(bounds.len())[start..].iter_mut().zip(&bounds[start..]) {
-                    // Keeps the compiler from vectorizing across blocks, with gathers.
-                    *maximum = std::hint::black_box(bounds).compute_maximum();
+                self.append_formulas(range, query);
+                if range.form.uses_biases {
+                    self.apply_penalties(range, start);
                 }
-                let blocks = &self.selected.get_positions()[..bounds.len() - start];
-                origins.extend(blocks.iter().map(|&block| BlockOrigin { range_index, block }));
             },
         );
     }
 
+    /// Appends everything but the levels of the selected blocks.
     #[inline(always)]
-    fn scan_blocks_with(
-        &mut self,
-        range: &ListedRange<'_>,
-        query: &ListQuery,
-        tables: &[SignTables],
-        uses_biases: bool,
-    ) {
-        let (lists, constant, blocks) = (range.lists, range.form.constant, self.selected.get_positions());
-        let get_signs = |block: u32| &lists.signs[block as usize * tables.len()..][..tables.len()];
-        let prefetch_block = |block: u32| {
-            prefetch_slice(get_signs(block));
-            prefetch(lists.details.as_ptr().wrapping_add(block as usize));
-            if uses_biases {
-                prefetch(&lists.penalties[block as usize]);
-            }
-        };
-        let distance = PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>());
-        blocks.iter().take(distance).for_each(|&block| prefetch_block(block));
-        let (deviation, level_step, min_level) =
-            (query.centroid_query.deviation, query.level_step, query.zero_level as u8);
+    fn append_formulas(&mut self, range: &ListedRange<'_>, query: &ListQuery) {
+        let ScannedBlocks { levels, offsets, weights, list_blocks, remaining_lanes, range_ends, .. } = &mut self.blocks;
+        let (start, blocks, lists) = (offsets.len(), self.selected.get_positions(), range.lists);
+        list_blocks.extend_from_slice(blocks);
+        range_ends.push(levels.len());
+        // The outputs first receive the gathered inputs, so that the arithmetic can be vectorized.
+        offsets.extend_from_slice(self.selected.get_scores());
+        weights.extend(blocks.iter().map(|&block| lists.directory.radii[block as usize].to_f32()));
+        remaining_lanes.extend(blocks.iter().map(|&block| bytemuck::cast::<_, u32>(lists.details[block as usize])));
+        let (deviation, level_step, constant) = (query.centroid_query.deviation, query.level_step, range.form.constant);
         let radius_weight = (self.margin - PRIORITY_DEVIATIONS) * deviation - query.zero_level * level_step;
         let coherence_weight = COMMON_ERROR / 255.0 * deviation;
-        let start = self.blocks.bounds.len();
-        self.blocks.bounds.resize(start + blocks.len(), BlockBounds::default());
-        let outputs = self.selected.get_scores().iter().zip(&mut self.blocks.bounds[start..]);
-        for (index, (&block, (&priority, BlockBounds { levels, offset, weight }))) in
-            blocks.iter().zip(outputs).enumerate()
+        for ((offset, weight), lanes) in
+            offsets[start..].iter_mut().zip(&mut weights[start..]).zip(&mut remaining_lanes[start..])
         {
-            if index % STEP_BLOCKS == 0 && should_stop(STEP_BLOCKS * 20 * tables.len()) {
-                return;
-            }
-            prefetch_block(blocks[(index + distance).min(blocks.len() - 1)]);
-            let (details, radius) = (lists.details[block as usize], lists.directory.radii[block as usize].to_f32());
-            *offset = priority + constant + radius * (radius_weight + coherence_weight * f32::from(details.coherence));
+            let (radius, details): (_, BlockDetails) = (*weight, bytemuck::cast(*lanes));
+            *offset += constant + radius * (radius_weight + coherence_weight * f32::from(details.coherence));
             *weight = radius * level_step;
-            let mask_start = SIGN_BLOCK_ROWS.saturating_sub(details.row_count.into());
-            let mask: &LaneBytes = LANE_MASKS.as_flattened()[mask_start..].first_chunk().expect("a whole mask");
-            let mut estimates = compute_levels(self.instruction_set, get_signs(block), tables);
-            for lane in 0..SIGN_BLOCK_ROWS {
-                // A negative estimate, scaled by the radius, would be too low for a row with a shorter offset.
-                estimates[lane] = estimates[lane].max(min_level) & mask[lane];
+            *lanes = !u32::MAX.unbounded_shl(details.row_count.into());
+        }
+    }
+
+    /// Lowers the levels of the blocks from `start` by their rows' penalties.
+    #[inline(always)]
+    fn apply_penalties(&mut self, range: &ListedRange<'_>, start: usize) {
+        let ScannedBlocks { levels, weights, list_blocks, .. } = &mut self.blocks;
+        for ((levels, weight), &block) in levels[start..].iter_mut().zip(&weights[start..]).zip(&list_blocks[start..]) {
+            let factor = u32::from((256.0 * range.lists.details[block as usize].penalty_step.to_f32() / weight) as u16);
+            let penalties = range.lists.penalties[block as usize];
+            for (level, &penalty) in levels.iter_mut().zip(&penalties) {
+                let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
+                *level = u16::from(*level).saturating_sub(decrement) as u8;
             }
-            *levels = estimates;
-            if uses_biases {
-                let factor = u32::from((256.0 * details.penalty_step.to_f32() / *weight) as u16);
-                for (level, &penalty) in levels.iter_mut().zip(&lists.penalties[block as usize]) {
-                    let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
-                    *level = u16::from(*level).saturating_sub(decrement) as u8;
-                }
+        }
+    }
+}
+
+/// Writes the levels of `blocks` to `output`. They are at least `min_level`, at which the estimate is 0: a negative
+/// estimate, scaled by the block's radius, would be too low for a row with a shorter offset.
+#[inline(always)]
+fn scan_signs(
+    instruction_set: InstructionSet,
+    range: &ListedRange<'_>,
+    blocks: &[u32],
+    tables: &[SignTables],
+    min_level: u8,
+    output: &mut [LaneBytes],
+) {
+    let (Lists { signs, details, penalties, .. }, uses_biases) = (range.lists, range.form.uses_biases);
+    let prefetch_block = |&block: &u32| {
+        for slice in &signs[block as usize * tables.len()..][..tables.len()] {
+            prefetch_lines(slice, size_of::<SignSlice>() / LINE_BYTES);
+        }
+        prefetch(details.as_ptr().wrapping_add(block as usize));
+        if uses_biases {
+            prefetch(penalties.as_ptr().wrapping_add(block as usize));
+        }
+    };
+    let mut later_blocks = blocks.iter();
+    later_blocks.by_ref().take(PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>())).for_each(prefetch_block);
+    for (blocks, output) in blocks.chunks(STEP_BLOCKS).zip(output.chunks_mut(STEP_BLOCKS)) {
+        if should_stop(blocks.len() * 20 * tables.len()) {
+            return;
+        }
+        for (&block, output) in blocks.iter().zip(output) {
+            if let Some(later_block) = later_blocks.next() {
+                prefetch_block(later_block);
+            }
+            let levels =
+                compute_levels(instruction_set, &signs[block as usize * tables.len()..][..tables.len()], tables);
+            for lane in 0..SIGN_BLOCK_ROWS {
+                output[lane] = levels[lane].max(min_level);
             }
         }
     }

@@ -143,7 +143,7 @@ impl<'a> ListStage<'a> {
         let mut depth = Depth {
             rank_per_row: self.window_share / match_count as f32,
             selectivity: self.count_matches() as f32 / row_count as f32,
-            share_factor: if self.queries[0].has_low_bits() { 1.0 } else { FIRST_PASS_SHARE_FACTOR },
+            share_factor: if self.queries[0].count_low_slices() > 0 { 1.0 } else { FIRST_PASS_SHARE_FACTOR },
         };
         let mut mask_selectivity = 1f32;
         while depth.share_factor.is_finite() && !should_stop(0) {
@@ -232,28 +232,27 @@ impl<'a> ListStage<'a> {
         for (index, share) in shares.into_iter().enumerate() {
             let range = &mut self.ranges[index];
             if should_stop(range.lists.details.len()) {
-                break;
+                return Ok((selectivity, scanner.unscanned));
             }
             let query = &self.queries[range.query_index];
             scanner.select_blocks(range, query, share, byte_stage.get_threshold());
             self.ranges.get(index + 1).inspect(|next| next.lists.directory.prefetch_start());
-            scanner.scan_blocks(index as u32, &self.ranges[index], query);
+            scanner.scan_blocks(&self.ranges[index], query);
         }
-        self.row_count += scanner.blocks.bounds.len() * SIGN_BLOCK_ROWS;
+        self.row_count += scanner.blocks.levels.len() * SIGN_BLOCK_ROWS;
 
         let low_bit_margin = LOW_BIT_MARGINS.interpolate(window) * get_code_model(CodeWidth::TwoBits).error;
         let refinement = ListRefinement {
-            instruction_set,
             ranges: &self.ranges,
             queries: &self.queries,
-            blocks: &scanner.blocks,
+            blocks: scanner.blocks,
             threshold_rank: self.compute_threshold_rank(),
-            margin_reduction: if self.queries[0].has_low_bits() { margin - low_bit_margin } else { 0.0 },
+            margin_reduction: if self.queries[0].count_low_slices() > 0 { margin - low_bit_margin } else { 0.0 },
         };
         let first_count = ((FIRST_ROWS_PER_HIT * self.limit).max(MIN_FIRST_ROWS) as f32 / selectivity) as usize;
-        let observed_selectivity = instruction_set.vectorize(
+        let observed_selectivity = instruction_set.specialize(
             #[inline(always)]
-            || refinement.refine_blocks(first_count, byte_stage),
+            |instruction_set| refinement.refine_blocks(instruction_set, first_count, byte_stage),
         )?;
         Ok((observed_selectivity, scanner.unscanned))
     }

@@ -12,6 +12,7 @@ mod listed_range;
 mod margins;
 mod query;
 mod row_mask;
+mod scanned_blocks;
 mod selection;
 mod source;
 mod unscanned_sample;

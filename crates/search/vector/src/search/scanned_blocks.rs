@@ -1,0 +1,118 @@
+//! The upper bounds that a scan of lists yields, at one byte per row.
+//!
+//! A row's bound is its block's offset plus the block's weight times the row's level. Its position is the index of its
+//! block among the scanned ones times [`SIGN_BLOCK_ROWS`], plus its lane.
+
+use std::ops::Range;
+
+use super::selection::find_cutoff;
+use crate::encoding::round_to_byte;
+use crate::kernels::{InstructionSet, LaneBytes, SIGN_BLOCK_ROWS};
+
+/// About this many bounds of a sample reach its cutoff.
+const SAMPLE_COUNT: usize = 12;
+
+#[derive(Default)]
+pub(super) struct ScannedBlocks {
+    /// These have one element for each block. No level is 255.
+    pub levels: Vec<LaneBytes>,
+    pub offsets: Vec<f32>,
+    pub weights: Vec<f32>,
+    /// The index in the block's lists.
+    pub list_blocks: Vec<u32>,
+    /// The lanes that have a row and have not been taken.
+    pub remaining_lanes: Vec<u32>,
+    /// For each range, the index after its last block.
+    pub range_ends: Vec<usize>,
+    /// Scratch space.
+    min_levels: Vec<u8>,
+    lane_masks: Vec<(u32, u32)>,
+}
+
+impl ScannedBlocks {
+    pub fn with_capacity(count: usize) -> Self {
+        let [offsets, weights] = [count; 2].map(Vec::with_capacity);
+        let [list_blocks, remaining_lanes] = [count; 2].map(Vec::with_capacity);
+        Self { levels: Vec::with_capacity(count), offsets, weights, list_blocks, remaining_lanes, ..Self::default() }
+    }
+
+    pub fn get_range_blocks(&self, range_index: usize) -> Range<usize> {
+        range_index.checked_sub(1).map_or(0, |previous| self.range_ends[previous])..self.range_ends[range_index]
+    }
+
+    /// Returns the index of the row at `position` among the lanes of its lists.
+    #[inline(always)]
+    pub fn get_lane(&self, position: u32) -> u32 {
+        const LANES: u32 = SIGN_BLOCK_ROWS as u32;
+        self.list_blocks[(position / LANES) as usize] * LANES + position % LANES
+    }
+
+    /// Returns the bound of the row at `position`, with `correction` added to its level.
+    #[inline(always)]
+    pub fn compute_bound(&self, position: usize, correction: f32) -> f32 {
+        let index = position / SIGN_BLOCK_ROWS;
+        (f32::from(self.levels[index][position % SIGN_BLOCK_ROWS]) + correction) * self.weights[index]
+            + self.offsets[index]
+    }
+
+    /// Returns a bound that about `count` rows reach, or negative infinity if there are fewer.
+    #[inline(always)]
+    pub fn estimate_bound(&self, count: usize) -> f32 {
+        let (block_count, stride) = (self.levels.len(), (count / SAMPLE_COUNT) | 1);
+        let mut sample = Vec::with_capacity(block_count / stride + 1);
+        if count < block_count {
+            for index in (0..block_count).step_by(stride) {
+                let max_level = self.levels[index].iter().fold(0, |max, &level| level.max(max));
+                sample.push(f32::from(max_level) * self.weights[index] + self.offsets[index]);
+            }
+        } else {
+            sample.extend(
+                (0..block_count * SIGN_BLOCK_ROWS).step_by(stride).map(|position| self.compute_bound(position, 0.0)),
+            );
+        }
+        find_cutoff(&sample, (count / stride).max(1), SAMPLE_COUNT / 4)
+    }
+
+    /// Replaces `positions` with those of the remaining rows of `blocks` whose bounds reach `cutoff`.
+    #[inline(always)]
+    pub fn take_rows(
+        &mut self,
+        instruction_set: InstructionSet,
+        blocks: Range<usize>,
+        cutoff: f32,
+        positions: &mut Vec<u32>,
+    ) {
+        if self.min_levels.len() < blocks.len() {
+            self.min_levels.resize(blocks.len(), 0);
+            self.lane_masks.resize(blocks.len(), (0, 0));
+        }
+        let (min_levels, masks) = (&mut self.min_levels[..blocks.len()], &mut self.lane_masks[..blocks.len()]);
+        let formulas = self.offsets[blocks.clone()].iter().zip(&self.weights[blocks.clone()]);
+        for (min_level, (offset, weight)) in min_levels.iter_mut().zip(formulas) {
+            let level = (cutoff - offset) / weight;
+            let level = if level > 0.0 { level } else { 0.0 };
+            *min_level = round_to_byte(if level < 255.0 { level } else { 255.0 }) as u8;
+        }
+        let (mut mask_count, mut first_position) = (0, (blocks.start * SIGN_BLOCK_ROWS) as u32);
+        let rows = self.levels[blocks.clone()].iter().zip(&mut self.remaining_lanes[blocks]);
+        for ((levels, remaining_lanes), &min_level) in rows.zip(&*min_levels) {
+            let mask = instruction_set.compare_levels(levels, min_level) & *remaining_lanes;
+            *remaining_lanes ^= mask;
+            masks[mask_count] = (first_position, mask);
+            mask_count += usize::from(mask != 0);
+            first_position += SIGN_BLOCK_ROWS as u32;
+        }
+        positions.clear();
+        // Each pass takes one lane of every mask, so that no branch depends on a single mask.
+        while mask_count > 0 {
+            let start = positions.len();
+            positions.resize(start + std::mem::take(&mut mask_count), 0);
+            for (index, position) in positions[start..].iter_mut().enumerate() {
+                let (first_position, mask) = masks[index];
+                *position = first_position + mask.trailing_zeros();
+                masks[mask_count] = (first_position, mask & (mask - 1));
+                mask_count += usize::from(mask & (mask - 1) != 0);
+            }
+        }
+    }
+}
