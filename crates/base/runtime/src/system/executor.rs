@@ -50,6 +50,8 @@ struct State {
     batches: Vec<&'static Mutex<Batch>>,
     /// When another worker is added, unless one runs out of tasks first.
     growth_deadline: Option<Instant>,
+    /// Whether a worker was to be added while all were awake, and none has run out of tasks since.
+    is_saturated: bool,
     /// Each task is in the queue at most once.
     ready_tasks: VecDeque<Runnable>,
     /// The tasks that continue after the next poll for events.
@@ -116,9 +118,10 @@ impl Executor {
         .await;
     }
 
-    /// Returns whether more tasks are ready than the workers take in one batch each.
+    /// Returns whether all workers have been busy for a while, or more tasks are ready than they take in one batch each.
     pub fn has_backlog(&self) -> bool {
-        self.state.lock().ready_tasks.len() > MAX_BATCH_TASKS * self.max_worker_count
+        let state = self.state.lock();
+        state.is_saturated || state.ready_tasks.len() > MAX_BATCH_TASKS * self.max_worker_count
     }
 
     fn schedule_task(&self, runnable: Runnable) {
@@ -155,6 +158,7 @@ impl Executor {
             } else if state.is_polling && !state.yielded_tasks.is_empty() {
                 Self::resume_yielded_tasks(&mut state);
             } else if state.is_polling {
+                state.is_saturated = false;
                 state.sleeping_count += 1;
                 self.worker_wakeup.wait(&mut state);
             }
@@ -195,7 +199,7 @@ impl Executor {
         });
         state.is_polling = false;
         if may_wait {
-            (state.was_idle, state.growth_deadline) = (true, None);
+            (state.was_idle, state.is_saturated, state.growth_deadline) = (true, false, None);
         }
         Self::resume_yielded_tasks(state);
     }
@@ -236,6 +240,7 @@ impl Executor {
 
     fn add_workers(&'static self, state: &mut MutexGuard<State>) {
         let awake_count = state.worker_count - state.sleeping_count;
+        state.is_saturated = awake_count == self.max_worker_count;
         (0..=awake_count / GROWTH_DIVISOR).for_each(|_| self.add_worker(state));
     }
 
@@ -309,6 +314,27 @@ mod tests {
             let indexes = result_receiver.recv_timeout(Duration::from_secs(60)).expect("another worker runs the batch");
             assert_eq!(indexes, Vec::from_iter(0..MAX_BATCH_TASKS - 1));
         }
+    }
+
+    #[test]
+    fn one_long_task_on_each_worker_is_a_backlog_until_it_ends() {
+        let executor = Executor::start(2);
+        let wait_for_backlog = move |expected: bool| {
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while executor.has_backlog() != expected {
+                assert!(Instant::now() < deadline, "has_backlog did not become {expected}");
+                thread::sleep(GROWTH_INTERVAL);
+            }
+        };
+        let barrier = Arc::new(Barrier::new(2));
+        run_tasks(executor, 2, |_| {
+            let barrier = barrier.clone();
+            async move {
+                wait_for_backlog(true);
+                barrier.wait();
+            }
+        });
+        wait_for_backlog(false);
     }
 
     #[test]
