@@ -30,6 +30,10 @@ const GROWTH_INTERVAL: Duration = Duration::from_millis(4);
 /// A task waits behind a blocked worker for at most about two of these intervals.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_BATCH_TASKS: usize = 16;
+/// After this time a worker requeues the rest of its batch, and next takes only as many tasks as it has finished.
+const MAX_BATCH_TIME: Duration = Duration::from_millis(1);
+/// If so few tasks fill [`MAX_BATCH_TIME`], a wake-up is cheap beside them, and waiting tasks get another worker at once.
+const MAX_LONG_BATCH_TASKS: usize = 2;
 /// One more worker is added at a time for each this many that are awake, so many cores are soon in use.
 const GROWTH_DIVISOR: usize = 4;
 /// Busy workers poll for events after this many tasks.
@@ -42,6 +46,12 @@ struct Batch {
     tasks: VecDeque<Runnable>,
     /// Whether the batch was taken before the monitor's last check.
     is_overdue: bool,
+}
+
+impl Batch {
+    fn requeue_tasks(&mut self, ready_tasks: &mut VecDeque<Runnable>) {
+        self.tasks.drain(..).rev().for_each(|runnable| ready_tasks.push_front(runnable));
+    }
 }
 
 #[derive(Default)]
@@ -139,12 +149,13 @@ impl Executor {
         let batch: &Mutex<Batch> = Box::leak(Box::default());
         let mut state = self.state.lock();
         state.batches.push(batch);
+        let mut max_task_count = MAX_BATCH_TASKS;
         loop {
             if !state.is_polling && (state.ready_tasks.is_empty() || state.tasks_since_poll >= TASKS_PER_POLL) {
                 self.poll_events(&mut state);
             }
             if !state.ready_tasks.is_empty() {
-                let task_count = state.ready_tasks.len().min(MAX_BATCH_TASKS);
+                let task_count = state.ready_tasks.len().min(max_task_count);
                 state.tasks_since_poll = state.tasks_since_poll.saturating_add(task_count as u32);
                 if !std::mem::replace(&mut state.was_busy, true) {
                     self.monitor_wakeup.notify_one();
@@ -153,8 +164,16 @@ impl Executor {
                 locked_batch.is_overdue = false;
                 locked_batch.tasks.extend(state.ready_tasks.drain(..task_count));
                 drop(locked_batch);
-                let growth_deadline = *state.growth_deadline.get_or_insert_with(|| Instant::now() + GROWTH_INTERVAL);
-                MutexGuard::unlocked(&mut state, || self.run_batch(batch, growth_deadline));
+                let now = Instant::now();
+                self.request_worker(&mut state, max_task_count <= MAX_LONG_BATCH_TASKS, now);
+                let run_batch = || self.run_batch(batch, now + MAX_BATCH_TIME);
+                max_task_count = match MutexGuard::unlocked(&mut state, run_batch) {
+                    Some(finished_count) => {
+                        batch.lock().requeue_tasks(&mut state.ready_tasks);
+                        finished_count
+                    }
+                    None => (max_task_count + task_count).min(MAX_BATCH_TASKS),
+                };
             } else if state.is_polling && !state.yielded_tasks.is_empty() {
                 Self::resume_yielded_tasks(&mut state);
             } else if state.is_polling {
@@ -165,21 +184,27 @@ impl Executor {
         }
     }
 
-    fn run_batch(&'static self, batch: &Mutex<Batch>, mut growth_deadline: Instant) {
-        for runnable in std::iter::from_fn(|| batch.lock().tasks.pop_front()) {
-            let now = Instant::now();
-            if now >= growth_deadline {
-                let mut state = self.state.lock();
-                if state.waiting_poller.is_none() && state.growth_deadline.is_some_and(|deadline| deadline <= now) {
-                    state.growth_deadline = Some(now + GROWTH_INTERVAL);
-                    self.add_workers(&mut state);
-                }
-                let next_deadline = state.growth_deadline.filter(|&deadline| deadline > now);
-                growth_deadline = next_deadline.unwrap_or(now + GROWTH_INTERVAL);
-            }
+    /// Finds another worker for the tasks that the calling one has left, if they should not wait for it.
+    fn request_worker(&'static self, state: &mut MutexGuard<State>, has_long_tasks: bool, now: Instant) {
+        let has_tasks = !state.ready_tasks.is_empty();
+        if let Some(poller) = state.waiting_poller.take_if(|_| has_tasks) {
+            MutexGuard::unlocked(state, || poller.wake());
+        } else if state.waiting_poller.is_none()
+            && (*state.growth_deadline.get_or_insert(now + GROWTH_INTERVAL) <= now || (has_long_tasks && has_tasks))
+        {
+            state.growth_deadline = Some(now + GROWTH_INTERVAL);
+            self.add_workers(state);
+        }
+    }
+
+    /// Runs tasks until `batch` is empty. If `deadline` passes first, returns how many have finished.
+    fn run_batch(&self, batch: &Mutex<Batch>, deadline: Instant) -> Option<usize> {
+        let last_index = std::iter::from_fn(|| batch.lock().tasks.pop_front()).position(|runnable| {
             // This gives the task the reactor, and a budget after which a socket that is always ready makes it yield.
             self.reactor.handle().block_on(async { runnable.run() });
-        }
+            Instant::now() >= deadline
+        });
+        last_index.map(|index| index + 1)
     }
 
     /// Wakes the tasks of socket events and timers, and then those that have yielded. Waits if there is no task at all.
@@ -217,14 +242,13 @@ impl Executor {
             MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
             let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));
             let is_waiting = state.waiting_poller.is_some();
-            let mut overdue_tasks = Vec::new();
-            for batch in &state.batches {
+            let State { batches, ready_tasks, .. } = &mut *state;
+            for batch in batches {
                 let mut batch = batch.lock();
                 if std::mem::replace(&mut batch.is_overdue, true) {
-                    overdue_tasks.extend(batch.tasks.drain(..));
+                    batch.requeue_tasks(ready_tasks);
                 }
             }
-            overdue_tasks.into_iter().rev().for_each(|runnable| state.ready_tasks.push_front(runnable));
             if !state.ready_tasks.is_empty()
                 && let Some(poller) = state.waiting_poller.take()
             {
@@ -314,6 +338,16 @@ mod tests {
             let indexes = result_receiver.recv_timeout(Duration::from_secs(60)).expect("another worker runs the batch");
             assert_eq!(indexes, Vec::from_iter(0..MAX_BATCH_TASKS - 1));
         }
+    }
+
+    #[test]
+    fn batch_ends_with_the_task_that_passes_its_deadline() {
+        let (tasks, _handles): (VecDeque<_>, Vec<_>) = (0..3).map(|_| async_task::spawn(async {}, drop)).unzip();
+        let (executor, batch) = (Executor::start(1), Mutex::new(Batch { tasks, is_overdue: false }));
+        assert_eq!(executor.run_batch(&batch, Instant::now()), Some(1));
+        assert_eq!(batch.lock().tasks.len(), 2);
+        assert_eq!(executor.run_batch(&batch, Instant::now() + Duration::from_secs(600)), None);
+        assert!(batch.lock().tasks.is_empty());
     }
 
     #[test]
