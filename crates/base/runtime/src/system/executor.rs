@@ -21,7 +21,6 @@ use std::time::{Duration, Instant};
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::allocator::enable_thread_cache;
 use super::tasks::start_thread;
 use crate::BoxFuture;
 
@@ -145,7 +144,6 @@ impl Executor {
     }
 
     fn run_worker(&'static self) {
-        enable_thread_cache();
         let batch: &Mutex<Batch> = Box::leak(Box::default());
         let mut state = self.state.lock();
         state.batches.push(batch);
