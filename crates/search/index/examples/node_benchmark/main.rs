@@ -65,6 +65,9 @@ struct Arguments {
     /// The writes before the searches. With 0, no write runs between searches either.
     #[arg(long, default_value_t = 100_000)]
     writes: u64,
+    /// Repeats the writes and the searches, which shows how the cost of a search varies between large merges.
+    #[arg(long, default_value_t = 1)]
+    rounds: u64,
     /// The searches of each kind.
     #[arg(long, default_value_t = 20_000)]
     searches: u64,
@@ -225,12 +228,19 @@ impl Benchmark {
         Ok(())
     }
 
-    fn measure_writes(&mut self) -> anyhow::Result<()> {
-        let (start_time, mut apply_time) = (get_process_time() - get_thread_time(), 0.0);
-        (0..self.arguments.writes).try_for_each(|_| self.apply_write(&mut apply_time))?;
+    fn measure_writes(&mut self, combined: &CombinedIndex) -> anyhow::Result<()> {
+        let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
+        let (start_time, mut apply_time, mut follow_time) = (get_process_time() - get_thread_time(), 0.0, 0.0);
+        for _ in 0..self.arguments.writes {
+            self.apply_write(&mut apply_time)?;
+            if combined.count_shards() > 0 {
+                run_search(combined, &readers, &Query::default(), &mut follow_time, &mut 0.0)?;
+            }
+        }
         let build_time = get_process_time() - get_thread_time() - start_time;
         let count = self.arguments.writes as f64;
-        println!("writes, µs each: apply and publish {:.2}, builds {:.2}", apply_time / count, build_time / count);
+        let [apply_time, follow_time, build_time] = [apply_time, follow_time, build_time].map(|time| time / count);
+        println!("writes, µs each: apply and publish {apply_time:.2}, follow {follow_time:.2}, builds {build_time:.2}");
         Ok(())
     }
 
@@ -364,13 +374,17 @@ fn main() -> anyhow::Result<()> {
     benchmark.print_storage();
     // It loads every block, as a node that has served for a while has done.
     benchmark.shards.iter().try_for_each(|shard| shard.index.get_reader().get_view().preload_segments(|| true))?;
-    if benchmark.arguments.writes > 0 {
-        benchmark.measure_writes()?;
-    }
     let combined = benchmark.build_combined_index();
-    for (round, kind) in (0..).zip(benchmark.arguments.kinds.clone()) {
-        benchmark.measure_searches(&combined, kind, round * benchmark.arguments.searches)?;
+    let mut search_count = 0;
+    for _ in 0..benchmark.arguments.rounds {
+        if benchmark.arguments.writes > 0 {
+            benchmark.measure_writes(&combined)?;
+        }
+        for kind in benchmark.arguments.kinds.clone() {
+            benchmark.measure_searches(&combined, kind, search_count)?;
+            search_count += benchmark.arguments.searches;
+        }
+        benchmark.print_storage();
     }
-    benchmark.print_storage();
     Ok(())
 }
