@@ -11,6 +11,7 @@ use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{CollectionSettings, FormatVersion};
 use raftsearch_runtime::DiskBudget;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::BuildLimiter;
 use crate::memtable::Memtable;
@@ -40,6 +41,8 @@ const MAX_SEGMENT_TOKENS: u64 = 128 << 20;
 const MAX_SEGMENT_VECTOR_BYTES: u32 = 2 << 30;
 /// A segment is rewritten when its garbage exceeds its live weight divided by this.
 const GARBAGE_DIVISOR: u64 = 3;
+/// From format version 2 on, the rewrite is earlier by a pseudorandom garbage of up to the live weight divided by this.
+const GARBAGE_SPREAD_DIVISOR: u64 = 8;
 const TOKENS_PER_WEIGHT: u64 = 1024;
 const METADATA_BYTES_PER_WEIGHT: usize = 256;
 
@@ -219,8 +222,30 @@ impl Policy {
 
     /// Returns whether a segment is rewritten because of its deletions and patches.
     pub fn needs_rewrite(&self, size: &Size) -> bool {
-        size.live_rows == 0
-            || size.garbage > size.get_weight() / GARBAGE_DIVISOR + u64::from(self.base_memtable_rows / 2)
+        size.live_rows == 0 || size.garbage > self.compute_max_garbage(size)
+    }
+
+    /// Returns whether a segment is rewritten before [`Self::needs_rewrite`] calls for it. Shards collect garbage at the
+    /// same rate, so they would all reach one threshold at once. This draws each segment's from a uniform distribution.
+    pub fn draws_early_rewrite(&self, size: &Size) -> bool {
+        let remaining_garbage = self.compute_max_garbage(size).saturating_sub(size.garbage);
+        remaining_garbage < size.get_weight() / GARBAGE_SPREAD_DIVISOR
+            && xxh3_64_with_seed(&size.live_tokens.to_le_bytes(), size.garbage).is_multiple_of(remaining_garbage + 1)
+    }
+
+    fn compute_max_garbage(&self, size: &Size) -> u64 {
+        size.get_weight() / GARBAGE_DIVISOR + u64::from(self.base_memtable_rows / 2)
+    }
+
+    /// Returns the segments that the rewrite of the one at `index` merges: all newer ones too, if they add little to it.
+    pub fn select_rewrite(&self, sizes: &[Size], index: usize) -> Range<usize> {
+        let merged = sizes[index..].iter().copied().fold(Size::default(), Size::merge);
+        let is_cheap = merged.get_weight() * 2 <= sizes[index].get_weight() * 3;
+        index..if is_cheap && self.fits_segment(&merged) { sizes.len() } else { index + 1 }
+    }
+
+    fn fits_segment(&self, size: &Size) -> bool {
+        size.live_rows <= self.max_segment_rows && size.live_tokens <= MAX_SEGMENT_TOKENS
     }
 
     /// Returns whether a segment of `size` is compressed.
@@ -249,7 +274,7 @@ impl Policy {
         let mut newer = Size::default();
         for (index, &size) in sizes.iter().enumerate().rev() {
             let merged = newer.merge(size);
-            if merged.live_rows > self.max_segment_rows || merged.live_tokens > MAX_SEGMENT_TOKENS {
+            if !self.fits_segment(&merged) {
                 break;
             }
             // The slack of a sixteenth lets segments of almost equal weight merge.
@@ -259,5 +284,49 @@ impl Policy {
             newer = merged;
         }
         start..sizes.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_policy() -> Policy {
+        Policy {
+            base_memtable_rows: 1024,
+            bulk_memtable_rows: 8192,
+            max_memtable_rows: 8192,
+            memtable_bytes: 16 << 20,
+            max_segment_rows: 100_000,
+            incremental_ratio: 3,
+            min_compressed_tokens: 1 << 20,
+        }
+    }
+
+    fn create_size(live_rows: u32) -> Size {
+        Size { live_rows, live_tokens: u64::from(live_rows) * 70, garbage: 0 }
+    }
+
+    #[test]
+    fn similar_segments_are_rewritten_at_evenly_spread_garbage() {
+        let (policy, mut rewrite_counts) = (create_policy(), [0; 4]);
+        for mut size in (80_000..80_200).map(create_size) {
+            while !policy.draws_early_rewrite(&size) {
+                size.record_patch(50);
+            }
+            let remaining_garbage = policy.compute_max_garbage(&size) - size.garbage;
+            rewrite_counts[(remaining_garbage * GARBAGE_SPREAD_DIVISOR * 4 / size.get_weight()) as usize] += 1;
+        }
+        assert!(rewrite_counts.iter().all(|count| (30..=70).contains(count)), "{rewrite_counts:?}");
+    }
+
+    #[test]
+    fn rewrite_includes_newer_segments_only_if_they_are_small_and_fit() {
+        let select_rewrite =
+            |row_counts: [u32; 3], index| create_policy().select_rewrite(&row_counts.map(create_size), index);
+        assert_eq!(select_rewrite([80_000, 9000, 1000], 0), 0..3);
+        assert_eq!(select_rewrite([80_000, 9000, 1000], 1), 1..3);
+        assert_eq!(select_rewrite([10_000, 9000, 1000], 0), 0..1);
+        assert_eq!(select_rewrite([95_000, 9000, 1000], 0), 0..1);
     }
 }

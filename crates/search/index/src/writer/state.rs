@@ -197,6 +197,9 @@ impl State {
                 self.seal_memtable(None);
             }
         }
+        if self.builder.format_version >= FormatVersion::V2 {
+            self.merge_garbage_segment();
+        }
         self.rewrite_segments(Policy::needs_rewrite);
     }
 
@@ -325,8 +328,19 @@ impl State {
     }
 
     fn select_merge(&self, mode: MergeMode) -> Range<usize> {
-        let sizes: Vec<_> = self.layout.segments.iter().map(|segment| segment.size).collect();
-        self.policy.select_merge(&sizes, mode)
+        self.policy.select_merge(&self.list_sizes(), mode)
+    }
+
+    fn list_sizes(&self) -> Vec<Size> {
+        self.layout.segments.iter().map(|segment| segment.size).collect()
+    }
+
+    /// Rewrites the oldest segment that has too much garbage, together with the small segments after it.
+    fn merge_garbage_segment(&mut self) {
+        let is_due = |size| self.policy.needs_rewrite(size) || self.policy.draws_early_rewrite(size);
+        if let Some(index) = self.layout.segments.iter().position(|segment| is_due(&segment.size)) {
+            self.merge_segments(self.policy.select_rewrite(&self.list_sizes(), index));
+        }
     }
 
     fn rewrite_segments(&mut self, needs_rewrite: impl Fn(&Policy, &Size) -> bool) {
