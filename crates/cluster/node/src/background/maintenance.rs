@@ -75,8 +75,11 @@ pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
         for entry in member.catalog.snapshot.load().entries.values() {
             entry.replicas.load().views.store(Arc::default());
             entry.combined.start_maintenance(|| entry.replicas.load().list_ready_views());
-            for replica in entry.replicas.load().by_shard.iter().flatten().filter(|replica| replica.handle.is_leader())
-            {
+            let replicas = entry.replicas.load();
+            // A bulk request waits for its slowest shard, so one backlog makes all other shards idle in the middle of a load.
+            let mut views = replicas.by_shard.iter().flatten().map(|replica| replica.reader.get_view());
+            let has_bulk_builds = views.any(|view| view.needs_compaction() && view.has_pending_builds());
+            for replica in replicas.by_shard.iter().flatten().filter(|replica| replica.handle.is_leader()) {
                 let (group, view) = (replica.handle.get_group(), replica.reader.get_view());
                 let (applied_index, last_bulk_index) = (replica.handle.get_applied_index(), view.get_last_bulk_index());
                 let previous = previous_activities.get(&group).copied().unwrap_or_default();
@@ -86,7 +89,8 @@ pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
                     0
                 };
                 activities.insert(group, Activity { applied_index, last_bulk_index, interval_count });
-                let has_ended = previous.applied_index == applied_index || interval_count >= SINGLE_WRITE_INTERVALS;
+                let is_idle = previous.applied_index == applied_index && !has_bulk_builds;
+                let has_ended = is_idle || interval_count >= SINGLE_WRITE_INTERVALS;
                 if has_ended && view.needs_compaction() {
                     handles.push(replica.handle.clone());
                 }

@@ -12,7 +12,7 @@ use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::plan_step;
+use super::steps::{find_urgent_memtables, plan_step};
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegment, NO_ROW};
 use crate::source::{Counts, Snapshot};
@@ -144,7 +144,7 @@ impl BuildJob {
 
     fn run(mut self) {
         let Some(state) = self.state.upgrade() else { return };
-        let (builder, options, inputs, compresses_text) = {
+        let (builder, options, inputs, compresses_text, is_bulk) = {
             let state = state.lock();
             let Some((index, build)) = state.find_build(&self) else { return };
             let snapshots = state.snapshots[state.get_snapshot_range(index..index + 1)].iter().zip(&build.input_counts);
@@ -152,18 +152,25 @@ impl BuildJob {
                 snapshots.map(|(snapshot, &counts)| Snapshot { source: snapshot.source.clone(), counts }).collect();
             let builder =
                 Builder { format_version: state.layout.segments[index].format_version, ..state.builder.clone() };
-            (builder, state.options.clone(), inputs, build.compresses_text)
+            (builder, state.options.clone(), inputs, build.compresses_text, build.is_bulk)
         };
         let runtime = &builder.directory.runtime;
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
         let max_file_bytes = options.disk_budget.get_max_file_bytes();
-        let step =
-            match plan_step(&inputs, builder.format_version, max_file_bytes, share_bytes / 3 * 2, estimate_memory) {
-                Ok(Some(step)) => step,
-                Ok(None) => return state.lock().settle_build(&self),
-                Err(corruption) => return report_corruption(&state, corruption),
-            };
+        let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
+        let step = match plan_step(
+            &inputs,
+            candidates,
+            builder.format_version,
+            max_file_bytes,
+            share_bytes / 3 * 2,
+            estimate_memory,
+        ) {
+            Ok(Some(step)) => step,
+            Ok(None) => return state.lock().settle_build(&self),
+            Err(corruption) => return report_corruption(&state, corruption),
+        };
         // Small builds, one for each thread, take a quarter of the share without waiting for large ones.
         let memory = if step.memory.total_bytes <= share_bytes / 4 / runtime.tasks.get_parallelism() as u64 {
             Ok(runtime.memory.charge(MemoryUse::Builds, step.memory.total_bytes))
@@ -174,7 +181,7 @@ impl BuildJob {
         let inputs = &inputs[step.inputs.clone()];
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
         let is_large = output_bytes >= options.large_build_bytes;
-        let permit = is_large.then(|| options.build_limiter.admit_build(runtime.tasks.get_parallelism()));
+        let permit = is_large.then(|| options.build_limiter.admit_build(runtime.tasks.get_parallelism(), is_bulk));
         if matches!(permit, Some(None)) {
             return self.spawn_after(runtime, ADMISSION_INTERVAL);
         }

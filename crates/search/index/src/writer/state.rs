@@ -35,6 +35,9 @@ pub(super) struct PendingBuild {
     /// Whether the inputs are finished files that the memory budget does not allow to merge further.
     #[serde(skip)]
     pub is_settled: bool,
+    /// Whether bulk writes called for the build, so that they wait if it falls behind.
+    #[serde(skip)]
+    pub is_bulk: bool,
 }
 
 /// A segment that the log has called for.
@@ -210,7 +213,7 @@ impl State {
         } else {
             let range = self.select_merge(MergeMode::Compaction);
             if range.len() > 1 {
-                self.merge_segments(range);
+                self.merge_segments(range, MergeMode::Compaction);
             }
         }
         self.layout.previous_memtable = None;
@@ -227,7 +230,7 @@ impl State {
     pub fn rewrite_outdated_segment(&mut self) {
         self.has_unpublished_changes = true;
         if let Some(index) = self.layout.segments.iter().position(|segment| self.is_outdated(segment)) {
-            self.merge_segments(index..index + 1);
+            self.merge_segments(index..index + 1, MergeMode::Incremental);
         }
     }
 
@@ -324,7 +327,8 @@ impl State {
             format_version: self.builder.format_version,
         });
         let default_mode = if usage.is_bulk() { MergeMode::Bulk } else { MergeMode::Incremental };
-        self.merge_segments(self.select_merge(mode.unwrap_or(default_mode)));
+        let mode = mode.unwrap_or(default_mode);
+        self.merge_segments(self.select_merge(mode), mode);
     }
 
     fn select_merge(&self, mode: MergeMode) -> Range<usize> {
@@ -339,20 +343,20 @@ impl State {
     fn merge_garbage_segment(&mut self) {
         let is_due = |size| self.policy.needs_rewrite(size) || self.policy.draws_early_rewrite(size);
         if let Some(index) = self.layout.segments.iter().position(|segment| is_due(&segment.size)) {
-            self.merge_segments(self.policy.select_rewrite(&self.list_sizes(), index));
+            self.merge_segments(self.policy.select_rewrite(&self.list_sizes(), index), MergeMode::Incremental);
         }
     }
 
     fn rewrite_segments(&mut self, needs_rewrite: impl Fn(&Policy, &Size) -> bool) {
         for index in (0..self.layout.segments.len()).rev() {
             if needs_rewrite(&self.policy, &self.layout.segments[index].size) {
-                self.merge_segments(index..index + 1);
+                self.merge_segments(index..index + 1, MergeMode::Incremental);
             }
         }
     }
 
     /// Replaces the logical `segments` by one of their live rows. Their unfinished builds are no longer needed.
-    fn merge_segments(&mut self, segments: Range<usize>) {
+    fn merge_segments(&mut self, segments: Range<usize>, mode: MergeMode) {
         let snapshots = self.get_snapshot_range(segments.clone());
         let replaced = self.layout.segments.drain(segments.clone()).inspect(LogicalSegment::cancel_build);
         let size = replaced.fold(Size::default(), |size, segment| size.merge(segment.size));
@@ -365,6 +369,7 @@ impl State {
             compresses_text: self.policy.compresses_text(&size),
             is_cancelled: Arc::default(),
             is_settled: false,
+            is_bulk: matches!(mode, MergeMode::Bulk),
         };
         self.start_build(&build);
         self.layout.segments.insert(

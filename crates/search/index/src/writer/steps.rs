@@ -18,10 +18,28 @@ pub(super) struct Step {
     pub memory: MemoryEstimate,
 }
 
-/// Returns the first run of `inputs` that fits `max_file_bytes` of disk and `max_bytes` of memory, and is not one
-/// finished file yet. A run has at least one input. `estimate_memory` returns the memory that an input adds to a build.
+/// Returns the first memtables of `inputs`, if those are a merge of at least `large_build_bytes` with several memtables.
+///
+/// Such a merge waits for the limiter and runs for seconds, and its memtables would keep the backlog high until it ends.
+pub(super) fn find_urgent_memtables(inputs: &[Snapshot], large_build_bytes: u64) -> Option<Range<usize>> {
+    let is_memtable = |input: &Snapshot| input.as_memtable().is_some();
+    let start = inputs.iter().position(is_memtable)?;
+    let is_urgent = inputs[start + 1..].iter().any(is_memtable)
+        && inputs.iter().map(estimate_output_bytes).sum::<u64>() >= large_build_bytes;
+    let mut byte_count = 0;
+    let run = inputs[start..].iter().take_while(|input| {
+        byte_count += estimate_output_bytes(input);
+        is_memtable(input) && byte_count < large_build_bytes
+    });
+    is_urgent.then(|| start..start + run.count().max(1))
+}
+
+/// Returns the first run of the `inputs` at `candidates` that fits `max_file_bytes` of disk and `max_bytes` of memory,
+/// and is not one finished file yet. A run has at least one input. `estimate_memory` returns the memory that an input
+/// adds to a build.
 pub(super) fn plan_step(
     inputs: &[Snapshot],
+    candidates: Range<usize>,
     format_version: FormatVersion,
     max_file_bytes: u64,
     max_bytes: u64,
@@ -35,9 +53,9 @@ pub(super) fn plan_step(
         }
         _ => false,
     };
-    let mut step = Step { inputs: 0..0, memory: MemoryEstimate::default() };
+    let mut step = Step { inputs: candidates.start..candidates.start, memory: MemoryEstimate::default() };
     let mut file_bytes = 0;
-    for (index, input) in inputs.iter().enumerate() {
+    for (index, input) in candidates.clone().zip(&inputs[candidates]) {
         let memory = estimate_memory(input)?;
         file_bytes += estimate_output_bytes(input);
         if step.memory.total_bytes + memory.total_bytes <= max_bytes && file_bytes <= max_file_bytes {

@@ -140,6 +140,28 @@ fn backlog_grows_while_builds_wait() {
 }
 
 #[test]
+fn backlog_ends_before_the_large_merge_that_includes_its_memtables() {
+    let options = IndexOptions { max_memtable_rows: 2, large_build_bytes: 200 << 10, ..IndexOptions::default() };
+    let mut subject = Subject::with_options(10, &options);
+    for id in 0..20 {
+        subject.put_text(&format!("large{id}"), (0..5000).map(|word| format!("w{id}x{word} ")).collect());
+    }
+    subject.apply_entry(&Entry::Compact);
+    subject.replica.finish_builds();
+    (0..50).for_each(|id| subject.put_text(&id.to_string(), "text".into()));
+    subject.apply_entry(&Entry::Compact);
+    assert_eq!(subject.replica.index.get_backlog(), Backlog::High);
+
+    while subject.replica.index.get_backlog() == Backlog::High {
+        subject.replica.advance_time(Duration::from_micros(500));
+    }
+    assert!(subject.replica.index.has_pending_builds());
+    subject.replica.finish_builds();
+    assert_eq!(subject.replica.get_view().get_storage_summary().segment_count, 1);
+    subject.check_view();
+}
+
+#[test]
 fn finished_build_does_not_publish_unpublished_changes() {
     let mut subject = Subject::new(5, 16);
     subject.apply_random_writes(100);
