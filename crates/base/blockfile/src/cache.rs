@@ -11,11 +11,14 @@ use parking_lot::Mutex;
 use crate::format::EXTENT_BYTES;
 use crate::pins::{HAS_PROCESS_BARRIER, Slot, is_pinned_by_any_thread, is_pinned_by_this_thread};
 use crate::residency::{Eviction, Priority, Residency};
+use crate::spare_pages::SparePages;
 
 /// Preloading leaves the capacity divided by this to misses, so that it causes no evictions.
 const MISS_RESERVE_DIVISOR: u64 = 8;
 /// An eviction gives up after meeting this many extents that are in use, and leaves the excess to the next.
 const MAX_PINNED_VISITS: usize = 256;
+/// The pages of closed files are kept for new ones up to this size, and only in unused capacity.
+const MAX_SPARE_BYTES: u64 = 512 << 20;
 const MAX_SCANNED_EXTENTS: usize = 128;
 /// The maintenance intervals after a bulk read at which a file leaves the page cache. By the first, the kernel has
 /// normally written a new file by itself. Otherwise it starts that write, and the second finds the pages clean.
@@ -34,6 +37,8 @@ pub struct CacheStatistics {
     pub capacity_bytes: u64,
     /// The memory that it uses.
     pub used_bytes: u64,
+    /// The memory of closed files that it keeps for new ones, besides `used_bytes`.
+    pub spare_bytes: u64,
     /// The bytes that it has loaded so far.
     pub loaded_bytes: u64,
     /// The reads that had to wait for a file.
@@ -49,6 +54,7 @@ pub(crate) struct CacheState {
     pub loaded_bytes: AtomicU64,
     pub miss_count: AtomicU64,
     pub failed_read_count: AtomicU64,
+    pub spare_pages: SparePages,
     is_single_threaded: bool,
     /// The last reference to a file must not be dropped under this lock.
     files: Mutex<Files>,
@@ -108,6 +114,7 @@ impl BlockCache {
             loaded_bytes: 0.into(),
             miss_count: 0.into(),
             failed_read_count: 0.into(),
+            spare_pages: SparePages::default(),
             is_single_threaded,
             files: Mutex::default(),
         }))
@@ -125,11 +132,17 @@ impl BlockCache {
         self.0.capacity_bytes.fetch_min(max_capacity_bytes, Relaxed);
     }
 
+    /// Returns whether `byte_count` more bytes can be preloaded.
+    pub fn has_capacity_for(&self, byte_count: u64) -> bool {
+        self.0.has_spare_capacity(byte_count)
+    }
+
     /// Returns the current counters.
     pub fn get_statistics(&self) -> CacheStatistics {
         CacheStatistics {
             capacity_bytes: self.0.capacity_bytes.load(Relaxed),
             used_bytes: self.0.used_bytes.load(Relaxed),
+            spare_bytes: self.0.spare_pages.get_byte_count(),
             loaded_bytes: self.0.loaded_bytes.load(Relaxed),
             miss_count: self.0.miss_count.load(Relaxed),
             failed_read_count: self.0.failed_read_count.load(SeqCst),
@@ -156,9 +169,10 @@ impl BlockCache {
         false
     }
 
-    /// Removes from the kernel's page cache what this cache has held for a while. Call it about once a second. It
-    /// blocks.
+    /// Removes from the kernel's page cache what this cache has held for a while, and frees idle spare pages. Call it
+    /// about once a second. It blocks.
     pub fn release_page_cache(&self) {
+        self.0.spare_pages.expire_pages();
         for file in self.0.iterate_files() {
             if PAGE_CACHE_RELEASE_INTERVALS.contains(&file.idle_interval_count.fetch_add(1, Relaxed)) {
                 file.release_page_cache();
@@ -194,9 +208,14 @@ impl CacheState {
         self.files.lock().by_extent.remove(&first_extent);
     }
 
-    pub fn has_spare_capacity(&self) -> bool {
+    pub fn has_spare_capacity(&self, byte_count: u64) -> bool {
         let capacity_bytes = self.capacity_bytes.load(Relaxed);
-        self.used_bytes.load(Relaxed) < capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
+        self.used_bytes.load(Relaxed) + byte_count < capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
+    }
+
+    pub fn limit_spare_pages(&self) {
+        let unused_bytes = self.capacity_bytes.load(Relaxed).saturating_sub(self.used_bytes.load(Relaxed));
+        self.spare_pages.limit_bytes(unused_bytes.min(MAX_SPARE_BYTES));
     }
 
     pub fn is_slot_pinned(&self, slot: Slot) -> bool {
@@ -213,6 +232,7 @@ impl CacheState {
 
     /// Evicts extents until the used memory is within the capacity, or the rest is in use.
     pub fn evict_excess(&self) {
+        self.limit_spare_pages();
         let has_excess = || self.used_bytes.load(Relaxed) > self.capacity_bytes.load(Relaxed);
         if !has_excess() {
             return;

@@ -18,6 +18,7 @@ mod reader;
 mod region;
 mod residency;
 mod section;
+mod spare_pages;
 mod writer;
 
 pub use cache::{BlockCache, CacheStatistics};

@@ -5,12 +5,31 @@ use std::alloc::{Layout, handle_alloc_error};
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::format::EXTENT_BYTES;
 
 /// The size of the smallest page.
 // SAFETY: the call has no precondition.
 pub(crate) static PAGE_BYTES: LazyLock<usize> = LazyLock::new(|| unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize);
+
+/// Each moved page is a mapping of its own, and Linux allows a process 65,530 by default.
+const MAX_MOVED_PAGES: usize = 8192;
+/// The pages in all regions that were moved there.
+static MOVED_PAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// The read-only memory of one extent, which belongs to no region. Its content is arbitrary.
+pub(crate) struct HugePage(*mut c_void);
+
+// SAFETY: the page owns its mapping.
+unsafe impl Send for HugePage {}
+
+impl Drop for HugePage {
+    fn drop(&mut self) {
+        // SAFETY: nothing points into the page.
+        unsafe { libc::munmap(self.0, EXTENT_BYTES) };
+    }
+}
 
 /// Anonymous pages, which take memory only once they are filled. They are read-only except during a fill, so the
 /// kernel does not account the whole range as committed memory, and a file may be larger than the memory.
@@ -19,6 +38,7 @@ pub(crate) struct Region {
     mapping_bytes: usize,
     /// It is aligned for huge pages.
     start: *mut u8,
+    moved_page_count: AtomicUsize,
 }
 
 // SAFETY: the region owns its mapping, and the methods that change its content are unsafe.
@@ -34,7 +54,7 @@ impl Region {
         let mapping = unsafe { libc::mmap(std::ptr::null_mut(), mapping_bytes, libc::PROT_READ, flags, -1, 0) };
         check_allocation(mapping != libc::MAP_FAILED);
         let start = mapping.cast::<u8>().map_addr(|address| address.next_multiple_of(EXTENT_BYTES));
-        let region = Self { mapping, mapping_bytes, start };
+        let region = Self { mapping, mapping_bytes, start, moved_page_count: AtomicUsize::new(0) };
         // Otherwise the kernel may extend a single loaded block to a huge page.
         #[cfg(target_os = "linux")]
         // SAFETY: the advice changes no content.
@@ -72,18 +92,64 @@ impl Region {
         unsafe { self.advise_extent(extent, libc::MADV_DONTNEED) }
     }
 
+    /// Returns the memory of `extent`, and unmaps everything before it.
+    ///
+    /// # Safety
+    /// Nothing reads or fills the region any more. `extent` lies in it, after those of earlier calls, and was filled by
+    /// one call of [`Self::fill_range`].
+    pub unsafe fn split_off_page(&mut self, extent: usize) -> HugePage {
+        let page = HugePage(self.start.wrapping_add(extent * EXTENT_BYTES).cast());
+        let skipped_bytes = page.0.addr() - self.mapping.addr();
+        if skipped_bytes > 0 {
+            // SAFETY: the caller guarantees that the range is unused.
+            unsafe { libc::munmap(self.mapping, skipped_bytes) };
+        }
+        self.mapping = page.0.wrapping_byte_add(EXTENT_BYTES);
+        self.mapping_bytes -= skipped_bytes + EXTENT_BYTES;
+        page
+    }
+
+    /// Replaces the memory of `extent` by `page`, or frees `page` if the process has too many mappings.
+    ///
+    /// # Safety
+    /// `extent` lies in the region, and nothing else uses it.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    pub unsafe fn install_page(&self, extent: usize, page: HugePage) {
+        if MOVED_PAGE_COUNT.load(Relaxed) >= MAX_MOVED_PAGES {
+            return;
+        }
+        MOVED_PAGE_COUNT.fetch_add(1, Relaxed);
+        self.moved_page_count.fetch_add(1, Relaxed);
+        #[cfg(target_os = "linux")]
+        {
+            let (page, flags) = (std::mem::ManuallyDrop::new(page), libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED);
+            let target: *mut c_void = self.start.wrapping_add(extent * EXTENT_BYTES).cast();
+            // SAFETY: `page` owns the source, and the caller guarantees exclusive access to the target.
+            check_allocation(unsafe { libc::mremap(page.0, EXTENT_BYTES, EXTENT_BYTES, flags, target) } == target);
+        }
+    }
+
     /// Runs `fill`, which completes `extent`. If it succeeds, the extent is on a huge page, provided that the kernel has
-    /// one.
-    pub fn fill_huge_page<E>(&self, extent: usize, fill: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
+    /// one. `has_small_pages` tells whether a part of it was filled before.
+    pub fn fill_huge_page<E>(
+        &self,
+        extent: usize,
+        has_small_pages: bool,
+        fill: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
         #[cfg(not(target_os = "linux"))]
-        return (extent, fill()).1;
+        return (extent, has_small_pages, fill()).2;
         #[cfg(target_os = "linux")]
         // SAFETY: none of this advice changes any content.
         unsafe {
             /// The bindings have it only for glibc.
             const MADV_COLLAPSE: c_int = 25;
             self.advise_extent(extent, libc::MADV_HUGEPAGE);
-            let result = fill().inspect(|()| self.advise_extent(extent, MADV_COLLAPSE));
+            let result = fill();
+            // A collapse waits for work on every CPU, even if it has nothing to do.
+            if has_small_pages && result.is_ok() {
+                self.advise_extent(extent, MADV_COLLAPSE);
+            }
             // The page stays, and the kernel merges the extent with its neighbors into one mapping again.
             self.advise_extent(extent, libc::MADV_NOHUGEPAGE);
             result

@@ -39,6 +39,8 @@ pub enum Priority {
 struct ExtentState {
     resident_bytes: usize,
     is_complete: bool,
+    /// Whether the extent was filled at once, so that another file can take over its memory.
+    is_reusable: bool,
     /// How many more times the eviction passes the extent by.
     remaining_passes: u8,
     /// The end of the last miss and its read-ahead, and the length of that read-ahead.
@@ -94,7 +96,10 @@ impl Residency {
     /// Applies `priority` to the extents that lie completely in the byte `range`.
     pub fn set_priority(&self, range: Range<usize>, priority: Priority) {
         let extents = self.extents.get(range.start.div_ceil(EXTENT_BYTES)..range.end / EXTENT_BYTES);
-        extents.into_iter().flatten().for_each(|extent| extent.priority.store(priority as u8, Relaxed));
+        for extent in extents.into_iter().flatten() {
+            extent.priority.store(priority as u8, Relaxed);
+            extent.state.lock().remaining_passes = priority as u8;
+        }
     }
 
     /// Pins the extents of `blocks`. `first_slot` is that of the file's first extent.
@@ -149,7 +154,7 @@ impl Residency {
             if extent.priority.load(Relaxed) != priority as u8 || extent.state.lock().is_complete {
                 continue;
             }
-            if !self.cache.has_spare_capacity() || !should_continue() {
+            if !self.cache.has_spare_capacity(0) || !should_continue() {
                 return Ok(false);
             }
             self.idle_interval_count.store(0, Relaxed);
@@ -165,7 +170,13 @@ impl Residency {
         } else if blocks.len() < MIN_HUGE_PAGE_BLOCKS {
             self.fill_absent_blocks(extent, state, blocks)?;
         } else {
-            self.region.fill_huge_page(extent, || self.fill_absent_blocks(extent, state, blocks))?;
+            let is_empty = state.resident_bytes == 0;
+            if is_empty && let Some(page) = self.cache.spare_pages.take_page() {
+                // SAFETY: no reader has a reference to an absent block, and `state` excludes other fills.
+                unsafe { self.region.install_page(extent, page) };
+            }
+            self.region.fill_huge_page(extent, !is_empty, || self.fill_absent_blocks(extent, state, blocks))?;
+            state.is_reusable = is_empty && cfg!(target_os = "linux");
             self.set_resident_bytes(state, EXTENT_BYTES);
         }
         state.is_complete = true;
@@ -266,7 +277,15 @@ impl Residency {
 
 impl Drop for Residency {
     fn drop(&mut self) {
-        self.extents.iter().for_each(|extent| self.set_resident_bytes(&mut extent.state.lock(), 0));
+        for (index, extent) in self.extents.iter().enumerate() {
+            let state = &mut *extent.state.lock();
+            self.set_resident_bytes(state, 0);
+            if state.is_reusable {
+                // SAFETY: no section of the file is left, and the indexes ascend.
+                self.cache.spare_pages.add_page(unsafe { self.region.split_off_page(index) });
+            }
+        }
+        self.cache.limit_spare_pages();
         self.cache.remove_file(self.first_extent);
     }
 }

@@ -44,7 +44,7 @@ fn check_content_hash(name: &str, reader: BlockReader) -> Result<BlockReader> {
 /// An index's directory. It may contain files of others.
 pub(crate) struct Directory {
     pub runtime: Runtime,
-    cache: BlockCache,
+    pub cache: BlockCache,
     path: PathBuf,
     /// The [`TemporaryFile`]s that are neither renamed nor removed yet.
     temporary_file_count: AtomicUsize,

@@ -133,3 +133,28 @@ fn preload_takes_high_priorities_first_and_closing_frees_the_memory() {
     drop(fixture);
     assert_eq!(cache.get_statistics().used_bytes, 0);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn pages_of_a_closed_file_serve_the_next_one_within_the_capacity() {
+    let Fixture { cache, file, section, .. } = Fixture::with_capacity(4 * FILE_BYTES);
+    let get_spare_bytes = || cache.get_statistics().spare_bytes as usize;
+    file.preload_blocks(|| true).unwrap();
+    drop((file, section));
+    assert_eq!((cache.get_statistics().used_bytes, get_spare_bytes()), (0, FILE_BYTES));
+
+    let expected = vec![7u8; 2 * EXTENT_BYTES + EXTENT_BYTES / 2];
+    let host = Simulation::new(0).add_host("other");
+    let mut writer = BlockFileWriter::new(host.start().disk.create_file(Path::new(PATH)).unwrap());
+    writer.write_section("bytes", &expected).unwrap();
+    let file = BlockFile::new(BlockReader::open("file", writer.finish().unwrap().0).unwrap(), &cache);
+    file.preload_blocks(|| true).unwrap();
+    assert_eq!(get_spare_bytes(), FILE_BYTES - 3 * EXTENT_BYTES);
+
+    cache.set_capacity(5 * EXTENT_BYTES as u64);
+    assert_eq!(get_spare_bytes(), 2 * EXTENT_BYTES);
+    (0..30).for_each(|_| cache.release_page_cache());
+    assert_eq!(get_spare_bytes(), 0);
+    let _scope = ReadScope::enter();
+    assert!(file.get_section("bytes").unwrap().read_all().unwrap() == expected);
+}

@@ -35,7 +35,7 @@ async fn monitor_block_cache(member: &Member) -> Infallible {
     let (runtime, cache) = (&member.runtime, &member.config.tuning.index.block_cache);
     loop {
         let (statistics, capacity_bytes) = (cache.get_statistics(), runtime.memory.get_cache_bytes());
-        if statistics.used_bytes <= capacity_bytes {
+        if statistics.used_bytes + statistics.spare_bytes <= capacity_bytes {
             cache.set_capacity(capacity_bytes);
         } else {
             let cache = cache.clone();

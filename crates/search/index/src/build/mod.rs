@@ -126,7 +126,12 @@ impl Builder {
         }
         write_partitions(partitions, &mut writer)?;
 
-        let segment = Segment::open(SegmentFile::finish(temporary, writer)?, self.space)?;
+        let file = SegmentFile::finish(temporary, writer)?;
+        // Opening reads blocks onto small pages, which a later preload copies. But it also sets the priorities.
+        if self.directory.cache.has_capacity_for(file.get_blocks().get_length()) {
+            file.get_blocks().preload_blocks(|| !is_cancelled())?;
+        }
+        let segment = Segment::open(file, self.space)?;
         // Every search of the index turns to the segment at once, and all would wait for this work.
         segment.blocks.preload_blocks(|| !is_cancelled())?;
         if let Some(shard_count) = self.combined_shard_count {
