@@ -12,7 +12,7 @@ use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::{find_urgent_memtables, plan_step};
+use super::steps::{Step, find_urgent_memtables, plan_step};
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegment, NO_ROW};
 use crate::source::{Counts, Snapshot};
@@ -32,6 +32,7 @@ impl State {
             is_cancelled: build.is_cancelled.clone(),
             retry_delay: RETRY_DELAY,
             sample_factor: 2,
+            waiting_step: None,
         }
         .spawn(&self.builder.directory.runtime);
     }
@@ -121,6 +122,8 @@ struct BuildJob {
     retry_delay: Duration,
     /// See [`Builder::estimate_memory`]. It grows whenever a sample has proved too small.
     sample_factor: u64,
+    /// The step that has not been admitted yet. Planning it has read every patch and memtable row of the inputs.
+    waiting_step: Option<Step>,
 }
 
 impl BuildJob {
@@ -134,6 +137,11 @@ impl BuildJob {
             task_runtime.sleep(delay).await;
             self.spawn(&task_runtime);
         });
+    }
+
+    fn wait_for_admission(mut self, runtime: &Runtime, step: Step) {
+        self.waiting_step = Some(step);
+        self.spawn_after(runtime, ADMISSION_INTERVAL);
     }
 
     fn retry_later(mut self, runtime: &Runtime) {
@@ -158,15 +166,11 @@ impl BuildJob {
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
         let max_file_bytes = options.disk_budget.get_max_file_bytes();
-        let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
-        let step = match plan_step(
-            &inputs,
-            candidates,
-            builder.format_version,
-            max_file_bytes,
-            share_bytes / 3 * 2,
-            estimate_memory,
-        ) {
+        let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {
+            let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
+            plan_step(&inputs, candidates, builder.format_version, max_file_bytes, share_bytes / 3 * 2, estimate_memory)
+        });
+        let step = match planned_step {
             Ok(Some(step)) => step,
             Ok(None) => return state.lock().settle_build(&self),
             Err(corruption) => return report_corruption(&state, corruption),
@@ -177,13 +181,13 @@ impl BuildJob {
         } else {
             runtime.memory.try_reserve(MemoryUse::Builds, step.memory.total_bytes)
         };
-        let Ok(memory) = memory else { return self.spawn_after(runtime, ADMISSION_INTERVAL) };
+        let Ok(memory) = memory else { return self.wait_for_admission(runtime, step) };
         let inputs = &inputs[step.inputs.clone()];
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
         let is_large = output_bytes >= options.large_build_bytes;
         let permit = is_large.then(|| options.build_limiter.admit_build(runtime.tasks.get_parallelism(), is_bulk));
         if matches!(permit, Some(None)) {
-            return self.spawn_after(runtime, ADMISSION_INTERVAL);
+            return self.wait_for_admission(runtime, step);
         }
         // If the free space is unknown, the build's own writes report the problem.
         let space = builder.directory.get_space().ok();
@@ -191,7 +195,7 @@ impl BuildJob {
         if matches!(reservation, Some(None)) {
             state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
-            return self.spawn_after(runtime, ADMISSION_INTERVAL);
+            return self.wait_for_admission(runtime, step);
         }
         let start_time = runtime.now();
         let build_step = || {
