@@ -12,7 +12,7 @@ use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::{Step, find_urgent_memtables, plan_step};
+use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, plan_step};
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegment, NO_ROW};
 use crate::source::{Counts, Snapshot};
@@ -185,6 +185,7 @@ impl BuildJob {
         let inputs = &inputs[step.inputs.clone()];
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
         let is_large = output_bytes >= options.large_build_bytes;
+        let is_bulk = is_bulk || is_mostly_memtables(inputs);
         let permit = is_large.then(|| options.build_limiter.admit_build(runtime.tasks.get_parallelism(), is_bulk));
         if matches!(permit, Some(None)) {
             return self.wait_for_admission(runtime, step);

@@ -18,14 +18,22 @@ pub(super) struct Step {
     pub memory: MemoryEstimate,
 }
 
+/// Returns whether memtables yield more than half of the output of `inputs`.
+pub(super) fn is_mostly_memtables(inputs: &[Snapshot]) -> bool {
+    let memtables = inputs.iter().filter(|input| input.as_memtable().is_some());
+    memtables.map(estimate_output_bytes).sum::<u64>() * 2 > inputs.iter().map(estimate_output_bytes).sum()
+}
+
 /// Returns the first memtables of `inputs`, if those are a merge of at least `large_build_bytes` with several memtables.
 ///
 /// Such a merge waits for the limiter and runs for seconds, and its memtables would keep the backlog high until it ends.
+/// If they are most of it, writing them first would take about as long as the merge.
 pub(super) fn find_urgent_memtables(inputs: &[Snapshot], large_build_bytes: u64) -> Option<Range<usize>> {
     let is_memtable = |input: &Snapshot| input.as_memtable().is_some();
     let start = inputs.iter().position(is_memtable)?;
     let is_urgent = inputs[start + 1..].iter().any(is_memtable)
-        && inputs.iter().map(estimate_output_bytes).sum::<u64>() >= large_build_bytes;
+        && inputs.iter().map(estimate_output_bytes).sum::<u64>() >= large_build_bytes
+        && !is_mostly_memtables(inputs);
     let mut byte_count = 0;
     let run = inputs[start..].iter().take_while(|input| {
         byte_count += estimate_output_bytes(input);
