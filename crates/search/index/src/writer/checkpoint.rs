@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
 use raftsearch_runtime::DiskBudget;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::check_content;
 use super::space::sum_memtable_bytes;
@@ -52,23 +52,38 @@ struct ManifestExtension {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SavedState<'a> {
+struct SavedState<'a, Documents = Vec<Document>> {
     log_index: LogIndex,
     layout: Layout,
-    sources: Vec<SavedSource<'a>>,
+    sources: Vec<SavedSource<'a, Documents>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SavedSource<'a> {
-    rows: SavedRows,
+struct SavedSource<'a, Documents = Vec<Document>> {
+    rows: SavedRows<Documents>,
     deletions: Vec<u32>,
     patches: Vec<(u32, LogIndex, Cow<'a, Metadata>)>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum SavedRows {
+enum SavedRows<Documents> {
     Segment { file_name: String },
-    Memtable { capacity: u32, documents: Vec<Document> },
+    Memtable { capacity: u32, documents: Documents },
+}
+
+/// The rows of a memtable without their patches. They serialize as a `Vec<Document>` does, without a copy of them all.
+struct MemtableDocuments(Snapshot);
+
+impl MemtableDocuments {
+    fn iterate_documents(&self) -> impl Iterator<Item = Document> {
+        (0..self.0.counts.rows).map(|row| self.0.read_document(row, true).expect("a memtable reads no file"))
+    }
+}
+
+impl Serialize for MemtableDocuments {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iterate_documents())
+    }
 }
 
 /// A captured state that is not durable yet.
@@ -109,11 +124,12 @@ impl CheckpointJob {
         }
         let heap_bytes: u64 = self.snapshots.iter().map(Snapshot::count_heap_bytes).sum();
         let _memory = self.directory.runtime.memory.charge(raftsearch_runtime::MemoryUse::Builds, heap_bytes);
-        let sources = self.snapshots.iter().map(save_source).collect::<Result<_, _>>()?;
+        let sources = self.snapshots.iter().map(|snapshot| save_source(snapshot, |documents| documents)).collect();
         let segment_versions = self.layout.segments.iter().map(|segment| segment.format_version).collect();
         let extension = ManifestExtension { segment_versions };
         let state = SavedState { log_index: self.log_index, layout: self.layout, sources };
-        let state = postcard::to_stdvec(&state).map_err(io::Error::other)?;
+        let buffer = Vec::with_capacity(sum_memtable_bytes(&self.snapshots) as usize / 8 * 9);
+        let state = postcard::to_io(&state, buffer).map_err(io::Error::other)?;
         let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
             Manifest::Inline(state)
         } else {
@@ -138,26 +154,28 @@ impl CheckpointJob {
     }
 }
 
-fn save_source(snapshot: &Snapshot) -> Result<SavedSource<'_>, Corruption> {
+fn save_source<Documents>(
+    snapshot: &Snapshot,
+    convert_documents: impl FnOnce(MemtableDocuments) -> Documents,
+) -> SavedSource<'_, Documents> {
     let rows = match &snapshot.source {
         Source::Segment(segment) => SavedRows::Segment { file_name: segment.rows.file.get_name().to_owned() },
         Source::Memtable(memtable) => {
             let unpatched =
                 Snapshot { source: snapshot.source.clone(), counts: Counts { patches: 0, ..snapshot.counts } };
-            let documents = (0..snapshot.counts.rows).map(|row| unpatched.read_document(row, true));
             SavedRows::Memtable {
                 capacity: memtable.rows.get_capacity(),
-                documents: documents.collect::<Result<_, _>>()?,
+                documents: convert_documents(MemtableDocuments(unpatched)),
             }
         }
     };
     let (deletions, patches) = snapshot.get_changes_since(Counts::default());
     let patches = snapshot.get_changes().iterate_patches(patches);
-    Ok(SavedSource {
+    SavedSource {
         rows,
         deletions: snapshot.get_changes().iterate_deletions(deletions).collect(),
         patches: patches.map(|patch| (patch.row, patch.version, Cow::Borrowed(&patch.metadata))).collect(),
-    })
+    }
 }
 
 impl State {
@@ -218,7 +236,8 @@ impl State {
     pub(super) fn enlarge_memtable(&mut self) -> Result<()> {
         let index = self.snapshots.len() - 1;
         let snapshot = self.snapshots[index].clone();
-        self.snapshots[index] = self.restore_source(save_source(&snapshot)?, u32::MAX)?;
+        let source = save_source(&snapshot, |documents| documents.iterate_documents().collect());
+        self.snapshots[index] = self.restore_source(source, u32::MAX)?;
         Ok(())
     }
 
