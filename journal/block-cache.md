@@ -44,7 +44,7 @@ second column also has the comparison of replicas and the memory budget.
 Equal runs differ by 12%, so neither row proves much. In a profile the locked instruction had only 0.6% of the samples, which
 does not explain the first row. The steady difference is in the background threads: 790 to 806 samples instead of 599 to 656,
 of about 32,000, or 0.5%. The 15 µs more per write in the first table are mostly the zeroing of fresh huge pages, about 3 ms
-each on a virtual machine that returns free memory to its host. Reusing the pages of dropped segments is untried.
+each on a virtual machine that returns free memory to its host. [bulk-load-stalls.md](bulk-load-stalls.md) has their reuse.
 
 ## More data than memory
 

@@ -34,8 +34,8 @@ The combined index is an ordinary `Index` with a copy of the rows of all local s
 
 ## Results
 
-`node_benchmark --shards 512` on a busy Zen 5 machine. The current figures are in
-[docs/performance-index.md](../docs/performance-index.md).
+`node_benchmark --shards 512` on a busy Zen 5 machine. Further figures are in
+[index-measurements.md](index-measurements.md).
 
 | One run each, 60,000 writes, mean CPU µs | Keyword | Vector | Both | Fetch of ten hits |
 |---|---|---|---|---|

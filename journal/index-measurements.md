@@ -1,4 +1,4 @@
-# Index performance
+# The index against its roofline at commit `57745fe`
 
 The CPU time and the space of one node's indexes, without HTTP, Raft or the network.
 
@@ -28,17 +28,6 @@ and so is a file system that maps huge pages.
 | SciFact, 200,000 documents | The same, with `--documents 200000` | 284–414 | 165–216 | 466–599 | |
 
 Each column has its own queries. Fetching ten hits takes 5 to 39 µs more. Both misses are mostly the vector ranking.
-
-### 512 shards in a cluster
-
-Three nodes on 8 cores held 10,000 searches/s and 2,400 writes/s in ten consecutive phases of 6 s, in one run with no failed request
-and no wrong answer. The search p99 was 5.5 to 8.9 ms, and a search took 395 to 488 µs of CPU, against a budget of 800. The nodes
-had 8.9 to 10.7 GiB resident.
-
-```sh
-raftsearch bench --cpus 24-31 --documents 1000000 --shards 512 --duration 6 --phases load,mixed \
-    --rate 10000,10000,10000,10000,10000,10000,10000,10000,10000,10000
-```
 
 ### Distance from the roofline
 
@@ -76,7 +65,7 @@ A filter reads all of the tenant's rows: one bit per row and selected value in a
 | Single writes, a full node | 8.0–9.3 | 27–30 | |
 
 A document of a full node passes one more merge, so 13.3 times the data take 16 times the CPU: 520 s in all. With 512 small
-shards, the [combined index](index.md#many-small-shards) takes another 16 µs per document after each start or load.
+shards, the [combined index](../docs/index.md#many-small-shards) takes another 16 µs per document after each start or load.
 
 ## Space
 
@@ -91,7 +80,4 @@ The disk target of 1,100 is missed with many tenants, because the WAL adds 350 t
 posting lists and dictionaries, 344 vectors, 263 text and metadata, and 68 the rest. Searches read all but the text and the
 32-bit vectors, which is about 580 bytes, against a target of 600. Small shards repeat each tenant's dictionary and the vocabulary.
 
-A process's resident size counts every mapped page that a merge or a checksum scan has touched, although the kernel can evict it.
-Three nodes with 1M documents in 12 shards have 4.7 GiB resident after a load, of which 1.1 GiB are heap, and up to 10 GiB during it.
-
-[journal/keyword-search.md](../journal/keyword-search.md) and [journal/combined-index.md](../journal/combined-index.md) have each change's gain.
+[keyword-search.md](keyword-search.md) and [combined-index.md](combined-index.md) have each change's gain.
