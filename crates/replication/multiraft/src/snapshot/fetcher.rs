@@ -83,6 +83,11 @@ impl Fetcher {
         let _reservation = match self.reserve_space(fetch, source, &snapshot, &missing_files).await? {
             Some(reservation) => reservation,
             None => {
+                // The files of an earlier attempt may hold the only space through which any snapshot can arrive.
+                if self.shared.disk_budget.get_status().level >= SpaceLevel::Full {
+                    let shared = self.shared.clone();
+                    self.run_on_disk(move || prepare_incoming_directory(&shared, group, &[])).await?;
+                }
                 // Each attempt may cost the source a checkpoint.
                 self.shared.runtime.sleep(self.shared.tuning.quorum_timeout).await;
                 bail!("the disk has no space for {} files", missing_files.len());
