@@ -13,6 +13,7 @@ pub(crate) struct SearchResources<'a> {
     budget: &'a MemoryBudget,
     /// That of the received candidates and documents.
     memory: Mutex<WorkingMemory>,
+    shard_count: u32,
 }
 
 impl<'a> SearchResources<'a> {
@@ -23,7 +24,13 @@ impl<'a> SearchResources<'a> {
         deadline: Instant,
     ) -> Self {
         let runner = coordinator.cluster.get_executor().create_runner(routes.first_group, &request.tenant, deadline);
-        Self { request, runner, budget: &coordinator.runtime.memory, memory: Mutex::default() }
+        Self {
+            request,
+            runner,
+            budget: &coordinator.runtime.memory,
+            memory: Mutex::default(),
+            shard_count: routes.settings.shards,
+        }
     }
 
     /// Runs `step` on `state`. If that takes more than a time slice, it is interrupted and called again on another thread.
@@ -40,8 +47,18 @@ impl<'a> SearchResources<'a> {
         // The job takes over the reservation, because only a search with a single one may exceed the share.
         let held_bytes = std::mem::take(&mut *self.memory.lock()).get_byte_count();
         let result;
-        (result, *state) = Box::pin(self.runner.offload(held_bytes, job)).await.map_err(describe_execution_error)?;
+        (result, *state) =
+            Box::pin(self.runner.offload(held_bytes, job)).await.map_err(|error| self.describe_step_error(error))?;
         self.set_memory(held_bytes).and(result)
+    }
+
+    /// If a step misses the deadline, the search has the result of no shard, so its error lists them all.
+    fn describe_step_error(&self, error: ExecutionError) -> Error {
+        let mut error = describe_execution_error(error);
+        if error.code == ErrorCode::ShardsUnreachable {
+            error.unreachable_shards = (0..self.shard_count).collect();
+        }
+        error
     }
 
     pub fn set_memory(&self, byte_count: usize) -> Result<()> {
