@@ -1,5 +1,7 @@
 # The allocator
 
+The product uses mimalloc without the stacks that are described first. [They were removed](#the-stacks-were-removed).
+
 ## Problem
 
 mimalloc had 71 of the 450 µs of a search in the 12-shard benchmark, and `_mi_page_malloc_zero` alone 33 µs. That
@@ -46,3 +48,18 @@ page faults and zeroing again. On an idle machine, with `MIMALLOC_PURGE_DELAY` a
 
 The machine became faster from run to run, and each run with 20 s followed one with 1 s, so the gain of 4 to 15% is
 overstated. The delay is now 10 s. A node that has had no write and no background job for 2 s returns everything at once.
+
+## The stacks were removed
+
+Their gain of 10% came from one run on a loaded machine. The repetition used idle machines of 8 cores, 3 nodes on 6 cores,
+500,000 documents and 6,000 searches/s, without LTO. One binary alternated between stacks with and without capacity.
+
+| CPU µs per search | With stacks | Without |
+|---|---|---|
+| Machine 1 | 583, 598, 592 | 554, 560, 592 |
+| Machine 2 | 568, 438, 498 | 586, 582, 510 |
+
+The machines disagree on the sign, which does not justify the unsafe code. It is in `experiments/allocator-thread-cache`.
+
+**Wrong guess:** that the top of a stack is in the CPU's cache. In a profile of the main job, allocating had 4.1% of the
+samples, 94% of them on the load of the popped block's link. The stack had moved the miss and not removed it.

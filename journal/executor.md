@@ -74,3 +74,68 @@ second version would also have to raise the limit whenever the workers use most 
   at about 1 µs per search.
 - **`yield_now` after I/O.** The search scheduler relies on it to see a backlog. Yielded tasks have a list of their own,
   which joins the queue after each poll for events.
+
+## Batches, and workers that wake each other
+
+The monitor's 500 µs timer remained the largest cost of the executor. Now a worker takes up to 16 tasks at once, busy workers
+wake another after 4 ms, and the monitor runs every 10 ms, only to replace a blocked worker and requeue its batch. A search yields
+before it starts only if the node has a backlog.
+
+A prototype on `67cc5ca` saved 20% on the main job, nothing in overload, and 27% at a fan-out of 30. Alone, the slower growth saved
+5%, batches cost 1% and the skipped yield saved 1%, so the parts depend on each other. A monitor interval of 4 ms alone saved 14%.
+
+The repetition: 3 nodes on 8 cores of a **loaded** machine, 300,000 documents, no LTO, alternating runs of 3 s. The older binary
+also lacked a few unrelated commits. The machine's load decided the latencies, which had no consistent order.
+
+| CPU µs per search | Before | With batches |
+|---|---|---|
+| 2,000 searches/s | 1,035, 1,201, 1,241 | 860, 1,095, 973 |
+| 8,000 searches/s | 445, 560, 570 | 439, 490, 529 |
+
+### A batch needs a time limit
+
+**Wrong guess:** that 16 tasks are a short time. That holds for a small corpus only. With node requests of 2 to 4 ms, one worker
+kept the whole queue as its batch, and the workers that it woke found nothing and slept again. Now a batch ends after 1 ms, its rest is
+requeued, and tasks behind long ones get another worker at once. Saturated workers also count as a backlog, however few tasks wait.
+
+Both changes were switched together in one binary, on the same loaded machine:
+
+| | Without the limit | With it |
+|---|---|---|
+| 9 nodes of 4 workers whose requests sleep for 2 to 4 ms, 1,500 searches/s: p50, ms | 42, 37, 39 | 18, 18, 19 |
+| The same: p99, ms | 89, 87, 79 | 34, 37, 36 |
+| The same: CPU µs per search, without the sleeps | 2,601, 2,129, 2,457 | 2,838, 2,848, 2,924 |
+| Main job, 200,000 documents, 8,000 searches/s: CPU µs per search | 450, 438, 478 | 443, 452, 501 |
+| The same with 30,000 offered: searches/s served | 16,613, 15,066, 16,977 | 21,650, 17,984, 16,385 |
+| The same: write p50, ms | 158, 375, 114 | 95, 96, 289 |
+
+The prototype had raised the write p50 in overload from 23 to 68 ms. These runs are too noisy to say whether the limit undoes that.
+
+## Against Tokio on idle machines
+
+Machines of 8 cores, 3 nodes on 6 cores, 500,000 documents, 6,000 searches/s, no LTO, alternating (`experiments/plain-tokio`).
+The executor had batches without the time limit.
+
+| CPU µs per search | Tokio | This executor |
+|---|---|---|
+| Machine 1 | 737, 737, 745 | 583, 598, 592 |
+| Machine 2 | 708, 721, 672 | 568, 438, 498 |
+
+Two more machines were overloaded in their first runs with either, and most with this executor, which ran first. Later it took 622
+and 726 µs there, against 731 and 774 to 792. The executor stays.
+
+## What remains outside the index
+
+One profile of the main job at 8,000 searches/s with 300,000 documents, without LTO, by the symbol of each sample:
+
+| Part | Share |
+|---|---:|
+| Kernel: workers 12.7%, peer connections 5.2%, log 4.7% | 23% |
+| Allocator, still with [its stacks](allocator.md) | 6.5% |
+| HTTP; JSON; coordinator | 5.7%; 3.5%; 3.4% |
+| Votes on the unapplied log (`may_write_key`, `inspect_tail`) | 1.6% |
+| Block cache | 1.0% |
+| Time slices; pins and leases; memory reservations; body and parameter checks | 0.5%; 0.3%; 0.3%; 0.3% |
+
+The last two rows are lower bounds, because inlined code counts for its caller. Apart from the allocator and `memmove`, no function
+of ours outside the index has more than 1.1%.
