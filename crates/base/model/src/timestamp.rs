@@ -15,10 +15,12 @@ type Format = &'static [BorrowedFormatItem<'static>];
 
 const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
 /// The byte lengths of the spellings other than RFC 3339, whose fraction has no limit.
-const LENGTHS: RangeInclusive<usize> = 10..=80;
+const LENGTHS: RangeInclusive<usize> = 8..=80;
 
-const DATE_FORMATS: [Format; 2] =
-    [format_description!("[year]-[month]-[day]"), format_description!("[year]/[month]/[day]")];
+const DATE_FORMATS: [Format; 2] = [
+    format_description!("[year]-[month padding:none]-[day padding:none]"),
+    format_description!("[year]/[month padding:none]/[day padding:none]"),
+];
 const TIME_FORMATS: [Format; 2] = [
     format_description!(
         version = 2,
@@ -33,8 +35,12 @@ const TIME_FORMATS: [Format; 2] = [
 const OFFSET_FORMAT: Format = format_description!(
     version = 2,
     "[optional [ ]][optional [[first [Z][z][UTC][GMT]]]]\
-     [optional [[offset_hour sign:mandatory][optional [[optional [:]][offset_minute]]][optional [ UTC]]]]"
+     [optional [[offset_hour sign:mandatory][optional [[optional [:]][offset_minute]]]]]"
 );
+/// The North American zones of RFC 2822, section 4.3, with their offsets in hours.
+const ZONE_OFFSETS: [(&[u8], i8); 8] =
+    [(b"EST", -5), (b"EDT", -4), (b"CST", -6), (b"CDT", -5), (b"MST", -7), (b"MDT", -6), (b"PST", -8), (b"PDT", -7)];
+const LEAP_SECOND: u8 = 60;
 
 /// An instant, or a day in UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +57,7 @@ enum Spelling {
 }
 
 impl Timestamp {
-    /// Parses RFC 3339, RFC 2822, or a date `2024-03-15` or `2024/03/15` that `T` or a space and a time may follow.
+    /// Parses RFC 3339, RFC 2822, or a date `2024-03-15` or `2024/3/15` that `T` or a space and a time may follow.
     /// Seconds, their fraction, AM or PM, and the offset are optional. A time without an offset is in UTC.
     pub fn parse(text: &str) -> Option<Self> {
         let bytes = text.as_bytes();
@@ -80,12 +86,14 @@ impl Timestamp {
             [b'T' | b't' | b' ', time_bytes @ ..] => time_bytes,
             _ => return None,
         };
-        let parsed = TIME_FORMATS.iter().find_map(|format| {
+        let (mut parsed, offset) = TIME_FORMATS.iter().find_map(|format| {
             let mut parsed = Parsed::new();
             let rest = parsed.parse_items(time_bytes, format).ok()?;
-            (rest.is_empty() || parsed.parse_items(rest, OFFSET_FORMAT).ok()?.is_empty()).then_some(parsed)
+            Some((parsed, parse_offset(rest)?))
         })?;
-        let offset = if parsed.offset_hour().is_some() { UtcOffset::try_from(parsed).ok()? } else { UtcOffset::UTC };
+        if parsed.second() == Some(LEAP_SECOND) {
+            parsed = parsed.with_second(LEAP_SECOND - 1)?.with_subsecond(999_999_999)?;
+        }
         let start = date.with_time(Time::try_from(parsed).ok()?).assume_offset(offset);
         Some(Self { start, spelling: Spelling::Other })
     }
@@ -110,6 +118,24 @@ impl Timestamp {
         let start = self.get_instant();
         start..=if self.is_date() { start + NANOSECONDS_PER_DAY - 1 } else { start }
     }
+}
+
+/// Parses all that follows a time. A numeric offset overrides the zone name after it, as in `+0800 CST`.
+fn parse_offset(bytes: &[u8]) -> Option<UtcOffset> {
+    if bytes.is_empty() {
+        return Some(UtcOffset::UTC);
+    }
+    if let Some(&(_, hours)) = ZONE_OFFSETS.iter().find(|(name, _)| name.eq_ignore_ascii_case(bytes.trim_ascii_start()))
+    {
+        return UtcOffset::from_hms(hours, 0, 0).ok();
+    }
+    let mut parsed = Parsed::new();
+    let rest = parsed.parse_items(bytes, OFFSET_FORMAT).ok()?;
+    if parsed.offset_hour().is_none() {
+        return rest.is_empty().then_some(UtcOffset::UTC);
+    }
+    let is_zone_name = |name: &[u8]| (3..=5).contains(&name.len()) && name.iter().all(u8::is_ascii_uppercase);
+    UtcOffset::try_from(parsed).ok().filter(|_| rest.is_empty() || rest.strip_prefix(b" ").is_some_and(is_zone_name))
 }
 
 impl fmt::Display for Timestamp {

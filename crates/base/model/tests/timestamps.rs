@@ -28,6 +28,12 @@ fn usual_spellings_name_the_same_instant() {
         "2024-03-15 02:05:00 PM",
         "2024-03-15 2:05pm",
         "2024/03/15 06:05:00 -0800",
+        "2024/3/15 14:05",
+        "2024-3-15T14:05:00Z",
+        "2024-03-15 09:05:00 EST",
+        "2024-03-15 7:05 AM PDT",
+        "2024-03-15 22:05:00 +0800 CST",
+        "Fri, 15 Mar 2024 09:05:00 EST",
         "Fri, 15 Mar 2024 14:05:00 GMT",
         "15 Mar 2024 15:05 +0100",
     ] {
@@ -39,8 +45,17 @@ fn usual_spellings_name_the_same_instant() {
 }
 
 #[test]
+fn a_leap_second_is_the_last_nanosecond_of_its_minute() {
+    for text in ["2016-12-31T23:59:60Z", "2016-12-31 23:59:60", "2016/12/31 18:59:60.5 EST"] {
+        assert_eq!(normalize_timestamp(text).as_deref(), Some("2016-12-31T23:59:59.999999999Z"), "{text}");
+    }
+    // Format version 1 indexes a leap second only at the end of a month.
+    assert!(!Timestamp::parse("2024-03-15T23:59:60Z").unwrap().is_rfc3339());
+}
+
+#[test]
 fn a_date_is_a_whole_day_in_utc() {
-    for text in ["1970-01-02", "1970/01/02"] {
+    for text in ["1970-01-02", "1970/01/02", "1970-1-2", "1970/1/02"] {
         assert_eq!(Timestamp::parse(text).unwrap().get_period(), 86_400_000_000_000..=172_799_999_999_999);
         assert_eq!(normalize_timestamp(text).unwrap(), "1970-01-02");
     }

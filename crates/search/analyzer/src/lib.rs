@@ -30,6 +30,7 @@ use raftsearch_model::{Error, Result};
 use language::Language;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind};
+pub use version2::normalize_spelling;
 
 const STANDARD: &str = "standard";
 

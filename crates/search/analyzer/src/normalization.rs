@@ -3,6 +3,7 @@
 use std::iter::once;
 use std::ops::Range;
 
+use raftsearch_runtime::should_stop;
 use unicode_normalization::char::{canonical_combining_class, decompose_compatible};
 use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 
@@ -16,7 +17,7 @@ pub(crate) struct NormalizedText {
 }
 
 impl NormalizedText {
-    /// Replaces the content with the NFKC form of `source`.
+    /// Replaces the content with the NFKC form of `source`, or with nothing if [`should_stop`] interrupts it.
     pub(crate) fn normalize(&mut self, source: &str) {
         self.text.clear();
         self.pieces.clear();
@@ -28,7 +29,10 @@ impl NormalizedText {
         let mut start = 0;
         for end in piece_ends.map(|(offset, _)| offset).chain(once(source.len())) {
             self.pieces.push((self.text.len(), start));
-            self.text.extend(source[start..end].nfkc());
+            self.text.extend(source[start..end].chars().take_while(|_| !should_stop(100)).nfkc());
+            if should_stop(0) {
+                return self.normalize("");
+            }
             start = end;
         }
         self.pieces.push((self.text.len(), source.len()));

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use raftsearch_runtime::should_stop;
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 use unicode_segmentation::UnicodeSegmentation;
@@ -32,7 +33,7 @@ pub(crate) fn split_words(text: &str, buffers: &mut Buffers, emit: &mut dyn FnMu
     let Buffers { normalized, word } = buffers;
     normalized.normalize(text);
     let text = normalized.as_str();
-    for (kind, run) in split_runs(text) {
+    for (kind, run) in split_runs(text).take_while(|_| !should_stop(20)) {
         let mut emit_range = |range: Range<usize>| {
             let range = run.start + range.start..run.start + range.end;
             word.clear();
@@ -40,7 +41,7 @@ pub(crate) fn split_words(text: &str, buffers: &mut Buffers, emit: &mut dyn FnMu
             emit(word, normalized.map_to_source(range));
         };
         if kind == RunKind::Spaced {
-            for (offset, segment) in text[run.clone()].split_word_bound_indices() {
+            for (offset, segment) in text[run.clone()].split_word_bound_indices().take_while(|_| !should_stop(100)) {
                 if segment.chars().any(is_letter_or_number) {
                     emit_range(offset..offset + segment.len());
                 }
@@ -56,7 +57,7 @@ pub(crate) fn split_bigrams(run: &str, mut emit: impl FnMut(Range<usize>)) {
     let mut boundaries = run.char_indices().filter(|&(_, character)| !is_mark(character)).map(|(offset, _)| offset);
     let mut start = boundaries.next().unwrap_or(0);
     if let Some(mut middle) = boundaries.next() {
-        for end in boundaries {
+        for end in boundaries.take_while(|_| !should_stop(20)) {
             emit(start..end);
             (start, middle) = (middle, end);
         }

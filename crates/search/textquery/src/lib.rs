@@ -8,6 +8,7 @@
 //! Invariant: every string parses. The crate knows nothing of indexes.
 
 mod highlight;
+mod identifier;
 mod matcher;
 mod parse;
 mod pattern;

@@ -98,7 +98,8 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
         ("john.smith@gmail.com", "mary-john.smith@gmail.com johnsmith@gmail.com john.smith@gmail.com.au", false),
         ("\"from jo@x.example\"", "from jo@x.example.org", false),
         ("ORD-12345", "ORD-12345-2", false),
-        ("ORD-12345 refunds", "Refund of ord12345", true),
+        ("ORD-12345 refunds", "Refund of ord-12345", true),
+        ("ORD-12345 refunds", "Refund of ord12345", false),
         ("A-1", "A-2 B-1", false),
         ("O'Brien", "Brien", false),
         ("not received", "Parcel received", false),
@@ -109,6 +110,47 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
                 (Analyzer::new("english", 1).unwrap(), TextOptions { syntax, ..TextOptions::default() });
             let verifier = SelectionVerifier::new(analyzer, query, &options, &FieldWeights::new()).unwrap();
             assert_eq!(verifier.matches(Some(&Text::Plain(text.into()))), expected, "{query} in {text}");
+        }
+    }
+}
+
+#[test]
+fn a_whole_selection_needs_identifiers_as_written() {
+    let common_cases = [
+        ("PROJ-12", "See proj-12.", true),
+        ("PROJ-12", "PROJ\u{2011}12", true),
+        ("PROJ-12", "<p>PROJ-<b>12</b></p>", true),
+        ("PROJ-12", "https://x.example/browse/PROJ-12", true),
+        ("PROJ-12", "PROJ-1-2 PROJ12 PRO-J12", false),
+        ("proj-12", "PROJ-12", true),
+        ("proj-12", "proj 12 PROJ-12-3", false),
+        ("müller@x.de", "MU\u{308}LLER@x.de", true),
+        ("müller@x.de", "<p>m&uuml;ller&#64;x.de</p>", true),
+        ("müller@x.de", "muller@x.de", false),
+        ("muller@x.de", "müller@x.de", false),
+        ("PROJ-12 müller@x.de", "PROJ-12 muller@x.de", false),
+        ("202-555-0143", "Call (202) 555 0143", true),
+        ("2025550143", "Call 202.555.0143", true),
+        ("2024001", "inv2024001", false),
+    ];
+    let simple_cases = [
+        ("PROJ-12*", "PROJ-123", true),
+        ("PROJ-12*", "PROJ-1-23", false),
+        ("PROJ-12 -PROJ-13", "PROJ-12", true),
+        ("text:müller@x.de", "müller@x.de", true),
+        ("text:müller@x.de", "muller@x.de", false),
+        ("Error:E1234", "An error:E1234", true),
+    ];
+    let simple_cases = [&common_cases[..], &simple_cases].concat();
+    for (syntax, cases) in [(Syntax::Plain, &common_cases[..]), (Syntax::Simple, &simple_cases)] {
+        for (name, version) in [("standard", 1), ("standard", 2), ("english", 2)] {
+            let options = TextOptions { syntax, ..TextOptions::default() };
+            for &(query, text, expected) in cases {
+                let analyzer = Analyzer::new(name, version).unwrap();
+                let verifier = SelectionVerifier::new(analyzer, query, &options, &FieldWeights::new()).unwrap();
+                let is_match = verifier.matches(Some(&Text::Plain(text.into())));
+                assert_eq!(is_match, expected, "{query} in {text}: {analyzer:?}, {syntax:?}");
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use raftsearch_textquery::{Role, SelectionVerifier, TextQuery};
 use crate::search::SearchResources;
 use crate::{CollectionRoutes, Coordinator};
 
-/// Tests the hits of an index of analyzer version 1, which has terms neither for stop words nor for whole identifiers.
+/// Tests the text of hits for what the terms of an index cannot show.
 pub(super) struct HitVerifier(Arc<SelectionVerifier>);
 
 impl HitVerifier {
@@ -43,8 +43,9 @@ pub(super) async fn prepare_text(
             "has no searchable word"
         } else if !has_filter && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
             "only excludes words; to delete all other documents, add the `filter` {}"
-        } else if options.operator == Operator::Whole && analyzer.get_version() == 1 {
-            return SelectionVerifier::new(analyzer, &text, &options, &weights).map(Some);
+        } else if options.operator == Operator::Whole {
+            let verifier = SelectionVerifier::new(analyzer, &text, &options, &weights)?;
+            return Ok((!verifier.accepts_every_hit()).then_some(verifier));
         } else if options.operator == Operator::Or && !analyzer.to_current_version().list_identifiers(&text).is_empty()
         {
             "has an identifier, whose parts would each match under the `operator` \"or\"; send one deletion for each"

@@ -7,6 +7,7 @@ mod compounds;
 mod html;
 mod phone;
 mod spans;
+mod spelling;
 mod terms;
 mod words;
 
@@ -16,6 +17,7 @@ use raftsearch_runtime::should_stop;
 
 use crate::language::Language;
 use crate::{Token, ascii};
+pub use spelling::normalize_spelling;
 use terms::{TermBuffers, TokenWriter};
 
 const BLOCK_BYTES: usize = 64;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use raftsearch_analyzer::Analyzer;
+use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_index::{Extension, KeywordQuery, Query, SearchPlan, SortQuery};
 use raftsearch_model::{Cursor, Direction, Fuzziness, SortField, Syntax, TextOptions};
-use raftsearch_runtime::JobLimits;
+use raftsearch_runtime::{CancellationGuard, Interruption, JobLimits};
 use raftsearch_textquery::TextQuery;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -74,4 +74,19 @@ fn an_interrupted_search_returns_no_result_and_changes_no_later_one() {
         assert_eq!(result.unwrap(), search(&reference).unwrap(), "{query:?}");
     }
     assert!(interruption_count > 3000, "only {interruption_count} searches were interrupted");
+}
+
+#[test]
+fn a_cancelled_analysis_does_not_normalize_its_whole_text() {
+    // NFKC expands U+FDFA to 18 characters.
+    let (subject, text) = (Subject::new(0, 32), "\u{fdfa}".repeat(100_000));
+    for version in 1..=Analyzer::CURRENT_VERSION {
+        let (analyzer, mut scratch) = (Analyzer::new("standard", version).unwrap(), Scratch::default());
+        let limits =
+            JobLimits { cancellation: Some(CancellationGuard::default().create_token()), ..JobLimits::default() };
+        let mut token_count = 0;
+        let job = || analyzer.tokenize(&text, &mut scratch, |_| token_count += 1);
+        assert_eq!(subject.replica.runtime.run_interruptible(limits, job), Err(Interruption::Cancelled));
+        assert_eq!(token_count, 0, "version {version} finished the normalization");
+    }
 }

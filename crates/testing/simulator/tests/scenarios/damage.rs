@@ -1,6 +1,6 @@
 //! Blocks that the disk cannot read, and replicas that diverge.
 
-use raftsearch_model::Consistency;
+use raftsearch_model::{Consistency, HealthCode};
 use raftsearch_shard::ShardReader;
 use raftsearch_simulator::Member;
 
@@ -70,4 +70,22 @@ fn diverged_replica_is_rebuilt_within_seconds_and_the_others_are_not() {
             harness.assert_tickets(0..11).await;
         });
     }
+}
+
+#[test]
+fn replicas_that_differ_without_a_majority_are_reported_and_not_rebuilt() {
+    run_scenario(0..3, (1, 2), async |harness| {
+        let [leader, ..] = harness.list_roles().await;
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        harness.wait_for_health(&[]).await;
+        let multiraft = leader.get_node().unwrap().get_multiraft().unwrap();
+        let handle = multiraft.get_replica(multiraft.list_groups().into_iter().max().unwrap()).unwrap();
+        handle.get_reader().unwrap().downcast_ref::<ShardReader>().unwrap().simulate_divergence();
+        harness.commit(&leader, [create_put(10, "open")]).await;
+        for milliseconds in [4000, 20_000] {
+            harness.sleep_millis(milliseconds).await;
+            harness.wait_for_health(&[HealthCode::ReplicasDiffer]).await;
+            assert_eq!(harness.get_counter("raftsearch_diverged_replicas_total"), 0);
+        }
+    });
 }

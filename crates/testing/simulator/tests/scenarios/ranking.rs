@@ -55,3 +55,38 @@ fn tied_hits_are_ordered_by_id_on_every_replica_and_after_a_restart() {
         assert_eq!(find_hits_on_every_replica(harness, token).await, hits);
     });
 }
+
+#[test]
+fn hybrid_pages_continue_past_the_rank_window_after_a_node_is_killed() {
+    for kill_page in [1, 4] {
+        run_scenario(0..3, (3, 3), async |harness| {
+            let [leader, followers @ ..] = harness.list_roles().await;
+            harness
+                .commit(&leader, (0..40).map(|id| create_put(id, if id % 3 == 0 { "closed" } else { "open" })))
+                .await;
+            let first_request = SearchRequest {
+                text: Some("ticket closed".into()),
+                vector: Some(vec![1.0, 0.0]),
+                limit: 6,
+                rank_window: 8,
+                ..create_search(Consistency::Linearizable)
+            };
+            let collect_ids = async |kill_page: Option<usize>| {
+                let (mut request, mut ids) = (first_request.clone(), Vec::new());
+                for page in 0..7 {
+                    if kill_page == Some(page) {
+                        leader.host.kill();
+                    }
+                    let hits = harness.find_hits(&followers[page % 2], request.clone()).await;
+                    ids.extend(list_ids(&hits));
+                    request.offset += request.limit;
+                }
+                ids
+            };
+            let mut expected_ids = collect_ids(None).await;
+            assert_eq!(collect_ids(Some(kill_page)).await, expected_ids);
+            expected_ids.sort_unstable();
+            assert_eq!(expected_ids, Vec::from_iter(0..40));
+        });
+    }
+}

@@ -38,6 +38,20 @@ fn a_deletion_needs_every_word_and_whole_identifiers_in_both_versions() {
 }
 
 #[test]
+fn a_deletion_needs_identifiers_as_written_in_both_versions() {
+    for arguments in [vec!["--hold-cluster-version=1".into()], Vec::new()] {
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        let collection = cluster.create_collection(json!({"dimensions": 1})).remove(0);
+        let texts = ["proj-12", "PROJ-1-2", "Müller@x.de", "muller@x.de"];
+        collection.load((1..).zip(texts).map(|(id, text)| json!({"id": id.to_string(), "text": text})));
+        for (text, remaining_ids) in [("PROJ-12", "2 3 4"), ("müller@x.de", "2 4")] {
+            collection.post("/delete_by_query", json!({"text": text})).expect_success();
+            assert_eq!(find_ids(&collection, "filter", json!({})), remaining_ids, "{text}");
+        }
+    }
+}
+
+#[test]
 fn a_deletion_by_age_spares_recent_documents() {
     let cluster = TestCluster::get_shared();
     let collection =

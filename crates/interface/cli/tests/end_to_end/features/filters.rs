@@ -50,7 +50,7 @@ fn timestamps_compare_and_sort_as_instants_and_are_returned_as_written() {
     check_filters(&collection, cases);
     assert_eq!(find_ids(&collection, "sort", json!([{"at": "asc"}])), "3 1 2 4 5");
     assert_eq!(collection.get("/documents/2").expect_success()["metadata"]["at"], values[1]);
-    for bound in ["2024-02-31", "2024-3-5", "2024-03-15T25:00", "now-30", "now-30 days", "now()", "now-9000y"] {
+    for bound in ["2024-02-31", "2024-13-5", "2024-03-15T25:00", "now-30", "now-30 days", "now()", "now-9000y"] {
         collection.search(json!({"filter": {"at": {"$lt": bound}}})).expect_invalid(bound);
     }
     collection.search(json!({"filter": {"at": "now/d"}})).expect_invalid("relative time");
