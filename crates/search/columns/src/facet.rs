@@ -16,6 +16,9 @@ use crate::{ColumnsReader, ParsedRow};
 /// The time to count one value.
 const VALUE_COST_NS: usize = 200;
 
+/// An encoded value. Short ones are inline, because an interrupted search must free a million of them in time.
+type FacetValue = SmallVec<[u8; 24]>;
+
 /// A metadata key whose values are counted.
 #[derive(Clone, Copy, Debug)]
 pub struct FacetKey(ColumnKey);
@@ -31,7 +34,7 @@ impl FacetKey {
 /// It stops growing once it exceeds [`MAX_FACET_VALUES`] or [`MAX_FACET_BYTES`], and so does any sum that includes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FacetCounts {
-    counts: BTreeMap<Vec<u8>, u64>,
+    counts: BTreeMap<FacetValue, u64>,
     /// The bytes of the distinct values.
     byte_count: usize,
 }
@@ -104,7 +107,7 @@ impl FacetCounts {
 
     /// Returns about how much memory the counts take.
     pub fn estimate_byte_count(&self) -> usize {
-        self.byte_count + self.counts.len() * 2 * size_of::<(Vec<u8>, u64)>()
+        self.byte_count + self.counts.len() * 2 * size_of::<(FacetValue, u64)>()
     }
 
     fn exceeds_limits(&self) -> bool {
@@ -116,7 +119,7 @@ impl FacetCounts {
             *total += count;
         } else if value != [Tag::Container as u8] && !self.exceeds_limits() {
             self.byte_count += value.len();
-            self.counts.insert(value.to_vec(), count);
+            self.counts.insert(FacetValue::from_slice(value), count);
         }
     }
 }
