@@ -49,3 +49,23 @@ The window was max(50, `limit`), so `limit` changed the first hit, and page 6 wa
 | **Windows of 50, 200, 800, …, each searched in turn on the same views** | Chosen. Every page runs the same series of queries, at up to 1.33 times the cost of the last |
 
 None of the rejected options was built.
+
+## Pages through different nodes
+
+Those windows make the order a function of the views and of which shards each node searches together, because a node's
+approximate vector ranking has one threshold for all of its shards. Coordinators choose different sets. With 120,000
+vectors in one tenant and 100 searches of 12 pages each:
+
+| Cluster | All pages through one node | Each page through the next node |
+|---|---|---|
+| 3 nodes, directly after the load; settled | 0; 0 searches repeat a hit | 2; 0 |
+| 6 nodes | 0; 0 | 7; 8 |
+
+| Option | Why not |
+|---|---|
+| Rank each shard alone | Every first page, which is the main job, would lose the node's threshold |
+| Choose the replicas by a hash of the query | A search would leave its zone, and a hedge would still change the order |
+| Keep a search's ranking on its coordinator | State that a failure loses, and a write for every first page |
+| **A cursor that lists the hashes of the returned ids** | Chosen. It needs no stable order at all, so it also holds under writes |
+
+`offset` cannot know what an earlier page returned, so it keeps this limit.

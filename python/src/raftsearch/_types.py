@@ -165,7 +165,10 @@ class Hit(Document):
 
 @dataclass(frozen=True, kw_only=True)
 class SearchResult:
-    """The answer to a search. `unreachable_shards` is empty unless the search had `allow_partial`."""
+    """The answer to a search. `unreachable_shards` is empty unless the search had `allow_partial`.
+
+    In a search by relevance, `cursor` is the `search_after` of the next page.
+    """
 
     hits: list[Hit]
     total_shards: int
@@ -174,6 +177,7 @@ class SearchResult:
     positions: dict[str, int] | None = None
     total_hits: int | None = None
     facets: dict[str, list[Json]] | None = None
+    cursor: str | None = None
 
 
 @dataclass(frozen=True)

@@ -78,7 +78,7 @@ pub struct SearchRequest {
     pub fusion_weights: FusionWeights,
     /// Orders the hits by metadata and then by id, instead of by score.
     pub sort: Option<Vec<SortField>>,
-    /// The position in the sort order that the hits follow.
+    /// The position in the sort order that the hits follow, or the hits that earlier pages by relevance returned.
     pub search_after: Option<Cursor>,
     /// Whether the response counts the matching documents.
     pub track_total_hits: bool,
@@ -188,4 +188,6 @@ pub struct SearchResponse {
     pub total_hits: Option<u64>,
     /// The requested facets.
     pub facets: Vec<Facet>,
+    /// In a search by relevance, the `search_after` of the next page.
+    pub cursor: Option<Cursor>,
 }

@@ -151,11 +151,12 @@ fn check_fusion(fusion: Fusion) -> Result<()> {
 }
 
 fn check_page(request: &SearchRequest) -> Result<()> {
-    let SearchRequest { limit, offset, rank_window, .. } = *request;
+    let SearchRequest { limit, rank_window, .. } = *request;
     check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
     check_limit("`rank_window`", rank_window, MAX_RESULT_WINDOW)?;
     if rank_window == 0 {
         return Err(Error::invalid_request("`rank_window` is 0, but it must be at least 1"));
     }
-    check_limit("`offset` + `limit`", offset.saturating_add(limit), MAX_RESULT_WINDOW)
+    let start = if request.get_returned_hits().is_empty() { "`offset`" } else { "the hit count of `search_after`" };
+    check_limit(format_args!("{start} + `limit`"), request.get_page_end(), MAX_RESULT_WINDOW)
 }

@@ -1,7 +1,9 @@
 //! Checks the optional parts of a search.
 
 use crate::limits::*;
-use crate::{Direction, Error, FieldWeights, FusionWeights, ID_KEY, Result, SearchRequest, SortField, SortSource};
+use crate::{
+    Cursor, Direction, Error, FieldWeights, FusionWeights, ID_KEY, Result, SearchRequest, SortField, SortSource,
+};
 
 pub(crate) fn check_field_weights(weights: &FieldWeights) -> Result<()> {
     check_limit("the field count of `field_weights`", weights.len(), MAX_TEXT_FIELDS)?;
@@ -56,10 +58,12 @@ fn check_combinations(request: &SearchRequest) -> Result<()> {
         "`vector` and `similar_to` are both given, but a search takes only one of them"
     } else if request.min_vector_score.is_some() && !request.has_vector_ranking() {
         "`min_vector_score` is given, but `vector` and `similar_to` are missing"
-    } else if request.search_after.is_some() && !request.is_sorted() {
-        "`search_after` is given, but `sort` is missing; a search by relevance pages with `offset`"
+    } else if !request.is_sorted() && request.search_after.as_ref().is_some_and(|cursor| !cursor.is_ranked()) {
+        "`search_after` is the `cursor` of a sorted search, but `sort` is missing"
+    } else if !request.is_sorted() && request.search_after.is_some() && request.offset > 0 {
+        "`search_after` and `offset` are both given, but a search by relevance takes only one of them"
     } else if request.is_hybrid() && request.sorts_by_score() {
-        "`sort` has `_score`, which a hybrid search takes only as [{\"_score\": \"desc\"}] and without `search_after`"
+        "`sort` has `_score`, which a hybrid search takes only as [{\"_score\": \"desc\"}] and without a hit's `cursor`"
     } else if request.facets.iter().any(|facet| facet.key == ID_KEY) {
         "`facets` has the key \"$id\", but only metadata keys are counted"
     } else if request.text.is_none() && !request.has_vector_ranking() && !request.has_unranked_purpose() {
@@ -92,7 +96,7 @@ impl SearchRequest {
             let default_fields = [(SortSource::Score, Direction::Descending), (SortSource::Id, Direction::Ascending)];
             !fields.is_empty() && default_fields.starts_with(&fields)
         };
-        if self.has_vector_ranking() && self.search_after.is_none() {
+        if self.has_vector_ranking() && self.search_after.as_ref().is_none_or(Cursor::is_ranked) {
             self.sort.take_if(is_default);
         }
         self

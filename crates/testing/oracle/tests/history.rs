@@ -133,6 +133,7 @@ impl Builder {
             positions,
             total_hits: None,
             facets: vec![],
+            cursor: None,
         };
         self.push(Call::Search { request, result: Some(Ok(response)) })
     }

@@ -95,7 +95,7 @@ pub struct SearchRequestJson<'a> {
     /// Orders the hits by metadata keys, `id` or `_score`, and then by id.
     #[serde(skip_serializing_if = "Option::is_none")]
     sort: Option<Vec<SortFieldJson>>,
-    /// The `cursor` that the hits follow, from a search with the same `sort`.
+    /// The `cursor` of the previous page, or in a sorted search that of its last hit.
     #[serde(skip_serializing_if = "Option::is_none")]
     search_after: Option<String>,
     /// Whether the response carries `total_hits`; by default false. It makes `linearizable` the default.
@@ -149,7 +149,6 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         filter: filter.as_deref(),
         limit: omit_default(request.limit, defaults.limit),
         offset: omit_default(request.offset, defaults.offset),
-        // The default window grows with `limit`, so a request that changes only `limit` stays valid.
         rank_window: omit_default(request.rank_window, defaults.rank_window),
         fusion: omit_default(
             FusionJson::new(request.fusion, request.fusion_weights),

@@ -97,11 +97,13 @@ pub struct SearchResponseJson<'a> {
     /// For each requested key, its most frequent values among the matching documents.
     #[schema(value_type = Option<BTreeMap<String, Vec<FacetCountJson>>>)]
     facets: Option<FacetsJson>,
+    /// If the search has neither a sort order nor `offset`, and its page is full: the `search_after` of the next page.
+    cursor: Option<String>,
 }
 
 /// Encodes the response to a search that took `elapsed`.
 pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
-    let SearchResponse { hits, total_shards, unreachable_shards, total_hits, facets, positions } = response;
+    let SearchResponse { hits, total_shards, unreachable_shards, total_hits, facets, positions, cursor } = response;
     let estimate_bytes = |content: &Content| {
         HIT_OVERHEAD_BYTES + content.get_byte_count() + content.vector.as_ref().map_or(0, Vec::len) * COMPONENT_BYTES
     };
@@ -124,6 +126,7 @@ pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> V
     append_field(r#","positions":"#, positions, output);
     append_field(r#","total_hits":"#, *total_hits, output);
     append_field(r#","facets":"#, (!facets.is_empty()).then(|| format_facets(facets)), output);
+    append_field(r#","cursor":"#, cursor.as_ref().map(format_cursor), output);
     output.push(b'}');
     body
 }
@@ -168,6 +171,7 @@ pub fn decode_search_response(body: &[u8]) -> Result<SearchResponse> {
         total_shards: json.total_shards,
         unreachable_shards: json.unreachable_shards,
         total_hits: json.total_hits,
+        cursor: json.cursor.as_deref().map(parse_cursor).transpose()?,
         facets: json.facets.map(parse_facets).unwrap_or_default(),
         positions: json.positions.map(|positions| positions.into_iter().collect()),
     })

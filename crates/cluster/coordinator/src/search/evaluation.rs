@@ -43,5 +43,6 @@ pub(super) fn evaluate_parts(
     };
     let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
     let facets = summary::count_facets(parts, &rankings, request)?;
-    Ok(Evaluation::Page(page, SearchResponse { total_hits, facets, ..SearchResponse::default() }))
+    let cursor = request.create_next_cursor(page.iter().map(|entry| entry.id.as_str()));
+    Ok(Evaluation::Page(page, SearchResponse { total_hits, facets, cursor, ..SearchResponse::default() }))
 }

@@ -4,7 +4,7 @@
 //! documents that each wider window of a fixed series adds. It depends on neither `offset` nor `limit`.
 
 use raftsearch_index::RowAddress;
-use raftsearch_model::{LogIndex, SearchRequest, ShardId};
+use raftsearch_model::{LogIndex, SearchRequest, ShardId, hash_hit_id};
 use raftsearch_runtime::HashSet;
 
 use super::fusion::{PageEntry, fuse_rankings};
@@ -34,9 +34,12 @@ impl Pager {
         window: usize,
         request: &SearchRequest,
     ) -> Selection {
-        let page_end = request.offset + request.limit;
+        let page_end = request.get_page_end();
+        let returned_hits: HashSet<_> = request.get_returned_hits().iter().collect();
+        let is_returned = |id: &str| !returned_hits.is_empty() && returned_hits.contains(&hash_hit_id(id));
         if !request.is_hybrid() || page_end <= request.rank_window {
-            return Selection::Page(fuse_rankings(parts, rankings, request, request.offset..page_end, |_| false));
+            let ranks = request.offset..request.offset + request.limit;
+            return Selection::Page(fuse_rankings(parts, rankings, request, ranks, is_returned));
         }
         let positions = list_positions(parts);
         if window > request.rank_window && positions != self.positions {
@@ -60,6 +63,8 @@ impl Pager {
         }
         let mut page = std::mem::take(self).entries;
         page.drain(..request.offset.min(page.len()));
+        page.retain(|entry| !is_returned(&entry.id));
+        page.truncate(request.limit);
         if window > request.rank_window {
             // Another replica may have answered for a wider window, and its rows differ.
             for entry in &mut page {

@@ -80,7 +80,7 @@ impl QueryBuilder {
     ) -> Result<Self> {
         let version = coordinator.get_cluster_version();
         check_sort(request, version)?;
-        let page_end = request.offset + request.limit;
+        let page_end = request.get_page_end();
         let is_sorted = request.is_sorted();
         let window = match (request.has_vector_ranking(), request.has_aggregations()) {
             (true, _) if request.is_hybrid() || is_sorted => request.rank_window,

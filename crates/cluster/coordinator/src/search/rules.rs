@@ -1,7 +1,7 @@
 //! The parts of filters and sort orders that depend on the time or on the cluster's version.
 
 use raftsearch_columns::SortOrder;
-use raftsearch_model::{Error, Filter, FormatVersion, Result, SearchRequest, SortSource};
+use raftsearch_model::{Cursor, Error, Filter, FormatVersion, Result, SearchRequest, SortSource};
 
 use crate::Coordinator;
 
@@ -24,8 +24,9 @@ pub(super) fn check_sort(request: &SearchRequest, version: FormatVersion) -> Res
     for field in fields.iter().filter(|field| matches!(field.get_source(), SortSource::Id | SortSource::Score)) {
         version.check_feature(FormatVersion::V2, format_args!("`{}` in `sort`", field.key))?;
     }
-    if request.search_after.as_ref().is_some_and(|after| !SortOrder::new(fields, version).accepts_key(&after.sort_key))
-    {
+    let is_in_order =
+        |after: &Cursor| !after.is_ranked() && SortOrder::new(fields, version).accepts_key(&after.sort_key);
+    if request.is_sorted() && !request.search_after.as_ref().is_none_or(is_in_order) {
         return Err(Error::invalid_request("`search_after` is the `cursor` of a search with another `sort`"));
     }
     Ok(())

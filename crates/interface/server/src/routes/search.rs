@@ -113,7 +113,7 @@ impl SearchShape {
             has_vector: request.vector.is_some(),
             has_filter: request.filter.is_some(),
             exact: request.exact,
-            page_end: request.offset.saturating_add(request.limit),
+            page_end: request.get_page_end(),
             token_count: request.tokens.len(),
             consistency: request.consistency,
         }

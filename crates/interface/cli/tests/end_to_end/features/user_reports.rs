@@ -51,6 +51,46 @@ fn hybrid_pages_and_totals_describe_one_set() {
 }
 
 #[test]
+fn cursor_pages_repeat_and_skip_nothing_through_any_node_while_the_order_changes() {
+    let cluster = TestCluster::get_shared();
+    for query in [json!({"text": "refund", "vector": [1]}), json!({"text": "refund"}), json!({"vector": [1]})] {
+        let nodes = cluster.create_collection(json!({"dimensions": 1, "metric": "dot"}));
+        let create_document = |number: usize, weight: usize| json!({"id": format!("{number:03}"), "text": "refund ".repeat(1 + weight % 50), "vector": [weight]});
+        nodes[0].load((0..130).map(|number| create_document(number, number)));
+        let (mut body, mut ids) = (query.clone(), Vec::new());
+        for page_index in 0..14 {
+            let page = search_current(&nodes[page_index % nodes.len()], body.clone());
+            assert_eq!(page["cursor"].is_string(), page_index < 13, "{query}: page {page_index}");
+            ids.extend(get_ids(&page));
+            body["search_after"] = page["cursor"].clone();
+            nodes[0].load((0..130).map(|number| create_document(number, number * (page_index + 7) % 131)));
+        }
+        ids.sort();
+        assert_eq!(ids, Vec::from_iter((0..130).map(|number| format!("{number:03}"))), "{query}");
+    }
+}
+
+#[test]
+fn cursor_pages_equal_offset_pages_and_fit_no_other_order() {
+    let cluster = TestCluster::get_shared();
+    let node = &cluster.create_collection(json!({"dimensions": 1, "metric": "dot"}))[0];
+    node.load((0..300).map(|number| json!({"id": number, "text": format!("w{}", number % 3), "vector": [number]})));
+    let mut cursor = Value::Null;
+    for offset in (0..240).step_by(30) {
+        let page = search_current(node, json!({"text": "w0", "vector": [1], "limit": 30, "search_after": cursor}));
+        let expected = search_current(node, json!({"text": "w0", "vector": [1], "limit": 30, "offset": offset}));
+        assert_eq!(page["hits"], expected["hits"]);
+        cursor = page["cursor"].clone();
+    }
+    let search = |field: &str, value: Value| node.search(json!({"text": "w0", "search_after": cursor, field: value}));
+    search("offset", json!(1)).expect_invalid("only one of them");
+    search("limit", json!(9761)).expect_error(413, "too_large");
+    search("sort", json!([{"priority": "asc"}])).expect_invalid("another `sort`");
+    let sorted_cursor = &search_current(node, json!({"sort": [{"id": "asc"}]}))["hits"][0]["cursor"];
+    node.search(json!({"text": "w0", "search_after": sorted_cursor})).expect_invalid("`sort` is missing");
+}
+
+#[test]
 fn selective_filters_deletions_and_identical_vectors_cost_no_hits() {
     let cluster = TestCluster::get_shared();
     let node = &cluster.create_collection(json!({"dimensions": 32, "shards": 1}))[0];
