@@ -67,7 +67,7 @@ impl<'a> ListRefinement<'_, 'a> {
         let (mut tested_count, mut match_count, mut selectivity) = (1, 1, 1f32);
         let (mut threshold, mut cutoff) = (self.raise_threshold(byte_stage), f32::INFINITY);
         while cutoff > threshold {
-            cutoff = threshold.max(self.blocks.estimate_bound(count));
+            cutoff = threshold.max(self.blocks.estimate_bound(instruction_set, count));
             for (range_index, range) in self.ranges.iter().enumerate() {
                 let (indexes, records) =
                     (self.blocks.get_range_blocks(range_index), range.lists.get_records::<WORDS>());

@@ -147,27 +147,26 @@ fn scan_signs(
     output: &mut [LaneBytes],
 ) {
     let (Lists { signs, details, penalties, .. }, uses_biases) = (range.lists, range.form.uses_biases);
-    let prefetch_block = |&block: &u32| {
-        for slice in &signs[block as usize * tables.len()..][..tables.len()] {
-            prefetch_lines(slice, size_of::<SignSlice>() / LINE_BYTES);
-        }
+    let get_signs = |block: u32| &signs[block as usize * tables.len()..][..tables.len()];
+    let prefetch_details = |block: u32| {
         prefetch(details.as_ptr().wrapping_add(block as usize));
         if uses_biases {
             prefetch(penalties.as_ptr().wrapping_add(block as usize));
         }
     };
     let mut later_blocks = blocks.iter();
-    later_blocks.by_ref().take(PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>())).for_each(prefetch_block);
+    for &block in later_blocks.by_ref().take(PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>())) {
+        prefetch_details(block);
+        get_signs(block).iter().for_each(prefetch_signs);
+    }
     for (blocks, output) in blocks.chunks(STEP_BLOCKS).zip(output.chunks_mut(STEP_BLOCKS)) {
         if should_stop(blocks.len() * 20 * tables.len()) {
             return;
         }
         for (&block, output) in blocks.iter().zip(output) {
-            if let Some(later_block) = later_blocks.next() {
-                prefetch_block(later_block);
-            }
-            let levels =
-                compute_levels(instruction_set, &signs[block as usize * tables.len()..][..tables.len()], tables);
+            let later_block = later_blocks.next().copied().unwrap_or(block);
+            prefetch_details(later_block);
+            let levels = compute_levels(instruction_set, get_signs(block), tables, get_signs(later_block));
             for lane in 0..SIGN_BLOCK_ROWS {
                 output[lane] = levels[lane].max(min_level);
             }
@@ -175,14 +174,27 @@ fn scan_signs(
     }
 }
 
-/// Returns for each row the rounded mean of its slices' sums of table entries.
 #[inline(always)]
-fn compute_levels(instruction_set: InstructionSet, signs: &[SignSlice], tables: &[SignTables]) -> LaneBytes {
-    if let ([signs], [tables]) = (signs, tables) {
+fn prefetch_signs(signs: &SignSlice) {
+    prefetch_lines(signs, size_of::<SignSlice>() / LINE_BYTES);
+}
+
+/// Returns for each row the rounded mean of its slices' sums of table entries. Prefetches `later_signs` at the same
+/// pace.
+#[inline(always)]
+fn compute_levels(
+    instruction_set: InstructionSet,
+    signs: &[SignSlice],
+    tables: &[SignTables],
+    later_signs: &[SignSlice],
+) -> LaneBytes {
+    if let ([signs], [tables], [later_signs]) = (signs, tables, later_signs) {
+        prefetch_signs(later_signs);
         return instruction_set.sum_entries(signs, tables);
     }
     let mut totals = [tables.len() as u16 / 2; SIGN_BLOCK_ROWS];
-    for (signs, tables) in signs.iter().zip(tables) {
+    for ((signs, tables), later_signs) in signs.iter().zip(tables).zip(later_signs) {
+        prefetch_signs(later_signs);
         let sums = instruction_set.sum_entries(signs, tables);
         for (total, &sum) in totals.iter_mut().zip(&sums) {
             *total += u16::from(sum);

@@ -30,7 +30,7 @@ const MIN_ROW_COST: f32 = 0.015;
 const HIT_SHARE_COST: f32 = 1.2;
 
 /// If the hits are a larger share of the matching rows, codes are scanned instead of lists where both exist.
-const MAX_HIT_SHARE: f32 = 1e-4;
+const MAX_HIT_SHARE: f32 = 2.5e-4;
 
 /// A share is raised by this many times its excess over [`MAX_UNRAISED_SHARE`]. Such lists tell little, so one query's
 /// hits may all lie in late blocks, and those blocks add few candidates.
@@ -55,7 +55,7 @@ const FIRST_PASS_SHARE_FACTOR: f32 = 0.125;
 
 /// The first round refines this many matching rows for each hit, and at least the second number.
 const FIRST_ROWS_PER_HIT: usize = 3;
-const MIN_FIRST_ROWS: usize = 32;
+const MIN_FIRST_ROWS: usize = 96;
 
 /// What determines the share of a pass.
 #[derive(Clone, Copy)]
@@ -171,11 +171,14 @@ impl<'a> ListStage<'a> {
         if byte_stage.get_threshold() == f32::NEG_INFINITY {
             return f32::INFINITY;
         }
-        let hit_count = ((self.window_share * PROMISED_RANKS as f32) as usize).max(MIN_CHECKED_HITS).min(self.limit);
+        let promised_count = self.window_share * PROMISED_RANKS as f32;
+        let hit_count = (promised_count as usize).max(MIN_CHECKED_HITS).min(self.limit);
+        // Fewer promised hits than checked ones have higher scores, and are missed less often.
+        let divisor = hit_count as f32 * (hit_count as f32 / promised_count).sqrt().clamp(1.0, 2.0);
         let threshold = byte_stage.find_lower_bound(hit_count);
         self.instruction_set.vectorize(
             #[inline(always)]
-            || unscanned.estimate_row_count(threshold, self.padded_dimensions) / hit_count as f32,
+            || unscanned.estimate_row_count(threshold, self.padded_dimensions) / divisor,
         )
     }
 

@@ -10,7 +10,7 @@ use crate::encoding::round_to_byte;
 use crate::kernels::{InstructionSet, LaneBytes, SIGN_BLOCK_ROWS};
 
 /// About this many bounds of a sample reach its cutoff.
-const SAMPLE_COUNT: usize = 12;
+const SAMPLE_COUNT: usize = 6;
 
 #[derive(Default)]
 pub(super) struct ScannedBlocks {
@@ -57,12 +57,17 @@ impl ScannedBlocks {
 
     /// Returns a bound that about `count` rows reach, or negative infinity if there are fewer.
     #[inline(always)]
-    pub fn estimate_bound(&self, count: usize) -> f32 {
+    pub fn estimate_bound(&self, instruction_set: InstructionSet, count: usize) -> f32 {
         let (block_count, stride) = (self.levels.len(), (count / SAMPLE_COUNT) | 1);
         let mut sample = Vec::with_capacity(block_count / stride + 1);
         if count < block_count {
             for index in (0..block_count).step_by(stride) {
-                let max_level = self.levels[index].iter().fold(0, |max, &level| level.max(max));
+                // The compiler does not vectorize a maximum of bytes.
+                let mut max_level = 0;
+                for bit in (0..u8::BITS).rev() {
+                    max_level |=
+                        u8::from(instruction_set.compare_levels(&self.levels[index], max_level | 1 << bit) != 0) << bit;
+                }
                 sample.push(f32::from(max_level) * self.weights[index] + self.offsets[index]);
             }
         } else {
@@ -70,7 +75,7 @@ impl ScannedBlocks {
                 (0..block_count * SIGN_BLOCK_ROWS).step_by(stride).map(|position| self.compute_bound(position, 0.0)),
             );
         }
-        find_cutoff(&sample, (count / stride).max(1), SAMPLE_COUNT / 4)
+        find_cutoff(&sample, (count / stride).max(1), SAMPLE_COUNT / 2)
     }
 
     /// Replaces `positions` with those of the remaining rows of `blocks` whose bounds reach `cutoff`.
