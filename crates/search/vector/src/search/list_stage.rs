@@ -35,7 +35,7 @@ const MAX_HIT_SHARE: f32 = 2.5e-4;
 /// A share is raised by this many times its excess over [`MAX_UNRAISED_SHARE`]. Such lists tell little, so one query's
 /// hits may all lie in late blocks, and those blocks add few candidates.
 const SHARE_EXCESS_FACTOR: f32 = 2.0;
-const MAX_UNRAISED_SHARE: f32 = 0.4;
+const MAX_UNRAISED_SHARE: f32 = 0.5;
 
 /// The share is raised if the best rows match less often than this times the assumed selectivity.
 const MIN_SELECTIVITY_RATIO: f32 = 0.55;
@@ -53,9 +53,9 @@ const MIN_SHARE: f32 = 0.02;
 /// excludes the blocks of distant clusters.
 const FIRST_PASS_SHARE_FACTOR: f32 = 0.125;
 
-/// The first round refines this many matching rows for each hit, and at least the second number.
+/// The first round refines this many matching rows for each hit, and at least one for each this many blocks.
 const FIRST_ROWS_PER_HIT: usize = 3;
-const MIN_FIRST_ROWS: usize = 96;
+const BLOCKS_PER_FIRST_ROW: usize = 64;
 
 /// What determines the share of a pass.
 #[derive(Clone, Copy)]
@@ -252,7 +252,8 @@ impl<'a> ListStage<'a> {
             threshold_rank: self.compute_threshold_rank(),
             margin_reduction: if self.queries[0].count_low_slices() > 0 { margin - low_bit_margin } else { 0.0 },
         };
-        let first_count = ((FIRST_ROWS_PER_HIT * self.limit).max(MIN_FIRST_ROWS) as f32 / selectivity) as usize;
+        let first_count =
+            ((FIRST_ROWS_PER_HIT * self.limit).max(block_count / BLOCKS_PER_FIRST_ROW) as f32 / selectivity) as usize;
         let observed_selectivity = instruction_set.specialize(
             #[inline(always)]
             |instruction_set| refinement.refine_blocks(instruction_set, first_count, byte_stage),

@@ -59,6 +59,7 @@ impl ScannedBlocks {
     #[inline(always)]
     pub fn estimate_bound(&self, instruction_set: InstructionSet, count: usize) -> f32 {
         let (block_count, stride) = (self.levels.len(), (count / SAMPLE_COUNT) | 1);
+        let sample_count = (count / stride).max(1);
         let mut sample = Vec::with_capacity(block_count / stride + 1);
         if count < block_count {
             for index in (0..block_count).step_by(stride) {
@@ -70,12 +71,20 @@ impl ScannedBlocks {
                 }
                 sample.push(f32::from(max_level) * self.weights[index] + self.offsets[index]);
             }
+            // In clustered data, the best blocks have many of the best rows each.
+            let cutoff = find_cutoff(&sample, sample_count, SAMPLE_COUNT / 2);
+            for (index, maximum) in (0..).step_by(stride).zip(std::mem::take(&mut sample)) {
+                if maximum >= cutoff {
+                    let positions = index * SIGN_BLOCK_ROWS..(index + 1) * SIGN_BLOCK_ROWS;
+                    sample.extend(positions.map(|position| self.compute_bound(position, 0.0)));
+                }
+            }
         } else {
             sample.extend(
                 (0..block_count * SIGN_BLOCK_ROWS).step_by(stride).map(|position| self.compute_bound(position, 0.0)),
             );
         }
-        find_cutoff(&sample, (count / stride).max(1), SAMPLE_COUNT / 2)
+        find_cutoff(&sample, sample_count, SAMPLE_COUNT / 2)
     }
 
     /// Replaces `positions` with those of the remaining rows of `blocks` whose bounds reach `cutoff`.
