@@ -1,9 +1,12 @@
 //! Measures, while the lists are built, which share of their blocks a search must scan.
 //!
-//! The queries are the offsets of sampled rows. An offset is what the clustering cannot explain, as is a query from
-//! another distribution than the rows. Rows themselves would be far easier queries than real ones.
+//! There are two sets of queries, and the harder one counts. The first has the offsets of sampled rows. An offset is what
+//! the clustering cannot explain, as is a query from another distribution than the rows. The second has the rows
+//! themselves, which are harder where small groups of similar rows have no centroid of their own.
 //!
 //! Level `l` has one in 2^`l` rows, so a query's best row in it stands for the best [`FIRST_RANK`] × 2^`l` of all rows.
+
+use std::array;
 
 use bytemuck::{Pod, Zeroable};
 use raftsearch_model::Metric;
@@ -49,6 +52,14 @@ impl ShareTable {
     pub fn compute_share(&self, promised_rank: f32, window_rank: f32) -> f32 {
         interpolate_share(&self.promised, promised_rank).max(interpolate_share(&self.window, window_rank))
     }
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            promised: array::from_fn(|level| self.promised[level].max(other.promised[level])),
+            window: array::from_fn(|level| self.window[level].max(other.window[level])),
+            max_deviations: self.max_deviations.max(other.max_deviations),
+        }
+    }
 }
 
 /// Uses no logarithm, whose result may differ between platforms.
@@ -70,13 +81,21 @@ pub(super) struct RowLocation {
     pub block: u32,
 }
 
+/// The best row of each query.
+struct BestRows {
+    /// Its block in each level, or `u32::MAX` if there is none.
+    blocks: [Vec<u32>; LEVEL_COUNT],
+    /// Its score in level 0.
+    scores: Vec<f32>,
+}
+
 /// The calibration queries, and the location of each row.
 pub(super) struct Calibration<'a> {
     rows: &'a ByteRows,
     metric: Metric,
     has_biases: bool,
     locations: Vec<RowLocation>,
-    /// One in this many rows yields a query.
+    /// One in this many rows yields two adjacent queries: its offset and its residual.
     stride: usize,
     codes: CentroidCodes,
     /// The following have one element for each query.
@@ -84,18 +103,19 @@ pub(super) struct Calibration<'a> {
     steps: Vec<f32>,
     /// 1 if the query uses the biases, and otherwise 0.
     bias_weights: Vec<f32>,
-    /// The cluster of the query's row. It holds that row and its duplicates, which do not count as neighbors.
-    clusters: Vec<u32>,
+    /// What does not count as a neighbor. For an offset it is the cluster, which holds the row and its duplicates. For
+    /// a residual it is the complement of the row's index.
+    exclusions: Vec<u32>,
 }
 
 impl<'a> Calibration<'a> {
     pub fn new(rows: &'a ByteRows, metric: Metric, has_biases: bool) -> Self {
         let row_count = rows.rows.len();
         let stride = row_count.div_ceil((2 * row_count.isqrt()).clamp(MIN_QUERY_COUNT, MAX_QUERY_COUNT)) | 1;
-        let codes = CentroidCodes::new(rows.length, row_count.div_ceil(stride));
-        let (queries, steps, bias_weights, clusters) = Default::default();
+        let codes = CentroidCodes::new(rows.length, 2 * row_count.div_ceil(stride));
+        let (queries, steps, bias_weights, exclusions) = Default::default();
         let locations = vec![RowLocation::default(); row_count];
-        Self { rows, metric, has_biases, locations, stride, codes, queries, steps, bias_weights, clusters }
+        Self { rows, metric, has_biases, locations, stride, codes, queries, steps, bias_weights, exclusions }
     }
 
     /// Records the `location` and the `offset` of the row at `index`.
@@ -107,21 +127,38 @@ impl<'a> Calibration<'a> {
         }
         let norm = self.rows.norms[index];
         let scale = f64::from(norm) / compute_squared_norm(offset).sqrt().max(f32::MIN_POSITIVE.into());
-        let mut query: Vec<f32> = offset.iter().map(|&component| (f64::from(component) * scale) as f32).collect();
-        self.steps.push(self.codes.quantize_centroid(self.queries.len(), &mut query));
-        self.queries.push(CentroidQuery::new(&query));
-        self.bias_weights.push(f32::from(self.has_biases && uses_biases(self.metric, norm * norm)));
-        self.clusters.push(location.cluster);
+        let scaled_offset = offset.iter().map(|&component| (f64::from(component) * scale) as f32).collect();
+        let mut residual = vec![0.0; offset.len()];
+        self.rows.add_residual(index, &mut residual);
+        for (mut query, exclusion) in [(scaled_offset, location.cluster), (residual, !(index as u32))] {
+            self.steps.push(self.codes.quantize_centroid(self.queries.len(), &mut query));
+            self.queries.push(CentroidQuery::new(&query));
+            self.bias_weights.push(f32::from(self.has_biases && uses_biases(self.metric, norm * norm)));
+            self.exclusions.push(exclusion);
+        }
     }
 
     /// Call it after all rows have been added.
     #[inline(always)]
     pub fn measure_shares(&self, instruction_set: InstructionSet, directory: &BlockDirectory<'_>) -> ShareTable {
-        let mut deviations = Vec::with_capacity(self.queries.len());
-        let (best_blocks, best_scores) = self.find_best_blocks(instruction_set);
+        let best_rows = self.find_best_rows(instruction_set);
+        let offset_shares = self.measure_set(instruction_set, directory, &best_rows, 0);
+        offset_shares.merge(self.measure_set(instruction_set, directory, &best_rows, 1))
+    }
+
+    /// Returns the shares for every other query from `first_query`.
+    #[inline(always)]
+    fn measure_set(
+        &self,
+        instruction_set: InstructionSet,
+        directory: &BlockDirectory<'_>,
+        BestRows { blocks: best_blocks, scores: best_scores }: &BestRows,
+        first_query: usize,
+    ) -> ShareTable {
+        let mut deviations = Vec::with_capacity(self.queries.len() / 2);
         let (mut list_scores, mut priorities) = (Vec::new(), vec![0.0; directory.radii.len()]);
         let mut block_ranks: [Vec<u32>; LEVEL_COUNT] = Default::default();
-        for (index, query) in self.queries.iter().enumerate() {
+        for (index, query) in self.queries.iter().enumerate().skip(first_query).step_by(2) {
             let uses_biases = self.bias_weights[index] > 0.0;
             directory.compute_priorities(instruction_set, query, uses_biases, &mut list_scores, &mut priorities);
             let block = best_blocks[0][index] as usize;
@@ -129,7 +166,7 @@ impl<'a> Calibration<'a> {
                 let excess = (best_scores[index] - priorities[block]) / (radius.to_f32() * query.deviation);
                 PRIORITY_DEVIATIONS + excess.max(1.0)
             }));
-            for (ranks, blocks) in block_ranks.iter_mut().zip(&best_blocks) {
+            for (ranks, blocks) in block_ranks.iter_mut().zip(best_blocks) {
                 let minimum = priorities.get(blocks[index] as usize).copied().unwrap_or(f32::NEG_INFINITY);
                 let mut rank = 0;
                 for &priority in &priorities {
@@ -141,7 +178,7 @@ impl<'a> Calibration<'a> {
         let [promised, window] = [PROMISED_RECALL, WINDOW_RECALL].map(|recall| {
             let mut max_rank = 0;
             block_ranks.each_mut().map(|ranks| {
-                max_rank = max_rank.max(*ranks.select_nth_unstable((self.queries.len() as f32 * recall) as usize).1);
+                max_rank = max_rank.max(*ranks.select_nth_unstable((deviations.len() as f32 * recall) as usize).1);
                 max_rank as f32 / priorities.len() as f32
             })
         });
@@ -150,10 +187,8 @@ impl<'a> Calibration<'a> {
         ShareTable { promised, window, max_deviations }
     }
 
-    /// Returns for each level and query the block of the best row, or `u32::MAX` if there is none, and for each
-    /// query its best score.
     #[inline(always)]
-    fn find_best_blocks(&self, instruction_set: InstructionSet) -> ([Vec<u32>; LEVEL_COUNT], Vec<f32>) {
+    fn find_best_rows(&self, instruction_set: InstructionSet) -> BestRows {
         let count = self.queries.len();
         let (mut best_scores, mut best_blocks) = (vec![f32::NEG_INFINITY; count], vec![u32::MAX; count]);
         let mut levels: [Vec<u32>; LEVEL_COUNT] = Default::default();
@@ -168,13 +203,14 @@ impl<'a> Calibration<'a> {
                 |row| {
                     let (RowLocation { cluster, block }, bias) =
                         (self.locations[row.index as usize], -0.5 * row.norm * row.norm);
-                    let (products, steps, clusters) =
-                        (&row.products[..count], &self.steps[..count], &self.clusters[..count]);
+                    let (products, steps, exclusions) =
+                        (&row.products[..count], &self.steps[..count], &self.exclusions[..count]);
                     let (bias_weights, scores, blocks) =
                         (&self.bias_weights[..count], &mut best_scores[..count], &mut best_blocks[..count]);
                     for query in 0..count {
                         let score = row.scale_product(products[query]) * steps[query] + bias * bias_weights[query];
-                        let is_better = (score > scores[query]) & (clusters[query] != cluster);
+                        let is_excluded = (exclusions[query] == cluster) | (exclusions[query] == !row.index);
+                        let is_better = (score > scores[query]) & !is_excluded;
                         scores[query] = if is_better { score } else { scores[query] };
                         blocks[query] = if is_better { block } else { blocks[query] };
                     }
@@ -182,6 +218,6 @@ impl<'a> Calibration<'a> {
             );
             blocks.clone_from(&best_blocks);
         }
-        (levels, best_scores)
+        BestRows { blocks: levels, scores: best_scores }
     }
 }

@@ -155,6 +155,8 @@ impl<'a> ListStage<'a> {
             let ratio = mask_selectivity * byte_stage.get_filter_selectivity() / depth.selectivity;
             if ratio < MIN_SELECTIVITY_RATIO {
                 (depth.rank_per_row, depth.selectivity) = (depth.rank_per_row / ratio, depth.selectivity * ratio);
+                // The calibration says nothing about matches that avoid the best blocks, such as those of a high norm.
+                depth.share_factor /= ratio.sqrt();
             } else if depth.share_factor < 1.0 {
                 depth.share_factor = 1.0;
             } else if let excess @ 1.0.. = self.estimate_missed_share(&unscanned, byte_stage) / MAX_MISSED_SHARE {

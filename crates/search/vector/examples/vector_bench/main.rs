@@ -2,7 +2,10 @@
 //!
 //! Run `cargo run --release -p raftsearch-vector --example vector_bench -- --help` for the options.
 
+mod recall;
+
 use std::error::Error;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -30,6 +33,9 @@ struct Arguments {
     documents: u64,
     #[arg(long, default_value_t = 64)]
     dimensions: usize,
+    /// cosine, dot or l2.
+    #[arg(long, default_value = "cosine", value_parser = parse_metric)]
+    metric: Metric,
     /// A file of little-endian f32 vectors that replaces the workload's documents, as one tenant.
     #[arg(long, requires = "query_file")]
     document_file: Option<PathBuf>,
@@ -63,11 +69,19 @@ struct Arguments {
     /// The number of searches that are compared with an exact search.
     #[arg(long, default_value_t = 300)]
     checked_queries: usize,
+    /// Prints the recall for several filters and cluster sizes instead of the time.
+    #[arg(long)]
+    recall_table: bool,
     #[arg(long, default_value_t = 10)]
     repeats: usize,
     /// avx512, avx2, neon or scalar. The default is the fastest that the CPU supports.
     #[arg(long)]
     instruction_set: Option<String>,
+}
+
+fn parse_metric(name: &str) -> Result<Metric, String> {
+    let has_name = |metric: &Metric| format!("{metric:?}").eq_ignore_ascii_case(name);
+    [Metric::Cosine, Metric::Dot, Metric::L2].into_iter().find(has_name).ok_or(format!("unknown metric {name}"))
 }
 
 type Vectors = Vec<Vec<f32>>;
@@ -78,18 +92,27 @@ struct Query {
     is_filtered: bool,
 }
 
+/// One node's part of a ranking of `window` rows.
+#[derive(Clone, Copy)]
+struct Ranking {
+    limit: usize,
+    window: usize,
+    node_count: usize,
+}
+
+/// For each tenant, the matching rows of each of its sources.
+struct Filter {
+    segment_masks: Vec<Vec<Vec<u64>>>,
+    memtable_masks: Vec<Vec<(u32, Vec<u64>)>>,
+}
+
 /// The sources, and for each tenant its rows in them.
 struct Node {
     space: VectorSpace,
     segments: Vec<SegmentVectors>,
     memtables: Vec<MemtableVectors>,
-    segment_rows: Vec<Vec<(u32, std::ops::Range<u32>)>>,
+    segment_rows: Vec<Vec<(u32, Range<u32>)>>,
     memtable_masks: Vec<Vec<(u32, Vec<u64>)>>,
-    /// The filter's result for the first rows of every range.
-    mask: Vec<u64>,
-    limit: usize,
-    window: usize,
-    node_count: usize,
 }
 
 impl Node {
@@ -104,19 +127,12 @@ impl Node {
                 inputs.choose_mut(&mut random).ok_or("--segments or --memtables is 0")?.push((tenant, &vector[..]));
             }
         }
-        let word_count = tenants.iter().map(Vec::len).max().unwrap_or(0).div_ceil(64);
-        let generate_word =
-            |_| (0..64).fold(0, |word, _| word << 1 | u64::from(random.random_bool(arguments.selectivity)));
         let mut node = Self {
             space,
             segments: Vec::new(),
             memtables: Vec::new(),
             segment_rows: vec![Vec::new(); tenants.len()],
             memtable_masks: vec![Vec::new(); tenants.len()],
-            limit: arguments.limit,
-            node_count: arguments.nodes,
-            window: arguments.window.max(arguments.limit),
-            mask: (0..word_count).map(generate_word).collect(),
         };
         let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let disk = executor.block_on(async { create_runtime().disk });
@@ -181,23 +197,45 @@ impl Node {
         elapsed
     }
 
-    fn run_search(&self, query: &Query, limit: usize, exact: bool) -> (Vec<VectorHit>, SearchCounters) {
-        let mut search = VectorSearch::new(self.space, &query.vector, limit, exact);
-        if limit == self.limit {
-            search.set_window(self.window, 1.0 / self.node_count as f32);
+    /// Returns the filter that matches the rows whose vectors satisfy `is_matching`.
+    fn create_filter(&self, mut is_matching: impl FnMut(&[f32]) -> bool) -> Filter {
+        let mut filter = Filter { segment_masks: Vec::new(), memtable_masks: self.memtable_masks.clone() };
+        for ranges in &self.segment_rows {
+            let create_mask = |(index, rows): &(u32, Range<u32>)| {
+                let mut mask = vec![0; rows.len().div_ceil(64)];
+                for (bit, row) in rows.clone().enumerate() {
+                    let vector = self.segments[*index as usize].get_vector(row).expect("a valid segment");
+                    mask[bit / 64] |= u64::from(vector.is_some_and(&mut is_matching)) << (bit % 64);
+                }
+                mask
+            };
+            filter.segment_masks.push(ranges.iter().map(create_mask).collect());
         }
-        for (index, rows) in &self.segment_rows[query.tenant] {
-            let mask = query.is_filtered.then(|| &self.mask[rows.start as usize % 8 % self.mask.len()..]);
-            let mask = mask.map(|words| if words.len() * 64 >= rows.len() { words } else { &self.mask });
+        for (index, mask) in filter.memtable_masks.iter_mut().flatten() {
+            for row in 0..mask.len() * 64 {
+                let get_vector = || self.memtables[*index as usize].get_vector(row as u32);
+                if mask[row / 64] >> (row % 64) & 1 == 1 && !get_vector().is_some_and(&mut is_matching) {
+                    mask[row / 64] ^= 1 << (row % 64);
+                }
+            }
+        }
+        filter
+    }
+
+    fn run_search(
+        &self,
+        query: &Query,
+        filter: Option<&Filter>,
+        ranking: Ranking,
+        exact: bool,
+    ) -> (Vec<VectorHit>, SearchCounters) {
+        let mut search = VectorSearch::new(self.space, &query.vector, ranking.limit, exact);
+        search.set_window(ranking.window, 1.0 / ranking.node_count as f32);
+        for (range_index, (index, rows)) in self.segment_rows[query.tenant].iter().enumerate() {
+            let mask = filter.map(|filter| &filter.segment_masks[query.tenant][range_index][..]);
             search.add_segment(*index, &self.segments[*index as usize], rows.clone(), mask).expect("a valid segment");
         }
-        let mut filtered_mask = Vec::new();
-        for (index, mask) in &self.memtable_masks[query.tenant] {
-            if query.is_filtered {
-                filtered_mask.clear();
-                filtered_mask.extend(mask.iter().zip(self.mask.iter().cycle()).map(|(rows, matches)| rows & matches));
-            }
-            let mask = if query.is_filtered { &filtered_mask } else { mask };
+        for (index, mask) in &filter.map_or(&self.memtable_masks, |filter| &filter.memtable_masks)[query.tenant] {
             search.add_memtable(!index, &self.memtables[*index as usize], mask).expect("a valid memtable");
         }
         search.finish_with_counters().expect("valid sources")
@@ -243,51 +281,17 @@ fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<d
     ))
 }
 
-/// Returns for each of a node's best `length` rows the probability that it is among the best `length` of all nodes.
-fn compute_rank_weights(length: usize, node_count: usize) -> Vec<f64> {
-    let mut weights = vec![0.0; length];
-    for _ in 0..length {
-        for rank in (0..length).rev() {
-            let previous = if rank == 0 { 1.0 } else { weights[rank - 1] };
-            weights[rank] += (previous - weights[rank]) / node_count as f64;
-        }
-    }
-    weights
-}
-
-/// Prints the recall of a search for `limit` hits within the ranking of all nodes and within its best 10, and that of a
-/// search for 10 hits of this node alone.
-fn print_recall(node: &Node, queries: &[Query], limit: usize) {
-    let cases = [(limit, node.window, node.node_count), (limit, node.window.min(10), node.node_count), (10, 10, 1)]
-        .map(|(limit, length, node_count)| (limit, compute_rank_weights(length, node_count)));
-    let mut sums = [(0.0, 0.0); 3];
-    for query in queries {
-        let exact_hits = node.run_search(query, limit.max(10), true).0;
-        for ((limit, weights), (found_sum, expected_sum)) in cases.iter().zip(&mut sums) {
-            let actual = node.run_search(query, *limit, false).0;
-            for (hit, weight) in exact_hits.iter().zip(weights) {
-                *expected_sum += weight;
-                *found_sum += weight * f64::from(actual.contains(hit));
-            }
-        }
-    }
-    for ((limit, weights), (found_sum, expected_sum)) in cases.into_iter().zip(sums) {
-        print!("recall@{} of {limit} hits {:.4}  ", weights.len(), found_sum / expected_sum);
-    }
-    println!();
-}
-
 /// Prints the mean time of each pass over `queries`, and statistics of each query's fastest time, which is less
 /// sensitive to other load on the machine.
-fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
+fn print_search_times(node: &Node, queries: &[Query], filter: &Filter, ranking: Ranking, pass_count: usize) {
     let mut totals = [0; 5];
     let mut fastest_times = vec![f64::INFINITY; queries.len()];
     print!("mean µs of each pass:");
-    for _ in 0..arguments.repeats {
+    for _ in 0..pass_count {
         let mut total_time = 0.0;
         for (query, fastest_time) in queries.iter().zip(&mut fastest_times) {
             let start_time = Instant::now();
-            let (_, counters) = node.run_search(query, arguments.limit, false);
+            let (_, counters) = node.run_search(query, query.is_filtered.then_some(filter), ranking, false);
             let time = start_time.elapsed().as_secs_f64() * 1e6;
             (total_time, *fastest_time) = (total_time + time, fastest_time.min(time));
             let SearchCounters { code_count, one_bit_code_count, list_row_count, byte_row_count, vector_count } =
@@ -304,7 +308,7 @@ fn print_search_times(node: &Node, queries: &[Query], arguments: &Arguments) {
     let mean = fastest_times.iter().sum::<f64>() / queries.len() as f64;
     let [median, p99] = [50, 99].map(|percent| fastest_times[queries.len() * percent / 100]);
     let [codes, one_bit_codes, list_rows, byte_rows, vectors] =
-        totals.map(|total| total / (queries.len() * arguments.repeats.max(1)));
+        totals.map(|total| total / (queries.len() * pass_count.max(1)));
     println!(
         "\nfastest µs: mean {mean:.1}, p50 {median:.1}, p99 {p99:.1}; {codes} codes ({one_bit_codes} of 1 bit), {list_rows} rows of lists, {byte_rows} byte rows, {vectors} vectors"
     );
@@ -317,14 +321,23 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let instruction_set =
         InstructionSet::iterate_supported().find(is_requested).ok_or("unsupported --instruction-set")?;
-    let space = VectorSpace::new(arguments.dimensions, Metric::Cosine).with_instruction_set(instruction_set);
+    let space = VectorSpace::new(arguments.dimensions, arguments.metric).with_instruction_set(instruction_set);
     let (tenants, queries) = load_input(&arguments)?;
     if queries.is_empty() {
         return Err("there are no queries".into());
     }
     let node = Node::build(space, &tenants, &arguments)?;
     drop(tenants);
-    print_recall(&node, &queries[..arguments.checked_queries.min(queries.len())], arguments.limit);
-    print_search_times(&node, &queries, &arguments);
+    let checked_queries = &queries[..arguments.checked_queries.min(queries.len())];
+    if arguments.recall_table {
+        recall::print_recall_table(&node, checked_queries);
+        return Ok(());
+    }
+    let ranking =
+        Ranking { limit: arguments.limit, window: arguments.window.max(arguments.limit), node_count: arguments.nodes };
+    let mut random = SmallRng::seed_from_u64(3);
+    let filter = node.create_filter(|_| random.random_bool(arguments.selectivity));
+    recall::print_recall(&node, checked_queries, &filter, ranking);
+    print_search_times(&node, &queries, &filter, ranking, arguments.repeats);
     Ok(())
 }
