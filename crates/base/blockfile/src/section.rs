@@ -1,6 +1,7 @@
 //! Verified reads.
 #![allow(unsafe_code)]
 
+use std::convert::Infallible;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,8 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::format::BLOCK_BYTES;
+use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
 use crate::pins::{Slot, is_pinned_by_this_thread};
+use crate::region::Region;
 use crate::residency::{EXTENT_BLOCKS, Priority, Residency, iterate_masks};
 use crate::{Corruption, ReadScope, prefetch};
 
@@ -37,6 +39,7 @@ unsafe impl Sync for Section {}
 enum Storage {
     File(Arc<Residency>),
     Memory { _lines: Arc<Vec<CacheLine>> },
+    HugePages { _region: Arc<Region> },
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -56,19 +59,28 @@ impl Section {
         }
     }
 
-    /// Returns an aligned copy of `bytes` that has no file.
+    /// Returns an aligned copy of `bytes` that has no file. A large one is on huge pages.
     pub fn from_bytes(bytes: impl AsRef<[u8]>) -> Self {
         let bytes = bytes.as_ref();
-        let mut lines = vec![CacheLine::zeroed(); bytes.len() / size_of::<CacheLine>() + 1];
-        bytemuck::cast_slice_mut(&mut lines)[..bytes.len()].copy_from_slice(bytes);
-        Self {
-            start: lines.as_ptr().cast(),
-            length: bytes.len(),
-            file_offset: 0,
-            loaded_blocks: Arc::default(),
-            first_slot: 0,
-            storage: Storage::Memory { _lines: Arc::new(lines) },
-        }
+        let (start, storage) = if bytes.len() < EXTENT_BYTES {
+            let mut lines = vec![CacheLine::zeroed(); bytes.len() / size_of::<CacheLine>() + 1];
+            bytemuck::cast_slice_mut(&mut lines)[..bytes.len()].copy_from_slice(bytes);
+            (lines.as_ptr().cast(), Storage::Memory { _lines: Arc::new(lines) })
+        } else {
+            let region = Region::new(bytes.len().div_ceil(EXTENT_BYTES));
+            for (extent, chunk) in bytes.chunks(EXTENT_BYTES).enumerate() {
+                let range = extent * EXTENT_BYTES..extent * EXTENT_BYTES + chunk.len();
+                let copy_chunk = |output: &mut [u8]| {
+                    output.copy_from_slice(chunk);
+                    Ok::<_, Infallible>(())
+                };
+                // SAFETY: the region is new, and has this extent.
+                let fill = || unsafe { region.fill_range(range, copy_chunk) };
+                let Ok(()) = region.fill_huge_page(extent, false, fill);
+            }
+            (region.get_address(0), Storage::HugePages { _region: Arc::new(region) })
+        };
+        Self { start, length: bytes.len(), file_offset: 0, loaded_blocks: Arc::default(), first_slot: 0, storage }
     }
 
     /// Returns the length in bytes.

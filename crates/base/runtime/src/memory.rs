@@ -24,22 +24,32 @@ pub enum MemoryUse {
     Builds,
     /// What each replica needs even when it is nearly empty.
     Replicas,
+    /// Quantized copies of the vectors of many segments, which only make searches faster.
+    VectorCopies,
 }
 
 impl MemoryUse {
     /// Every use.
-    pub const ALL: [Self; 7] =
-        [Self::Requests, Self::Searches, Self::Views, Self::Memtables, Self::Entries, Self::Builds, Self::Replicas];
+    pub const ALL: [Self; 8] = [
+        Self::Requests,
+        Self::Searches,
+        Self::Views,
+        Self::Memtables,
+        Self::Entries,
+        Self::Builds,
+        Self::Replicas,
+        Self::VectorCopies,
+    ];
 
     /// Returns the name in metrics and error messages.
     pub fn get_name(self) -> &'static str {
-        ["requests", "searches", "views", "memtables", "entries", "builds", "replicas"][self as usize]
+        ["requests", "searches", "views", "memtables", "entries", "builds", "replicas", "vector_copies"][self as usize]
     }
 
-    /// The shares leave three sixteenths of the limit to the logs, thread stacks and the allocator's free blocks.
+    /// The shares leave an eighth of the limit to the logs, thread stacks and the allocator's free blocks.
     fn get_sixteenths(self) -> u64 {
         match self {
-            Self::Views | Self::Entries => 1,
+            Self::Views | Self::Entries | Self::VectorCopies => 1,
             Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 2,
             Self::Builds => 3,
         }

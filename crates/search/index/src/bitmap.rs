@@ -1,5 +1,7 @@
 //! Bit masks over rows. Bit `i` is bit `i % 64` of word `i / 64`.
 
+use std::cmp::Ordering;
+
 /// Returns bit `index`, or false if it is out of bounds.
 #[inline]
 pub(crate) fn get_bit(words: &[u64], index: u32) -> bool {
@@ -37,6 +39,28 @@ pub(crate) fn clear_trailing_bits(words: &mut [u64], bit_count: u32) {
     }
 }
 
+/// Sets the bits of `words` from `start` that are set among the first `bit_count` of `source`, or all without one.
+#[inline(always)]
+pub(crate) fn insert_bits(words: &mut [u64], start: usize, source: Option<&[u64]>, bit_count: usize) {
+    let (words, shift) = (&mut words[start / 64..(start + bit_count).div_ceil(64)], start % 64);
+    let (whole_count, last_mask) = (bit_count / 64, !(u64::MAX << (bit_count % 64)));
+    let get_word = |index: usize| match index.cmp(&whole_count) {
+        Ordering::Less => source.map_or(u64::MAX, |source| source[index]),
+        Ordering::Equal if last_mask != 0 => source.map_or(u64::MAX, |source| source[index]) & last_mask,
+        _ => 0,
+    };
+    let join_words = |previous: u64, word: u64| word << shift | previous >> 1 >> (63 - shift);
+    let inner_end = whole_count.max(1).min(words.len());
+    for index in (0..words.len().min(1)).chain(inner_end..words.len()) {
+        words[index] |= join_words(index.checked_sub(1).map_or(0, get_word), get_word(index));
+    }
+    let Some(inner_words) = words.get_mut(1..inner_end) else { return };
+    let Some(source) = source else { return inner_words.fill(u64::MAX) };
+    for ((output, &previous), &word) in inner_words.iter_mut().zip(source).zip(source.get(1..).unwrap_or_default()) {
+        *output = join_words(previous, word);
+    }
+}
+
 /// Returns the indexes of the set bits in ascending order.
 #[inline]
 pub(crate) fn iterate_bits(words: &[u64]) -> impl Iterator<Item = u32> {
@@ -54,4 +78,26 @@ pub(crate) fn iterate_word(mut word: u64) -> impl Iterator<Item = u32> {
         word &= word.wrapping_sub(1);
         bit
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn inserted_masks_are_concatenated(parts in prop::collection::vec((any::<Option<[u64; 4]>>(), 0usize..=256), 0..6)) {
+            let mut words = vec![0; parts.iter().map(|part| part.1).sum::<usize>().div_ceil(64)];
+            let (mut start, mut expected) = (0, Vec::new());
+            for (source, bit_count) in parts {
+                insert_bits(&mut words, start, source.as_ref().map(|words| &words[..bit_count.div_ceil(64)]), bit_count);
+                let set_bits = (0..bit_count as u32).filter(|&bit| source.is_none_or(|words| get_bit(&words, bit)));
+                expected.extend(set_bits.map(|bit| start as u32 + bit));
+                start += bit_count;
+            }
+            prop_assert_eq!(iterate_bits(&words).collect::<Vec<_>>(), expected);
+        }
+    }
 }

@@ -37,6 +37,7 @@ mod search;
 mod segment;
 mod source;
 mod text;
+mod vector_copy;
 mod view;
 mod writer;
 

@@ -44,6 +44,8 @@ pub struct View {
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
+    /// The rows of the inputs of unfinished builds.
+    pub(crate) merging_row_count: u64,
     pub(crate) directory: Arc<Directory>,
     /// Only in a collection that may have a combined index.
     pub(crate) history: Option<Arc<History>>,
@@ -174,6 +176,7 @@ impl IndexReader {
             space,
             analyzer,
             has_pending_builds: false,
+            merging_row_count: 0,
             directory,
             history: None,
         };

@@ -26,6 +26,7 @@
 //! The crate knows nothing of documents, tenants' names, filters or files.
 
 mod append_buffer;
+mod copy;
 mod encoding;
 mod kernels;
 mod lists;
@@ -35,8 +36,9 @@ mod search;
 mod segment;
 mod space;
 
+pub use copy::{QuantizedCopy, QuantizedCopyWriter};
 pub use kernels::InstructionSet;
 pub use memtable::MemtableVectors;
-pub use search::{RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorSearch};
+pub use search::{RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorReader, VectorSearch};
 pub use segment::{SegmentVectors, SegmentVectorsWriter};
 pub use space::{MAX_DIMENSIONS, VectorSpace};

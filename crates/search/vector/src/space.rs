@@ -18,6 +18,8 @@ pub struct VectorSpace {
     pub(crate) dimensions: usize,
     /// The length of a byte row: `dimensions` rounded up to whole slices, or 0 if vectors are not quantized.
     pub(crate) padded_dimensions: usize,
+    /// The components that a section stores of each vector: all, or none in a [`crate::QuantizedCopy`].
+    pub(crate) stored_dimensions: usize,
     pub(crate) metric: Metric,
     pub(crate) instruction_set: InstructionSet,
 }
@@ -31,7 +33,13 @@ impl VectorSpace {
         assert!((1..=MAX_DIMENSIONS).contains(&dimensions), "dimensions {dimensions} is not in 1..={MAX_DIMENSIONS}");
         let is_quantized = dimensions > MAX_UNQUANTIZED_DIMENSIONS;
         let padded_dimensions = if is_quantized { dimensions.next_multiple_of(SLICE_DIMENSIONS) } else { 0 };
-        Self { dimensions, padded_dimensions, metric, instruction_set: InstructionSet::detect() }
+        Self {
+            dimensions,
+            padded_dimensions,
+            stored_dimensions: dimensions,
+            metric,
+            instruction_set: InstructionSet::detect(),
+        }
     }
 
     /// Selects other kernels, which changes only the speed.

@@ -84,6 +84,9 @@ struct Arguments {
     /// Searches every shard directly, however many there are.
     #[arg(long)]
     no_combined_index: bool,
+    /// Runs every other search without the combined index, and reports those separately.
+    #[arg(long)]
+    alternate: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -248,7 +251,7 @@ impl Benchmark {
     fn build_combined_index(&self) -> Arc<CombinedIndex> {
         let combined = Arc::new(CombinedIndex::new(self.get_settings(), IndexOptions::default()));
         let (start_time, mut previous_time, mut idle_count) = (get_process_time(), 0.0, 0);
-        while idle_count < 3 && !self.arguments.no_combined_index {
+        while idle_count < 5 && !self.arguments.no_combined_index {
             let get_view = |shard: &Shard| (shard.number, shard.index.get_reader().get_view());
             combined.start_maintenance(|| self.shards.iter().map(get_view).collect());
             std::thread::sleep(IDLE_INTERVAL);
@@ -256,7 +259,10 @@ impl Benchmark {
             idle_count = if busy_time < IDLE_INTERVAL.as_micros() as f64 / 20.0 { idle_count + 1 } else { 0 };
         }
         let build_time = (get_process_time() - start_time) / self.arguments.documents as f64;
-        println!("combined index: {} shards, {build_time:.2} µs per document", combined.count_shards());
+        let (shard_count, (copied_count, _)) = (combined.count_shards(), combined.get_vector_copy_status());
+        println!(
+            "combined index: {shard_count} shards, {copied_count} copied vectors, {build_time:.2} µs per document"
+        );
         combined
     }
 
@@ -269,11 +275,13 @@ impl Benchmark {
         let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
         let filter = self.arguments.filter.as_deref().map(decode_filter).transpose()?;
         let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
+        let empty = CombinedIndex::new(self.get_settings(), IndexOptions::default());
         for index in first_search..first_search + self.arguments.searches {
             let mut query =
                 self.workload.generate_query(kind, index, self.arguments.joined_searches, self.arguments.limit);
             query.filter = filter.clone().or(query.filter);
             let mut search_time = 0.0;
+            let combined = if self.arguments.alternate && index % 2 == 1 { &empty } else { combined };
             score_sum += run_search(combined, &readers, &query, &mut search_time, &mut fetch_time)?;
             search_times.push(search_time);
             if self.arguments.writes > 0 && index % 25 < WRITES_PER_25_SEARCHES {
@@ -281,6 +289,11 @@ impl Benchmark {
             }
         }
         let fetch_time = fetch_time / self.arguments.searches as f64;
+        if self.arguments.alternate {
+            let mut is_direct = (first_search..).map(|index| index % 2 == 1);
+            let mut direct_times: Vec<_> = search_times.extract_if(.., |_| is_direct.next() == Some(true)).collect();
+            println!("{kind:?} search without the combined index, µs: {}", format_distribution(&mut direct_times));
+        }
         let distribution = format_distribution(&mut search_times);
         println!("{kind:?} search, µs: {distribution}; fetch {fetch_time:.1}; keyword score sum {score_sum:.6}");
         Ok(())

@@ -41,6 +41,11 @@ impl CombinedIndex {
     /// Builds, updates or discards the index in the background. Call it about once a second, with a function that
     /// returns the current view of each local shard.
     pub fn start_maintenance(self: &Arc<Self>, list_views: impl FnOnce() -> Vec<(ShardId, Arc<View>)>) {
+        let views = list_views();
+        if self.suspension_count.load(Ordering::SeqCst) == 0 {
+            self.vector_copy.start_maintenance(&views.iter().map(|(_, view)| &**view).collect::<Vec<_>>());
+        }
+        let list_views = || views;
         let mut schedule = self.schedule.lock();
         let is_suspended = self.suspension_count.load(Ordering::SeqCst) > 0;
         if self.settings.shards < self.options.min_combined_shards || schedule.is_running || is_suspended {

@@ -21,6 +21,7 @@ use raftsearch_model::CollectionSettings;
 
 use crate::files::Directory;
 use crate::history::Revision;
+use crate::vector_copy::VectorCopy;
 use crate::{IndexError, IndexOptions, View};
 use follower::Follower;
 use maintenance::Schedule;
@@ -34,7 +35,8 @@ struct CombinedView {
     shard_count: usize,
 }
 
-/// Speeds up the searches of a node that has many small shards of one collection. See journal/combined-index.md.
+/// Speeds up the searches of a node that has many shards of one collection. It combines small shards completely, and
+/// of large ones only their quantized vectors. See journal/combined-index.md and journal/vector-copy.md.
 pub struct CombinedIndex {
     settings: CollectionSettings,
     options: IndexOptions,
@@ -43,6 +45,7 @@ pub struct CombinedIndex {
     /// Searches never wait for the lock.
     follower: Mutex<Option<Follower>>,
     schedule: Mutex<Schedule>,
+    vector_copy: Arc<VectorCopy>,
     /// The directories of this and earlier followers, as long as they have files.
     directories: Mutex<Vec<Weak<Directory>>>,
     /// The searches since the last maintenance.
@@ -56,6 +59,7 @@ impl CombinedIndex {
     /// Creates an index that has no rows until [`CombinedIndex::start_maintenance`] finds that they pay off.
     pub fn new(settings: CollectionSettings, options: IndexOptions) -> Self {
         Self {
+            vector_copy: Arc::new(VectorCopy::new(options.min_copied_segment_rows)),
             settings,
             options,
             published: ArcSwapOption::empty(),
@@ -74,10 +78,16 @@ impl CombinedIndex {
         self.published.load().as_ref().map_or(0, |published| published.shard_count)
     }
 
+    /// Returns the rows whose quantized vectors the index has, and whether it is copying further ones.
+    pub fn get_vector_copy_status(&self) -> (u64, bool) {
+        (self.vector_copy.count_rows(), self.vector_copy.is_building())
+    }
+
     /// Discards the index, and builds none until the result is dropped.
     pub fn suspend(&self) -> Suspension<'_> {
         self.suspension_count.fetch_add(1, Ordering::SeqCst);
         self.discard(&mut self.follower.lock());
+        self.vector_copy.discard();
         Suspension(self)
     }
 

@@ -43,7 +43,9 @@ impl CombinedIndex {
                 }
             }
         }
-        let plan = SearchPlan::new(views, query)?;
+        let vector_copies = self.vector_copy.published.load();
+        let mut plan = SearchPlan::new(views, query)?;
+        plan.set_vector_copies(&vector_copies);
         let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute()).transpose()?;
         // Neither the query nor a shard has caused the failure.
         if has_failed && candidates.is_some() && !should_stop(0) {

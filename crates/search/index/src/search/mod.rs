@@ -3,6 +3,7 @@
 mod bm25;
 mod bounds;
 mod candidate_rows;
+mod copied_rows;
 mod document_filter;
 mod extended;
 mod keyword;
@@ -16,7 +17,7 @@ mod scope;
 
 use std::sync::LazyLock;
 
-use raftsearch_blockfile::ReadScope;
+use raftsearch_blockfile::{ReadScope, prefetch_slice};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
@@ -29,6 +30,7 @@ pub use query::{
 };
 
 use crate::hashing::hash_term;
+use crate::vector_copy::{TenantCopies, TenantCopy};
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
 use candidate_rows::CandidateRows;
@@ -46,6 +48,7 @@ pub struct SearchPlan<'a> {
     scopes: Scopes<'a>,
     /// See [`SearchPlan::restrict_first_view`].
     first_view_shards: Option<&'a [bool]>,
+    vector_copy: Option<&'a TenantCopy>,
     /// Pins what `scopes` has borrowed.
     read_scope: ReadScope,
 }
@@ -68,12 +71,22 @@ impl<'a> SearchPlan<'a> {
         }
         query.extension.as_ref().map_or(Ok(()), |extension| extended::check_text(query, extension))?;
         let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
-        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, read_scope })
+        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, vector_copy: None, read_scope })
     }
 
     /// Leaves out the documents of the first view whose shards are false in `shards`, which has every shard.
     pub(crate) fn restrict_first_view(&mut self, shards: &'a [bool]) {
         self.first_view_shards = Some(shards);
+    }
+
+    /// Lets the vector ranking use the tenant's rows among `copies`.
+    pub(crate) fn set_vector_copies(&mut self, copies: &'a TenantCopies) {
+        if self.query.vector.as_ref().is_some_and(|query| !query.exact) {
+            self.vector_copy = copies.get(&self.scopes.tenant.hash).inspect(|copy| {
+                prefetch_slice(&copy.parts);
+                copy.batch.copy.prefetch_fields();
+            });
+        }
     }
 
     /// Returns about how many rows the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
@@ -93,7 +106,8 @@ impl<'a> SearchPlan<'a> {
     /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
     #[inline(always)]
     fn compute_candidates(self) -> Result<Candidates> {
-        let Self { query, space, extended_views, mut scopes, first_view_shards, read_scope: _read_scope } = self;
+        let Self { query, space, extended_views, mut scopes, first_view_shards, vector_copy, read_scope: _read_scope } =
+            self;
         let extension = query.extension.as_deref();
         if let Some(tenant_query) = extension.and_then(|extension| extension.tenants.as_ref()) {
             let summary =
@@ -144,7 +158,7 @@ impl<'a> SearchPlan<'a> {
         }
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
-            candidates.vector = nearest::rank_documents(rows, space, vector_query)?;
+            candidates.vector = nearest::rank_documents(rows, vector_copy, space, vector_query)?;
         }
         if let Some(matches) = matches {
             candidates.summary =

@@ -5,59 +5,92 @@ use raftsearch_runtime::should_stop;
 use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
 
 use super::candidate_rows::CandidateRows;
-use super::scope::TenantRows;
+use super::copied_rows::CopiedRows;
+use super::scope::{Scope, TenantRows};
 use super::{Candidate, VectorQuery};
+use crate::vector_copy::TenantCopy;
 
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
 const MIN_BATCH_HITS: usize = 1024;
+/// The tag of a vector copy. Every other source has the index of its scope.
+const COPY_TAG: u32 = u32::MAX;
 
 /// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
+    copy: Option<&TenantCopy>,
     space: VectorSpace,
     query: &VectorQuery,
 ) -> Result<Vec<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
-    let matches_filter = |index: u32, row: u32| rows.contains(&scopes.scopes[index as usize], row);
+    let copied = copy.and_then(|copy| CopiedRows::find(copy, rows));
+    let find_origin = |tag: u32, row: u32| match &copied {
+        Some(copied) if tag == COPY_TAG => copied.find_origin(row),
+        _ => (&scopes.scopes[tag as usize], row),
+    };
+    let matches_filter = |tag: u32, row: u32| {
+        let (scope, row) = find_origin(tag, row);
+        rows.contains(scope, row)
+    };
+    let read_copied_vector = |row: u32| {
+        let (scope, row) = find_origin(COPY_TAG, row);
+        scope.snapshot.read_vector(row)
+    };
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
     search.set_window(query.window, query.estimate_share());
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
     }
-    for (index, scope) in (0..).zip(&scopes.scopes).take_while(|_| !should_stop(200)) {
-        match scopes.scopes.get(index as usize + 2 * PREFETCH_DISTANCE).map(|later| later.tenant_rows) {
-            Some(TenantRows::Segment(segment, _)) => segment.vectors.prefetch_fields(),
-            Some(TenantRows::Memtable(memtable, _)) => memtable.vectors.prefetch_fields(),
-            None => {}
-        }
-        if let Some(later) = scopes.scopes.get(index as usize + PREFETCH_DISTANCE)
-            && let TenantRows::Segment(segment, _) = later.tenant_rows
-        {
-            segment.vectors.prefetch_rows(&later.rows);
-        }
-        let mask = rows.get_mask(scope);
-        match scope.tenant_rows {
-            TenantRows::Segment(segment, _) => search.add_segment(index, &segment.vectors, scope.rows.clone(), mask),
-            TenantRows::Memtable(memtable, _) => search.add_memtable(index, &memtable.vectors, mask.unwrap_or(&[])),
-        }
-        .map_err(remove_tag)?;
+    if let Some(CopiedRows { copy, other_scopes, mask, .. }) = &copied {
+        search
+            .add_copy(COPY_TAG, &copy.batch.copy, copy.rows.clone(), mask.as_deref(), &read_copied_vector)
+            .and_then(|()| add_scopes(&mut search, rows, |index| other_scopes.get(index).copied()))
+    } else {
+        add_scopes(&mut search, rows, |index| scopes.scopes.get(index))
     }
+    .map_err(remove_tag)?;
     let hits = search.finish().map_err(remove_tag)?;
 
-    let prefetched_hits = hits.iter().take(query.limit);
-    prefetched_hits.for_each(|hit| scopes.scopes[hit.source as usize].snapshot.prefetch_id(hit.row));
+    let prefetched_hits = hits.iter().take(query.limit).map(|hit| find_origin(hit.source, hit.row));
+    prefetched_hits.for_each(|(scope, row)| scope.snapshot.prefetch_id(row));
     let mut candidates = Vec::with_capacity(hits.len().min(query.limit));
     // Any number of hits may tie with the last, so they are sorted in batches.
     for batch in hits.chunks(query.limit.max(MIN_BATCH_HITS)).take_while(|batch| !should_stop(batch.len() * 100)) {
         for hit in batch {
-            let scope = &scopes.scopes[hit.source as usize];
-            let id = scope.snapshot.read_id_and_length(hit.row)?.0.into();
-            candidates.push(Candidate { view: scope.view, row: scope.get_address(hit.row), id, score: hit.score });
+            let (scope, row) = find_origin(hit.source, hit.row);
+            let id = scope.snapshot.read_id_and_length(row)?.0.into();
+            candidates.push(Candidate { view: scope.view, row: scope.get_address(row), id, score: hit.score });
         }
         candidates.sort_unstable_by(Candidate::compare_rank);
         candidates.truncate(query.limit);
     }
     Ok(candidates)
+}
+
+/// Adds the scopes that `get_scope` returns for consecutive indexes.
+fn add_scopes<'a>(
+    search: &mut VectorSearch<'a>,
+    rows: CandidateRows<'a>,
+    get_scope: impl Fn(usize) -> Option<&'a Scope<'a>>,
+) -> Result<(), SourceCorruption> {
+    for (index, scope) in (0..).map_while(&get_scope).enumerate().take_while(|_| !should_stop(200)) {
+        match get_scope(index + 2 * PREFETCH_DISTANCE).map(|later| later.tenant_rows) {
+            Some(TenantRows::Segment(segment, _)) => segment.vectors.prefetch_fields(),
+            Some(TenantRows::Memtable(memtable, _)) => memtable.vectors.prefetch_fields(),
+            None => {}
+        }
+        if let Some(later) = get_scope(index + PREFETCH_DISTANCE)
+            && let TenantRows::Segment(segment, _) = later.tenant_rows
+        {
+            segment.vectors.prefetch_rows(&later.rows);
+        }
+        let (tag, mask) = (scope.index, rows.get_mask(scope));
+        match scope.tenant_rows {
+            TenantRows::Segment(segment, _) => search.add_segment(tag, &segment.vectors, scope.rows.clone(), mask)?,
+            TenantRows::Memtable(memtable, _) => search.add_memtable(tag, &memtable.vectors, mask.unwrap_or(&[]))?,
+        }
+    }
+    Ok(())
 }

@@ -61,6 +61,8 @@ pub struct IndexOptions {
     pub large_build_bytes: u64,
     /// A node with at least this many small shards of a collection keeps a [`crate::CombinedIndex`] of them.
     pub min_combined_shards: u32,
+    /// A [`crate::CombinedIndex`] keeps a quantized copy of the vectors of segments with at least this many rows.
+    pub min_copied_segment_rows: u32,
     /// Admits large builds.
     pub build_limiter: BuildLimiter,
     /// Holds the blocks of segments.
@@ -77,6 +79,7 @@ impl Default for IndexOptions {
             min_compressed_tokens: 1 << 20,
             large_build_bytes: 64 << 20,
             min_combined_shards: 48,
+            min_copied_segment_rows: MAX_SMALL_SHARD_ROWS as u32,
             build_limiter: BuildLimiter::default(),
             block_cache: BlockCache::default(),
             disk_budget: DiskBudget::default(),

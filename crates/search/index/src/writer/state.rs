@@ -256,6 +256,7 @@ impl State {
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
+            merging_row_count: self.iterate_pending_inputs().map(|input| u64::from(input.counts.rows)).sum(),
             directory: self.builder.directory.clone(),
             history: self.history.clone(),
         };
@@ -272,6 +273,10 @@ impl State {
 
     /// Returns the heap bytes that the pending builds will free.
     pub fn count_pending_heap_bytes(&self) -> u64 {
+        self.iterate_pending_inputs().map(Snapshot::count_heap_bytes).sum()
+    }
+
+    fn iterate_pending_inputs(&self) -> impl Iterator<Item = &Snapshot> {
         let is_pending = |segment: &LogicalSegment| {
             std::iter::repeat_n(
                 segment.build.as_ref().is_some_and(|build| !build.is_settled),
@@ -279,7 +284,7 @@ impl State {
             )
         };
         let snapshots = self.snapshots.iter().zip(self.layout.segments.iter().flat_map(is_pending));
-        snapshots.filter(|&(_, is_pending)| is_pending).map(|(snapshot, _)| snapshot.count_heap_bytes()).sum()
+        snapshots.filter(|&(_, is_pending)| is_pending).map(|(snapshot, _)| snapshot)
     }
 
     pub fn has_pending_builds(&self) -> bool {

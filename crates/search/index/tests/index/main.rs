@@ -11,4 +11,5 @@ mod memory;
 mod model;
 mod replica;
 mod storage;
+mod vector_copy;
 mod versions;

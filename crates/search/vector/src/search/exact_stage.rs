@@ -4,8 +4,8 @@ use raftsearch_blockfile::ReadScope;
 use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
-use super::{BATCH_BYTES, RowFilter, VectorHit, prefetch_slice};
-use crate::space::{VectorSpace, compute_score, compute_squared_norm, filter_present};
+use super::{BATCH_BYTES, RowFilter, VectorHit, VectorReader, prefetch_slice};
+use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_score, compute_squared_norm, filter_present};
 
 const MAX_BATCH_LENGTH: usize = 64;
 
@@ -24,6 +24,8 @@ pub(super) struct ExactStage<'a> {
     /// The number of hits at which the worst are removed.
     prune_length: usize,
     pub row_filter: Option<RowFilter<'a>>,
+    /// The index and the reader of each source that is a copy.
+    pub vector_readers: Vec<(u32, VectorReader<'a>)>,
     pub row_count: usize,
 }
 
@@ -43,6 +45,7 @@ impl<'a> ExactStage<'a> {
             threshold: f64::NEG_INFINITY,
             prune_length: 2 * limit + 64,
             row_filter: None,
+            vector_readers: Vec::new(),
             row_count: 0,
         }
     }
@@ -82,7 +85,10 @@ impl<'a> ExactStage<'a> {
     fn read_and_score_batch(&mut self) -> Result<(), SourceCorruption> {
         let mut stored_vectors: [&[f32]; MAX_BATCH_LENGTH] = [&[]; _];
         for ((source, row), stored_vector) in self.batch.iter().zip(&mut stored_vectors) {
-            *stored_vector = source.read_stored_vector(*row)?;
+            *stored_vector = match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
+                Some((_, read_vector)) => source.tag_error(read_vector(*row))?.unwrap_or(&[ABSENT_COMPONENT]),
+                None => source.read_stored_vector(*row)?,
+            };
             prefetch_slice(stored_vector);
         }
         self.row_count += self.batch.len();

@@ -26,13 +26,14 @@ use exact_stage::ExactStage;
 use list_stage::ListStage;
 use listed_range::MatchingRows;
 use query::QueryForms;
-use raftsearch_blockfile::prefetch;
+use raftsearch_blockfile::{Corruption, prefetch};
 use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
 use row_mask::{RowMask, iterate_set_bits, visit_set_bits};
 pub use source::SourceCorruption;
 use source::{Source, Storage};
 
+use crate::copy::QuantizedCopy;
 use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
 use crate::memtable::MemtableVectors;
 use crate::segment::{GROUP_ROWS, PartitionKind, SegmentVectors};
@@ -50,6 +51,9 @@ const MIN_SCANNED_ROWS_PER_WORD: usize = 12;
 
 /// Tells whether the row with this source tag and number may be a hit.
 pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
+
+/// Returns the vector that a row of a [`QuantizedCopy`] was built from.
+pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<Option<&'a [f32]>, Corruption>;
 
 /// A row and its exact score.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -177,6 +181,21 @@ impl<'a> VectorSearch<'a> {
                 Ok(())
             },
         )
+    }
+
+    /// Like [`Self::add_segment`]. `read_vector` is called only for rows in `mask`.
+    pub fn add_copy(
+        &mut self,
+        source: u32,
+        copy: &'a QuantizedCopy,
+        rows: Range<u32>,
+        mask: Option<&'a [u64]>,
+        read_vector: VectorReader<'a>,
+    ) -> Result<(), SourceCorruption> {
+        if !rows.is_empty() {
+            self.exact_stage.vector_readers.push((self.sources.len() as u32, read_vector));
+        }
+        self.add_segment(source, &copy.rows, rows, mask)
     }
 
     /// Adds each row of `memtable` whose bit is set in `mask`. Its hits get the tag `source`.

@@ -111,7 +111,7 @@ pub(super) fn encode_metric(metric: Metric) -> u32 {
 /// Returns the size of the byte row and vector of one row.
 #[inline(always)]
 pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
-    space.padded_dimensions + space.dimensions * size_of::<f32>()
+    space.padded_dimensions + space.stored_dimensions * size_of::<f32>()
 }
 
 /// Returns the blocks that lie completely within `rows`. If lists replace their codes, these blocks are omitted.

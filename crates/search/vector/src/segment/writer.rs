@@ -238,10 +238,10 @@ impl SegmentVectorsWriter {
         self.byte_rows.resize(self.byte_rows.len() + vectors.len() * length, ABSENT_BYTE);
         for (row, vector) in (first_row..).zip(vectors) {
             let Some(vector) = vector else {
-                self.vectors.resize(self.vectors.len() + space.dimensions, ABSENT_COMPONENT);
+                self.vectors.resize(self.vectors.len() + space.stored_dimensions, ABSENT_COMPONENT);
                 continue;
             };
-            self.vectors.extend_from_slice(vector);
+            self.vectors.extend_from_slice(&vector[..space.stored_dimensions]);
             if kind == PartitionKind::Exact {
                 continue;
             }

@@ -1,0 +1,109 @@
+//! Copies the tenants of some segments in batches, the largest first.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, Weak};
+
+use raftsearch_blockfile::{Corruption, ReadScope};
+use raftsearch_runtime::{HashMap, Reservation};
+use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
+
+use super::{Batch, Part, SegmentSet, TenantCopy, find_part};
+use crate::IndexError;
+
+/// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
+const MIN_TENANT_ROWS: u32 = 16;
+/// A larger tenant would get no more centroids than its segments have together.
+const MAX_TENANT_ROWS: u32 = 4 << 20;
+/// A batch ends at about this size, which fills huge pages and takes about a second.
+const BATCH_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+struct PlannedTenant {
+    hash: u64,
+    row_count: u32,
+    parts: Vec<Part>,
+}
+
+/// The tenants that a build has not copied yet.
+pub(super) struct Plan {
+    pub segments: SegmentSet,
+    space: VectorSpace,
+    /// By ascending size.
+    tenants: Vec<PlannedTenant>,
+}
+
+impl Plan {
+    pub fn new(segments: SegmentSet, space: VectorSpace) -> Result<Self, Corruption> {
+        let mut tenants = HashMap::<u64, PlannedTenant>::default();
+        for (segment_index, segment) in (0..).zip(segments.iter()) {
+            let Some(segment) = segment.upgrade() else { continue };
+            let (_scope, segment_address) = (ReadScope::enter(), std::ptr::from_ref(&segment.rows).addr());
+            for partition in segment.rows.iterate_tenants() {
+                let partition = partition?;
+                let tenant = tenants.entry(partition.tenant_hash).or_default();
+                let (first_row, offset) = (partition.first_row, tenant.row_count);
+                tenant.parts.push(Part { segment_address, segment_index, first_row, offset });
+                (tenant.hash, tenant.row_count) = (partition.tenant_hash, offset.saturating_add(partition.row_count));
+            }
+        }
+        let is_copied = |tenant: &PlannedTenant| {
+            tenant.parts.len() > 1 && (MIN_TENANT_ROWS..=MAX_TENANT_ROWS).contains(&tenant.row_count)
+        };
+        let mut tenants: Vec<_> = tenants.into_values().filter(is_copied).collect();
+        tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
+        Ok(Self { segments, space, tenants })
+    }
+
+    /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.
+    pub fn measure_batch(&self) -> Option<(usize, u64)> {
+        let row_bytes = QuantizedCopy::estimate_row_bytes(self.space)? as u64;
+        let (mut tenant_count, mut byte_count) = (0, 0);
+        for tenant in self.tenants.iter().rev() {
+            if byte_count >= BATCH_BYTES {
+                break;
+            }
+            byte_count += u64::from(tenant.row_count) * row_bytes + count_entry_bytes(&tenant.parts);
+            tenant_count += 1;
+        }
+        (tenant_count > 0).then_some((tenant_count, byte_count))
+    }
+
+    pub fn skip_tenant(&mut self) {
+        self.tenants.pop();
+    }
+
+    /// Copies the next `tenant_count` tenants, and resizes `memory` to what they take. The rows of a segment that has
+    /// been dropped get no vectors.
+    pub fn build_batch(
+        &mut self,
+        tenant_count: usize,
+        mut memory: Reservation,
+    ) -> crate::Result<Vec<(u64, TenantCopy)>> {
+        let tenants = self.tenants.split_off(self.tenants.len() - tenant_count);
+        let segments: Vec<_> = self.segments.iter().map(Weak::upgrade).collect();
+        let _scope = ReadScope::enter();
+        let mut writer =
+            QuantizedCopyWriter::new(self.space, tenants.iter().map(|tenant| tenant.row_count as usize).sum());
+        for PlannedTenant { row_count, parts, .. } in &tenants {
+            writer.push_tenant_with(*row_count as usize, |offset| {
+                let (index, row) = find_part(parts, offset as u32);
+                let Some(segment) = &segments[parts[index].segment_index as usize] else { return Ok(None) };
+                Ok::<_, IndexError>(segment.rows.vectors.get_vector(row)?)
+            })?;
+        }
+        let copy = writer.finish()?;
+        let entry_bytes: u64 = tenants.iter().map(|tenant| count_entry_bytes(&tenant.parts)).sum();
+        memory.resize(copy.get_byte_count() as u64 + entry_bytes);
+        let (batch, mut end_row) = (Arc::new(Batch { copy, segments: self.segments.clone(), _memory: memory }), 0);
+        let create_entry = |PlannedTenant { hash, row_count, parts }| {
+            end_row += row_count;
+            (hash, TenantCopy { batch: batch.clone(), rows: end_row - row_count..end_row, parts: parts.into() })
+        };
+        Ok(tenants.into_iter().map(create_entry).collect())
+    }
+}
+
+/// Returns the memory of a tenant's entry in a half-empty table.
+fn count_entry_bytes(parts: &[Part]) -> u64 {
+    (2 * size_of::<(u64, TenantCopy)>() + size_of_val(parts)) as u64
+}

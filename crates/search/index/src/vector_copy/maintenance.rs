@@ -1,0 +1,194 @@
+//! Decides when the copy is built, and runs the build in the background within the memory budget.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use raftsearch_runtime::{MemoryUse, Pool, Runtime};
+use raftsearch_vector::{QuantizedCopy, VectorSpace};
+
+use super::build::Plan;
+use super::{SegmentSet, TenantCopies, VectorCopy};
+use crate::View;
+use crate::segment::Segment;
+use crate::source::{Shared, Source};
+
+/// A segment is copied if it has its shard's rows divided by this. A smaller one is soon merged.
+const SEGMENT_ROW_DIVISOR: u64 = 8;
+/// A build waits until the large segments have been the same for this many intervals, and while merges are replacing
+/// their rows divided by [`MERGING_ROW_DIVISOR`].
+const STABLE_INTERVALS: u32 = 2;
+const MERGING_ROW_DIVISOR: u64 = 32;
+/// A build starts at once if the copy lacks the rows divided by the first of these. For the second, it waits one
+/// interval for each [`ROWS_PER_INTERVAL`] of the last build, which limits such builds to about 5% of a core.
+const URGENT_ROW_DIVISOR: u64 = 2;
+const MISSING_ROW_DIVISOR: u64 = 10;
+const ROWS_PER_INTERVAL: u64 = 16 << 10;
+/// The peak memory of building a batch, relative to the batch.
+const BUILD_MEMORY_FACTOR: u64 = 3;
+
+/// What one maintenance remembers for the next.
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// The large segments at the last maintenance, and the number of intervals without a change of them.
+    current_segments: SegmentSet,
+    stable_interval_count: u32,
+    /// The segments of the last build, and the intervals until one that is not urgent may follow.
+    built_segments: SegmentSet,
+    intervals_until_build: u64,
+    is_building: bool,
+    /// A build that waits for memory.
+    paused_job: Option<Job>,
+}
+
+impl VectorCopy {
+    /// Call it about once a second with the current view of each local shard.
+    pub fn start_maintenance(self: &Arc<Self>, views: &[&View]) {
+        let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
+        if segments.len() < 2 || QuantizedCopy::estimate_row_bytes(views[0].space).is_none() {
+            return self.discard();
+        }
+        let schedule = &mut *self.schedule.lock();
+        schedule.intervals_until_build = schedule.intervals_until_build.saturating_sub(1);
+        schedule.stable_interval_count = schedule.stable_interval_count.saturating_add(1);
+        if !schedule.current_segments.iter().map(Weak::as_ptr).eq(segments.iter().copied().map(Arc::as_ptr)) {
+            schedule.current_segments = segments.iter().copied().map(Arc::downgrade).collect();
+            schedule.stable_interval_count = 0;
+        }
+        if let Some(job) = schedule.paused_job.take() {
+            return job.spawn();
+        }
+
+        let (mut row_count, mut missing_count) = (0, 0);
+        for segment in segments {
+            let is_built = schedule.built_segments.iter().any(|built| built.as_ptr() == Arc::as_ptr(segment));
+            row_count += u64::from(segment.rows.get_row_count());
+            missing_count += if is_built { 0 } else { u64::from(segment.rows.get_row_count()) };
+        }
+        let divisor = if schedule.intervals_until_build == 0 { MISSING_ROW_DIVISOR } else { URGENT_ROW_DIVISOR };
+        let is_stable = schedule.stable_interval_count >= STABLE_INTERVALS
+            && views.iter().all(|view| !view.needs_compaction)
+            && views.iter().map(|view| view.merging_row_count).sum::<u64>() * MERGING_ROW_DIVISOR <= row_count;
+        if missing_count * divisor >= row_count && is_stable && !schedule.is_building {
+            (schedule.is_building, schedule.intervals_until_build) = (true, row_count / ROWS_PER_INTERVAL);
+            schedule.built_segments = schedule.current_segments.clone();
+            Job {
+                owner: Arc::downgrade(self),
+                discard_count: self.discard_count.load(Ordering::Relaxed),
+                runtime: views[0].directory.runtime.clone(),
+                space: views[0].space,
+                segments: schedule.built_segments.clone(),
+                plan: None,
+            }
+            .spawn();
+        }
+    }
+
+    /// Frees the copy and cancels its build.
+    pub fn discard(&self) {
+        let mut schedule = self.schedule.lock();
+        if !std::mem::take(&mut *schedule).built_segments.is_empty() {
+            self.discard_count.fetch_add(1, Ordering::Relaxed);
+            self.published.store(Arc::default());
+        }
+    }
+
+    /// Returns whether a build has started and not finished.
+    pub fn is_building(&self) -> bool {
+        self.schedule.lock().is_building
+    }
+
+    fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
+        let min_rows = (view.get_document_count() / SEGMENT_ROW_DIVISOR).max(self.min_segment_rows.into());
+        view.snapshots.iter().filter_map(move |snapshot| match &snapshot.source {
+            Source::Segment(segment) if u64::from(snapshot.counts.rows) >= min_rows => Some(segment),
+            _ => None,
+        })
+    }
+}
+
+/// What follows a step of a [`Job`].
+enum Progress {
+    Continue,
+    Pause,
+    Finish,
+}
+
+/// One build. It keeps neither the copy nor a segment alive between its steps.
+struct Job {
+    owner: Weak<VectorCopy>,
+    /// The owner's count at the start.
+    discard_count: u64,
+    runtime: Runtime,
+    space: VectorSpace,
+    segments: SegmentSet,
+    plan: Option<Plan>,
+}
+
+impl Job {
+    fn spawn(self) {
+        self.runtime.tasks.clone().spawn_blocking(Pool::Background, Box::new(move || self.run()));
+    }
+
+    fn run(mut self) {
+        let Some(owner) = self.owner.upgrade().filter(|owner| !self.is_cancelled(owner)) else { return };
+        let progress = self.run_step(&owner).unwrap_or_else(|error| {
+            tracing::warn!(%error, "the build of a vector copy has failed");
+            Progress::Finish
+        });
+        if matches!(progress, Progress::Finish) {
+            self.remove_earlier_builds(&owner);
+        }
+        let mut schedule = owner.schedule.lock();
+        match progress {
+            _ if self.is_cancelled(&owner) => {}
+            Progress::Continue => self.spawn(),
+            Progress::Pause => schedule.paused_job = Some(self),
+            Progress::Finish => schedule.is_building = false,
+        }
+    }
+
+    /// Builds and publishes one batch, or makes room for it.
+    fn run_step(&mut self, owner: &VectorCopy) -> crate::Result<Progress> {
+        let plan = match &mut self.plan {
+            Some(plan) => plan,
+            None => self.plan.insert(Plan::new(self.segments.clone(), self.space)?),
+        };
+        let Some((tenant_count, byte_count)) = plan.measure_batch() else { return Ok(Progress::Finish) };
+        let (budget, build_bytes) = (&self.runtime.memory, BUILD_MEMORY_FACTOR * byte_count);
+        let share_bytes = budget.get_share_bytes(MemoryUse::VectorCopies);
+        if byte_count > share_bytes || build_bytes > budget.get_share_bytes(MemoryUse::Builds) / 2 {
+            plan.skip_tenant();
+            return Ok(Progress::Continue);
+        }
+        let Ok(memory) = budget.try_reserve(MemoryUse::VectorCopies, byte_count) else {
+            // Searches may still use the removed batches, so their memory is free only a moment later.
+            return Ok(if self.remove_earlier_builds(owner) { Progress::Pause } else { Progress::Finish });
+        };
+        let Ok(_build_memory) = budget.try_reserve(MemoryUse::Builds, build_bytes) else { return Ok(Progress::Pause) };
+        let tenants = plan.build_batch(tenant_count, memory)?;
+        self.update_copies(owner, |copies| copies.extend(tenants));
+        Ok(Progress::Continue)
+    }
+
+    /// Returns whether there were tenants of earlier builds.
+    fn remove_earlier_builds(&self, owner: &VectorCopy) -> bool {
+        let tenant_count = owner.published.load().len();
+        self.update_copies(owner, |copies| copies.retain(|_, copy| Arc::ptr_eq(&copy.batch.segments, &self.segments)));
+        owner.published.load().len() < tenant_count
+    }
+
+    fn update_copies(&self, owner: &VectorCopy, update: impl FnOnce(&mut TenantCopies)) {
+        // The earlier table outlives the lock, because freeing its batches takes time.
+        let earlier_copies = owner.published.load_full();
+        let mut copies = TenantCopies::clone(&earlier_copies);
+        update(&mut copies);
+        let _schedule = owner.schedule.lock();
+        if !self.is_cancelled(owner) {
+            owner.published.store(Arc::new(copies));
+        }
+    }
+
+    fn is_cancelled(&self, owner: &VectorCopy) -> bool {
+        owner.discard_count.load(Ordering::Relaxed) != self.discard_count
+    }
+}

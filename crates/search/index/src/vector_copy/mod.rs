@@ -1,0 +1,91 @@
+//! A node's quantized copy of the vectors of its shards' large segments, in which each tenant has one range of rows.
+//!
+//! It is derived state in memory, and never follows a write. The masks of the searched views decide which of its rows
+//! are live and match, exact scores come from the segments, and every source that it lacks is searched directly under
+//! the same threshold. It is rebuilt once merges have replaced enough of its segments. See journal/vector-copy.md.
+
+mod build;
+mod maintenance;
+
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use raftsearch_runtime::{HashMap, Reservation};
+use raftsearch_vector::QuantizedCopy;
+
+use crate::segment::Segment;
+use crate::source::Shared;
+use maintenance::Schedule;
+
+/// The segments of one build. They may be dropped, but no other segment gets one of their addresses.
+type SegmentSet = Arc<[Weak<Shared<Segment>>]>;
+
+/// The rows of the tenants that were built together.
+pub(crate) struct Batch {
+    pub copy: QuantizedCopy,
+    segments: SegmentSet,
+    _memory: Reservation,
+}
+
+/// The rows of one tenant in one segment.
+#[derive(Clone, Copy)]
+pub(crate) struct Part {
+    segment_address: usize,
+    /// The index in the [`SegmentSet`].
+    segment_index: u32,
+    pub first_row: u32,
+    /// The first row, counted from the tenant's first row in the copy.
+    pub offset: u32,
+}
+
+impl Part {
+    /// Returns whether these are the `rows` of `segment`.
+    #[inline]
+    pub fn has_rows(&self, segment: &Segment, rows: &Range<u32>) -> bool {
+        self.segment_address == std::ptr::from_ref(segment).addr() && self.first_row == rows.start
+    }
+}
+
+/// The copied rows of one tenant, and of any other with the same hash.
+#[derive(Clone)]
+pub(crate) struct TenantCopy {
+    pub batch: Arc<Batch>,
+    pub rows: Range<u32>,
+    /// In the order of their offsets.
+    pub parts: Arc<[Part]>,
+}
+
+/// The copies by their tenants' hashes.
+pub(crate) type TenantCopies = HashMap<u64, TenantCopy>;
+
+pub(crate) struct VectorCopy {
+    /// See [`crate::IndexOptions::min_copied_segment_rows`].
+    min_segment_rows: u32,
+    /// It is replaced only under the lock of `schedule`.
+    pub published: ArcSwap<TenantCopies>,
+    schedule: Mutex<Schedule>,
+    /// Counts the calls of [`VectorCopy::discard`], each of which cancels the build.
+    discard_count: AtomicU64,
+}
+
+impl VectorCopy {
+    pub fn new(min_segment_rows: u32) -> Self {
+        let (published, schedule, discard_count) = Default::default();
+        Self { min_segment_rows, published, schedule, discard_count }
+    }
+
+    /// Returns the copied rows, including those of segments that have been replaced.
+    pub fn count_rows(&self) -> u64 {
+        self.published.load().values().map(|tenant| tenant.rows.len() as u64).sum()
+    }
+}
+
+/// Returns the index of the part that has the row at `offset` of a tenant's copy, and that row of its segment.
+#[inline]
+pub(crate) fn find_part(parts: &[Part], offset: u32) -> (usize, u32) {
+    let index = parts.partition_point(|part| part.offset <= offset) - 1;
+    (index, parts[index].first_row + (offset - parts[index].offset))
+}
