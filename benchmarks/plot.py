@@ -17,12 +17,14 @@ FRAME_METRIC = "raftsearch_raft_frames_sent_total"
 LEADER_METRIC = "raftsearch_raft_leaders"
 WAL_METRIC = "raftsearch_wal_size_bytes"
 TRANSFER_METRIC = "raftsearch_raft_snapshot_received_bytes_total"
+COLD_METRIC = "raftsearch_cold_replicas"
 NODE_METRICS = {
     SYNC_METRIC: "fsyncs/s",
     FRAME_METRIC: "Raft frames/s",
     LEADER_METRIC: "leaders",
     WAL_METRIC: "WAL bytes",
     TRANSFER_METRIC: "snapshot bytes/s",
+    COLD_METRIC: "cold replicas",
 }
 """The metrics that a timeline shows for each node, if the report has them."""
 
@@ -59,7 +61,7 @@ def plot_timeline(report: Json, title: str, path: Path, joins_phases: bool = Fal
     phase = join_phases(report) if joins_phases else get_last_phase(report)
     seconds = list_seconds(phase)
     nodes = sorted({node for second in seconds for node in second["nodes"]})
-    recorded = {name for second in seconds for metrics in second["nodes"].values() for name in metrics}
+    recorded = {name for second in seconds for metrics in second["nodes"].values() for name in metrics if metrics[name]}
     metric_names = [name for name in NODE_METRICS if name in recorded]
     figure = Figure((10, 4.5 + 1.2 * len(metric_names)), layout="constrained")
     ratios = [2, 2] + [1] * len(metric_names)

@@ -34,8 +34,10 @@ pub struct ClusterConfig {
     pub node_count: usize,
     /// The HTTP port and the peer port of node 1; further nodes count up from them. `None` chooses free ports.
     pub first_ports: Option<(u16, u16)>,
-    /// The CPUs that all nodes share. `None` inherits the caller's.
+    /// The CPUs of the nodes. `None` inherits the caller's.
     pub cpus: Option<Vec<usize>>,
+    /// How many of `cpus` each node has to itself, in the order of the ids. With `None`, the nodes share all.
+    pub cpus_per_node: Option<usize>,
     /// The zones, assigned to the nodes in turn. Empty for none.
     pub zones: Vec<String>,
     /// Further arguments of every `raftsearch node`.
@@ -55,11 +57,19 @@ impl ClusterConfig {
             node_count,
             first_ports: None,
             cpus: None,
+            cpus_per_node: None,
             zones: Vec::new(),
             node_arguments: Vec::new(),
             environment: Vec::new(),
             timeout: Duration::from_secs(120),
         }
+    }
+
+    fn select_cpus(&self, id: NodeId) -> Result<Option<Vec<usize>>> {
+        let (Some(cpus), Some(count)) = (&self.cpus, self.cpus_per_node) else { return Ok(self.cpus.clone()) };
+        let selected = cpus.chunks_exact(count).nth(id as usize - 1);
+        let describe = || format!("the CPU list has {} CPUs, too few for node {id} at {count} per node", cpus.len());
+        Ok(Some(selected.with_context(describe)?.to_vec()))
     }
 }
 
@@ -94,12 +104,8 @@ impl LocalCluster {
         ensure!(config.node_count > 0, "the node count is 0, but a cluster needs a node");
         fs::create_dir_all(&config.data_directory)
             .with_context(|| format!("cannot create {}", config.data_directory.display()))?;
-        let mut cluster = Self {
-            spawner: Spawner::start(config.cpus.clone())?,
-            config,
-            nodes: Vec::new(),
-            ports: PortReservations::default(),
-        };
+        let mut cluster =
+            Self { spawner: Spawner::start()?, config, nodes: Vec::new(), ports: PortReservations::default() };
         for _ in 0..cluster.config.node_count {
             cluster.allocate_node()?;
         }
@@ -178,7 +184,7 @@ impl LocalCluster {
     /// Starts the stopped node `id` with its usual command line, and returns without waiting for it.
     pub fn start_node(&mut self, id: NodeId) -> Result<()> {
         ensure!(self.get_process_id(id).is_none(), "node {id} is already running");
-        let child = self.spawner.spawn(self.create_command(id)?);
+        let child = self.spawner.spawn(self.create_command(id)?, self.config.select_cpus(id)?);
         let child =
             child.with_context(|| format!("cannot start {} as node {id}", self.get_node(id).binary.display()))?;
         self.get_node_mut(id).child = Some(child);
@@ -370,4 +376,18 @@ fn probe_readiness(address: SocketAddr) -> io::Result<bool> {
     let mut status_line = [0; 12];
     stream.read_exact(&mut status_line)?;
     Ok(status_line.ends_with(b" 200"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_share_the_cpus_or_get_disjoint_ones() {
+        let mut config = ClusterConfig { cpus: Some(vec![4, 5, 8, 9, 10]), ..ClusterConfig::new("", "", 3) };
+        assert_eq!(config.select_cpus(3).unwrap(), config.cpus);
+        config.cpus_per_node = Some(2);
+        assert_eq!([1, 2].map(|id| config.select_cpus(id).unwrap().unwrap()), [[4, 5], [8, 9]]);
+        assert!(config.select_cpus(3).is_err());
+    }
 }

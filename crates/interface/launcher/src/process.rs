@@ -37,7 +37,7 @@ pub(crate) fn send_signal(child: &Child, signal: Signal) -> Result<()> {
         .with_context(|| format!("cannot send {signal} to process {}", child.id()))
 }
 
-type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
+type SpawnRequest = (Command, Option<Vec<usize>>, mpsc::Sender<io::Result<Child>>);
 
 /// Spawns children from one long-lived thread. Linux sends the parent-death signal when the spawning *thread* ends,
 /// and children inherit that thread's CPU affinity.
@@ -46,10 +46,10 @@ pub(crate) struct Spawner {
 }
 
 impl Spawner {
-    pub(crate) fn start(cpus: Option<Vec<usize>>) -> Result<Self> {
+    pub(crate) fn start() -> Result<Self> {
         let (requests, receiver) = mpsc::channel::<SpawnRequest>();
         thread::Builder::new().name("spawner".to_owned()).spawn(move || {
-            for (mut command, reply) in receiver {
+            for (mut command, cpus, reply) in receiver {
                 let result = confine_child(&mut command, cpus.as_deref()).and_then(|()| command.spawn());
                 // The caller blocks on the reply, so it is always received.
                 let _ = reply.send(result);
@@ -58,9 +58,10 @@ impl Spawner {
         Ok(Self { requests })
     }
 
-    pub(crate) fn spawn(&self, command: Command) -> Result<Child> {
+    /// `cpus` must be given to all children or to none, because the thread keeps the last affinity.
+    pub(crate) fn spawn(&self, command: Command, cpus: Option<Vec<usize>>) -> Result<Child> {
         let (reply, receiver) = mpsc::channel();
-        self.requests.send((command, reply)).ok().context("the spawner thread has ended")?;
+        self.requests.send((command, cpus, reply)).ok().context("the spawner thread has ended")?;
         Ok(receiver.recv()??)
     }
 }
@@ -105,10 +106,10 @@ mod tests {
     fn child_is_killed_when_its_spawner_ends() {
         use std::os::unix::process::ExitStatusExt;
 
-        let spawner = Spawner::start(None).unwrap();
+        let spawner = Spawner::start().unwrap();
         let mut command = Command::new("sleep");
         command.arg("60");
-        let mut child = spawner.spawn(command).unwrap();
+        let mut child = spawner.spawn(command, None).unwrap();
         drop(spawner);
         assert_eq!(child.wait().unwrap().signal(), Some(Signal::SIGKILL as i32));
     }

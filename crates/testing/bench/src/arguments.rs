@@ -166,6 +166,9 @@ pub(crate) struct ClusterOptions {
     /// Confine all local nodes to these CPUs, such as 0-7. Confine the driver to others with taskset.
     #[arg(long, value_name = "LIST")]
     pub cpus: Option<String>,
+    /// Give each local node this many of --cpus to itself, so that no node takes CPU time from another.
+    #[arg(long, value_name = "COUNT", requires = "cpus", value_parser = create_count_parser())]
+    pub cpus_per_node: Option<usize>,
     /// The zones that the local nodes get in turn.
     #[arg(long, value_delimiter = ',')]
     pub zones: Vec<String>,

@@ -80,6 +80,7 @@ fn create_cluster(options: &ClusterOptions, data_directory: &Path) -> Result<Loc
     LocalCluster::create(ClusterConfig {
         first_ports: options.first_port.map(|port| (port, port.saturating_add(PEER_PORT_OFFSET))),
         cpus: options.cpus.as_deref().map(parse_cpu_list).transpose()?,
+        cpus_per_node: options.cpus_per_node,
         zones: options.zones.clone(),
         node_arguments: options.node_argument.clone(),
         ..ClusterConfig::new(binary, data_directory, options.nodes)
