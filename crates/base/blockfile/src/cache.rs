@@ -156,13 +156,17 @@ impl BlockCache {
     }
 
     /// Loads up to `max_bytes` of absent blocks into the spare capacity, by descending [`Priority`]. Returns whether
-    /// `max_bytes` has ended it. It blocks.
+    /// `max_bytes` has ended it. It blocks. Concurrent calls share the work, each skipping the files of the others.
     pub fn preload_files(&self, max_bytes: usize) -> bool {
         let mut remaining_extents = 0..max_bytes.div_ceil(EXTENT_BYTES);
         let mut should_continue = || remaining_extents.next().is_some();
         for priority in [Priority::High, Priority::Medium, Priority::Low] {
             let mut files = self.0.iterate_files().filter(|file| file.damage.get().is_none());
-            if files.any(|file| file.preload_extents(priority, &mut should_continue) == Ok(false)) {
+            let is_interrupted = files.any(|file| {
+                let Some(_guard) = file.preload_lock.try_lock() else { return false };
+                file.preload_extents(priority, true, &mut should_continue) == Ok(false)
+            });
+            if is_interrupted {
                 return remaining_extents.is_empty();
             }
         }

@@ -34,9 +34,10 @@ impl BlockFile {
     /// Loads the file onto huge pages by descending [`Priority`], as long as the cache has spare capacity and
     /// `should_continue` returns true. It blocks.
     pub fn preload_blocks(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
+        let _guard = self.0.preload_lock.lock();
         [Priority::High, Priority::Medium, Priority::Low]
             .into_iter()
-            .try_for_each(|priority| self.0.preload_extents(priority, &mut should_continue).map(drop))
+            .try_for_each(|priority| self.0.preload_extents(priority, false, &mut should_continue).map(drop))
     }
 
     /// Verifies every byte of the file itself, whatever the cache holds. It blocks.

@@ -109,22 +109,24 @@ impl Region {
         page
     }
 
-    /// Replaces the memory of `extent` by `page`, or frees `page` if the process has too many mappings.
+    /// Returns whether [`Self::install_page`] is available, and the process may have a further mapping.
+    pub fn can_install_page() -> bool {
+        cfg!(target_os = "linux") && MOVED_PAGE_COUNT.load(Relaxed) < MAX_MOVED_PAGES
+    }
+
+    /// Replaces the memory of `extent` by `page`. A concurrent read sees either, because its page fault waits for the move.
     ///
     /// # Safety
-    /// `extent` lies in the region, and nothing else uses it.
+    /// `extent` lies in the region, nothing fills it, and `page` equals every part of it that is in use.
     #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
     pub unsafe fn install_page(&self, extent: usize, page: HugePage) {
-        if MOVED_PAGE_COUNT.load(Relaxed) >= MAX_MOVED_PAGES {
-            return;
-        }
         MOVED_PAGE_COUNT.fetch_add(1, Relaxed);
         self.moved_page_count.fetch_add(1, Relaxed);
         #[cfg(target_os = "linux")]
         {
             let (page, flags) = (std::mem::ManuallyDrop::new(page), libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED);
             let target: *mut c_void = self.start.wrapping_add(extent * EXTENT_BYTES).cast();
-            // SAFETY: `page` owns the source, and the caller guarantees exclusive access to the target.
+            // SAFETY: `page` owns the source, and the caller guarantees that no reader of the target sees a change.
             check_allocation(unsafe { libc::mremap(page.0, EXTENT_BYTES, EXTENT_BYTES, flags, target) } == target);
         }
     }
@@ -166,6 +168,7 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
+        MOVED_PAGE_COUNT.fetch_sub(*self.moved_page_count.get_mut(), Relaxed);
         // SAFETY: every section that points into the mapping keeps the region alive.
         unsafe { libc::munmap(self.mapping, self.mapping_bytes) };
     }

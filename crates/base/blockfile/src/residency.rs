@@ -64,6 +64,8 @@ pub(crate) struct Residency {
     pub first_extent: u64,
     extents: Box<[Extent]>,
     complete_extent_count: AtomicUsize,
+    /// Threads that preload one file delay each other, because `mprotect` waits for the page faults of its mapping.
+    pub preload_lock: Mutex<()>,
     /// Whether the file was read outside of a scope, so that it is unknown when that borrow ends.
     pub is_pinned: AtomicBool,
     /// The maintenance intervals since the file was last read in bulk.
@@ -86,6 +88,7 @@ impl Residency {
             first_extent,
             extents: (0..extent_count).map(create_extent).collect(),
             complete_extent_count: AtomicUsize::new(0),
+            preload_lock: Mutex::new(()),
             is_pinned: AtomicBool::new(false),
             idle_interval_count: AtomicU32::new(0),
             damage: OnceLock::new(),
@@ -141,10 +144,12 @@ impl Residency {
     }
 
     /// Loads the incomplete extents of `priority` while the cache has spare capacity and `should_continue` returns true.
-    /// Returns whether it has loaded them all.
+    /// Returns whether it has loaded them all. With `releases_page_cache`, each extent then leaves the kernel's page
+    /// cache, whose pages the next one reuses.
     pub fn preload_extents(
         &self,
         priority: Priority,
+        releases_page_cache: bool,
         should_continue: &mut impl FnMut() -> bool,
     ) -> Result<bool, Corruption> {
         if self.complete_extent_count.load(Relaxed) == self.extents.len() {
@@ -159,6 +164,10 @@ impl Residency {
             }
             self.idle_interval_count.store(0, Relaxed);
             self.complete_extent(index, &mut extent.state.lock())?;
+            if releases_page_cache {
+                let start = (index * EXTENT_BYTES) as u64;
+                self.reader.file.advise_cache(CacheAdvice::Release, start..start + EXTENT_BYTES as u64);
+            }
         }
         Ok(true)
     }
@@ -169,9 +178,14 @@ impl Residency {
             return Ok(());
         } else if blocks.len() < MIN_HUGE_PAGE_BLOCKS {
             self.fill_absent_blocks(extent, state, blocks)?;
+        } else if state.resident_bytes > 0 && Region::can_install_page() {
+            self.replace_extent(extent, state)?;
         } else {
             let is_empty = state.resident_bytes == 0;
-            if is_empty && let Some(page) = self.cache.spare_pages.take_page() {
+            if is_empty
+                && Region::can_install_page()
+                && let Some(page) = self.cache.spare_pages.take_page()
+            {
                 // SAFETY: no reader has a reference to an absent block, and `state` excludes other fills.
                 unsafe { self.region.install_page(extent, page) };
             }
@@ -182,6 +196,31 @@ impl Residency {
         state.is_complete = true;
         self.complete_extent_count.fetch_add(1, Relaxed);
         Ok(())
+    }
+
+    /// Reads all of a partly loaded extent onto a new huge page. Filling the gaps would take a read for each, and then a
+    /// collapse, which waits for every CPU of the machine.
+    fn replace_extent(&self, extent: usize, state: &mut ExtentState) -> Result<(), Corruption> {
+        let (blocks, mut scratch) = (self.get_blocks(extent), Region::new(1));
+        let byte_count = EXTENT_BYTES.min(self.reader.get_data_length() - extent * EXTENT_BYTES);
+        let read = |bytes: &mut [u8]| self.reader.read_blocks(blocks.start, &mut bytes[..byte_count]);
+        // SAFETY: nothing else uses `scratch`.
+        let fill = || unsafe { scratch.fill_range(0..EXTENT_BYTES, read) };
+        self.record_result(scratch.fill_huge_page(0, false, fill))?;
+        // SAFETY: one call has filled the page. Its blocks have the checksums of the loaded ones, and `state` excludes
+        // other fills.
+        unsafe { self.region.install_page(extent, scratch.split_off_page(0)) };
+        self.cache.loaded_bytes.fetch_add(byte_count as u64, Relaxed);
+        self.set_resident_bytes(state, EXTENT_BYTES);
+        state.is_reusable = true;
+        self.mark_loaded(blocks);
+        Ok(())
+    }
+
+    fn mark_loaded(&self, blocks: Range<usize>) {
+        for (word, mask) in iterate_masks(&self.loaded_blocks, blocks) {
+            word.fetch_or(mask, SeqCst);
+        }
     }
 
     fn fill_absent_blocks(
@@ -205,9 +244,7 @@ impl Residency {
             self.record_result(result)?;
             self.cache.loaded_bytes.fetch_add(range.len() as u64, Relaxed);
             self.set_resident_bytes(state, state.resident_bytes + range.len().next_multiple_of(*PAGE_BYTES));
-            for (word, mask) in iterate_masks(&self.loaded_blocks, start..end) {
-                word.fetch_or(mask, SeqCst);
-            }
+            self.mark_loaded(start..end);
         }
         Ok(())
     }

@@ -110,6 +110,25 @@ fn concurrent_readers_never_see_an_evicted_block() {
 }
 
 #[test]
+fn preload_keeps_the_bytes_that_another_thread_has_borrowed() {
+    let Fixture { section, cache, file, host: _host } = Fixture::new(BlockCache::default());
+    let _scope = ReadScope::enter();
+    let offsets = Vec::from_iter((0..FILE_BYTES).step_by(EXTENT_BYTES / 2));
+    let words = Vec::from_iter(offsets.iter().map(|&offset| &section.read_slice::<u32>(offset, 1).unwrap()[0]));
+    std::thread::scope(|scope| {
+        let preload = scope.spawn(|| file.preload_blocks(|| true).unwrap());
+        while !preload.is_finished() {
+            assert!(std::hint::black_box(&words).iter().map(|&&word| word as usize).eq(offsets.iter().copied()));
+        }
+    });
+    assert!(
+        section.read_slice::<u32>(0, FILE_BYTES / 4).unwrap().iter().copied().eq((0..FILE_BYTES as u32).step_by(4))
+    );
+    let statistics = cache.get_statistics();
+    assert_eq!((statistics.miss_count as usize, statistics.used_bytes as usize), (offsets.len(), FILE_BYTES));
+}
+
+#[test]
 fn random_reads_load_single_pages_and_a_scan_reads_ahead_without_evicting_them() {
     let fixture = Fixture::with_capacity(2 * EXTENT_BYTES);
     let offsets = [400_000, 100_000, 900_000];
