@@ -36,6 +36,12 @@ impl LocalReplica {
         self.handle.is_ready() && !self.handle.is_closed()
     }
 
+    /// A cold follower leaves the searches to the other replicas. The others may be cold or gone, so a leader takes
+    /// them, and so does a replica that knows no leader.
+    pub fn accepts_searches(&self) -> bool {
+        self.is_ready() && (!self.handle.is_cold() || self.handle.is_leader() || self.handle.get_leader().is_none())
+    }
+
     /// Returns whether the replica counts in every majority of its group. Until then, the group may not survive the
     /// loss of another replica, so an operator who waits for `ready` must go on waiting.
     pub fn is_full_voter(&self) -> bool {
@@ -105,6 +111,8 @@ impl Snapshot {
 pub(crate) struct Catalog {
     pub snapshot: ArcSwap<Snapshot>,
     pub replaced: Event,
+    /// Notified when the local replicas of a collection include a cold one.
+    pub cold_replica_found: Event,
     /// It may be ahead of `snapshot`, which begins at an old state after a restart.
     cluster_version: AtomicU8,
 }

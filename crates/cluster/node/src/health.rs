@@ -54,7 +54,7 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
     let replicas = handles.map(|handle| {
         let health = ReplicaHealth {
             replica: handle.get_replica_id(),
-            is_ready: handle.is_ready() && handle.get_leader().is_some(),
+            is_ready: handle.is_ready() && !handle.is_cold() && handle.get_leader().is_some(),
             is_halted: handle.is_halted(),
             led_configuration: (handle.is_leader() && handle.has_quorum_contact()).then(|| handle.get_configuration()),
         };

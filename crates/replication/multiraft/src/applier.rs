@@ -145,7 +145,8 @@ impl Applier {
         let first_index = self.applied.index + 1;
         let is_small = entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES;
         let costs = entries.iter().filter(|entry| entry.is_command()).map(|entry| machine.estimate_cost(&entry.data));
-        let is_inline = is_small && costs.sum::<u64>() <= MAX_INLINE_STATE_BYTES;
+        // A cold replica's reads wait for the disk.
+        let is_inline = is_small && !self.handle.is_cold() && costs.sum::<u64>() <= MAX_INLINE_STATE_BYTES;
         let pool = if self.is_catching_up() { Pool::Background } else { Pool::Compute };
         let outputs;
         if is_inline {

@@ -65,6 +65,7 @@ pub struct ReplicaHandle {
     pub(crate) has_quorum_contact: AtomicBool,
     pub(crate) is_under_pressure: AtomicBool,
     pub(crate) is_halted: AtomicBool,
+    is_cold: AtomicBool,
     is_damaged: AtomicBool,
     pub(crate) is_disputed: AtomicBool,
     is_closed: AtomicBool,
@@ -83,6 +84,7 @@ pub struct ReplicaHandle {
 impl ReplicaHandle {
     pub(crate) fn new(shared: Arc<Shared>, record: &ReplicaRecord) -> Self {
         let checkpoint = &record.checkpoint;
+        let is_cold = checkpoint.state.is_some() && shared.factory.needs_warmup(record.group);
         Self {
             shared,
             group: record.group,
@@ -100,6 +102,7 @@ impl ReplicaHandle {
             has_quorum_contact: AtomicBool::new(false),
             is_under_pressure: AtomicBool::new(false),
             is_halted: AtomicBool::new(record.is_halted),
+            is_cold: AtomicBool::new(is_cold),
             is_damaged: AtomicBool::new(false),
             is_disputed: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
@@ -158,6 +161,17 @@ impl ReplicaHandle {
     /// nor damaged, halted, removed or closed.
     pub fn is_ready(&self) -> bool {
         self.get_applied_index() >= self.ready_index.load(Acquire) && !self.is_damaged()
+    }
+
+    /// Returns whether reads of the state machine are still slow. A cold replica votes and can win an election, but no
+    /// leader promotes it or transfers the leadership to it.
+    pub fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+
+    /// Ends [`Self::is_cold`].
+    pub fn mark_warm(&self) {
+        self.is_cold.store(false, Relaxed);
     }
 
     /// Returns whether the replica has lately heard from a leader or from a majority of the voters.

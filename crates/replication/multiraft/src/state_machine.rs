@@ -109,6 +109,11 @@ pub trait StateMachineFactory: Send + Sync {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Box<dyn StateMachine>>;
 
+    /// Returns whether a replica of `group` that opens at a checkpoint is cold until [`crate::ReplicaHandle::mark_warm`].
+    fn needs_warmup(&self, _group: GroupId) -> bool {
+        false
+    }
+
     /// Returns the class of the entry `data`. The driver calls it while disk space is short.
     fn classify_entry(&self, _data: &[u8]) -> EntryClass {
         EntryClass::Write

@@ -14,7 +14,8 @@ use crate::{Cluster, Member};
 const SETTLING_POLL_COUNT: usize = 50;
 
 impl Cluster {
-    fn get_multiraft(&self, node: NodeId) -> Option<MultiRaft> {
+    /// Returns the Raft groups of `node`, if it is running.
+    pub fn get_multiraft(&self, node: NodeId) -> Option<MultiRaft> {
         self.get_member(node).get_node()?.get_multiraft()
     }
 

@@ -1,4 +1,4 @@
-//! Sizes and fills the block cache, and reports the damage that its reads have found.
+//! Sizes the block cache, and reports the damage that its reads have found.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,27 +10,20 @@ use crate::member::Member;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
-/// One job preloads at most this much, so that builds get their turn.
-const PRELOAD_JOB_BYTES: usize = 128 << 20;
 
 pub(super) async fn maintain_block_cache(member: &Member) -> Infallible {
     let (runtime, cache) = (&member.runtime, &member.config.tuning.index.block_cache);
-    let preload = async {
+    let release_page_cache = async {
         loop {
             runtime.sleep(MAINTENANCE_INTERVAL).await;
             let released = cache.clone();
             runtime.run_blocking(Pool::Background, move || released.release_page_cache()).await;
-            let mut has_more = true;
-            while has_more {
-                let cache = cache.clone();
-                has_more = runtime.run_blocking(Pool::Background, move || cache.preload_files(PRELOAD_JOB_BYTES)).await;
-            }
         }
     };
-    futures::join!(monitor_block_cache(member), preload).0
+    futures::join!(monitor_block_cache(member), release_page_cache).0
 }
 
-/// It is separate from the preloading, whose jobs wait behind merges.
+/// It is separate from the release of the page cache, whose jobs wait behind merges.
 async fn monitor_block_cache(member: &Member) -> Infallible {
     let (runtime, cache) = (&member.runtime, &member.config.tuning.index.block_cache);
     loop {

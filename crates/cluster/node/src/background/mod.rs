@@ -12,6 +12,7 @@ mod reclamation;
 mod reconciler;
 mod registration;
 mod scrub;
+mod warmup;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -36,6 +37,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             reclamation::reclaim_space(member),
             scrub::scrub_replicas(member),
             cache::maintain_block_cache(member),
+            warmup::warm_up_replicas(member),
             comparison::compare_replicas(member),
             crate::revocation::keep_key_lease(member),
             async {

@@ -14,6 +14,8 @@ use crate::member::Member;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a node waits for the registration of the other founders.
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long after its start a node waits for cold replicas. It then coordinates searches through other nodes' replicas.
+const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that follows the metadata waits for a shard that has no leader. Such a shard may be lost for good,
 /// and must not keep every restarted node from serving the other collections.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -25,7 +27,9 @@ pub(super) async fn wait_until_rejoined(member: &Member) {
         let (state, now) = (member.catalog.get_state(), member.runtime.now());
         let awaits_founders =
             now < start_time + FOUNDER_TIMEOUT && !state.nodes.values().all(|record| record.is_registered);
-        if awaits_founders || !has_rejoined_metadata_group(member, &state) {
+        let awaits_warmup = now < start_time + WARMUP_TIMEOUT
+            && member.catalog.list_local_replicas().iter().any(|replica| replica.handle.is_cold());
+        if awaits_founders || awaits_warmup || !has_rejoined_metadata_group(member, &state) {
             leader_deadline = now + LEADER_TIMEOUT;
         } else {
             let shards = list_recovering_shards(member, &state);

@@ -190,4 +190,7 @@ fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collec
         views: ArcSwap::default(),
         combined: Some(entry.combined.clone()),
     }));
+    if entry.replicas.load().by_shard.iter().flatten().any(|replica| replica.handle.is_cold()) {
+        member.catalog.cold_replica_found.notify(usize::MAX);
+    }
 }

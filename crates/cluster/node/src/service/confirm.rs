@@ -65,7 +65,7 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
 
 /// A replica that has applied the check's position, and no later write to a document, holds the searched document.
 fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View>> {
-    let view = replicas.find_replica(check.shard).filter(|replica| replica.is_ready())?.reader.get_view();
+    let view = replicas.find_replica(check.shard).filter(|replica| replica.accepts_searches())?.reader.get_view();
     (view.get_log_index() >= check.position && get_epoch(view.get_log_index()) == get_epoch(check.position))
         .then_some(view)
 }

@@ -30,7 +30,7 @@ impl Service {
         let mut report = ReplicaReport {
             shard,
             is_leader: replica.handle.is_leader(),
-            is_ready: replica.is_ready() && replica.is_full_voter(),
+            is_ready: replica.is_ready() && replica.is_full_voter() && !replica.handle.is_cold(),
             applied_index: view.get_log_index(),
             document_count: view.get_document_count(),
             digest: None,

@@ -23,7 +23,7 @@ pub(super) fn take_views(
     let mut has_changed = false;
     let mut omissions = Vec::new();
     for &shard in call.shards.iter() {
-        let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.is_ready()) else {
+        let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.accepts_searches()) else {
             omissions.push((shard, Omission::Unavailable));
             continue;
         };

@@ -97,7 +97,8 @@ impl Group {
 
     /// The response travels in the next tick's frame. Its term makes a deposed leader step down.
     pub(super) fn queue_heartbeat_response(&self, context: &mut Context, leader: &Member) {
-        let body = Body::HeartbeatResponse { commit: self.get_commit_position(), is_ready: self.handle.is_ready() };
+        let is_ready = self.handle.is_ready() && !self.handle.is_cold();
+        let body = Body::HeartbeatResponse { commit: self.get_commit_position(), is_ready };
         context.peers.send_with_next_tick(leader.node, &self.create_envelope(leader.replica, body));
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use raftsearch_model::ShardId;
-use raftsearch_runtime::{MemoryUse, Pool};
+use raftsearch_runtime::{HashMap, MemoryUse, Pool};
 
 use super::CombinedIndex;
 use super::follower::Follower;
@@ -32,9 +32,19 @@ pub(super) type ShardViews = Vec<(ShardId, Arc<View>)>;
 #[derive(Default)]
 pub(super) struct Schedule {
     pub is_running: bool,
-    /// The wrapping sum of the shards' revisions.
-    revision_sum: Revision,
+    revisions: HashMap<ShardId, Revision>,
     intervals_until_build: u32,
+    /// Whether the shards were too large for an index at the last warm-up.
+    is_oversized: bool,
+}
+
+impl Schedule {
+    /// Returns the changes since the last call. A shard that was opened meanwhile starts at a random revision, and has none.
+    fn count_new_changes(&mut self, revisions: HashMap<ShardId, Revision>) -> u64 {
+        let previous = std::mem::replace(&mut self.revisions, revisions);
+        let counts = previous.iter().filter_map(|(shard, old)| Some(self.revisions.get(shard)?.wrapping_sub(*old)));
+        counts.filter(|&count| count <= u32::MAX.into()).sum()
+    }
 }
 
 impl CombinedIndex {
@@ -45,7 +55,34 @@ impl CombinedIndex {
         if self.suspension_count.load(Ordering::SeqCst) == 0 {
             self.vector_copy.start_maintenance(&views.iter().map(|(_, view)| &**view).collect::<Vec<_>>());
         }
-        let list_views = || views;
+        self.spawn_maintenance(|| views, false);
+    }
+
+    /// Returns whether the copy of the vectors lacks few rows of `views`, or cannot have them.
+    pub fn has_vector_copy(&self, views: &[&View]) -> bool {
+        self.suspension_count.load(Ordering::SeqCst) > 0 || self.vector_copy.is_built(views)
+    }
+
+    /// Returns whether the index lacks few of the local `shards`, or cannot have them. Otherwise it starts to add
+    /// them, although no search has shown yet that this pays off.
+    pub fn warm_up(
+        self: &Arc<Self>,
+        shards: impl Iterator<Item = ShardId>,
+        list_views: impl FnOnce() -> Vec<(ShardId, Arc<View>)>,
+    ) -> bool {
+        let published = self.published.load();
+        let is_missing =
+            |&shard: &ShardId| published.as_ref().is_none_or(|view| view.revisions[shard as usize].is_none());
+        let is_warm = shards.filter(is_missing).count() < self.options.min_combined_shards as usize
+            || self.suspension_count.load(Ordering::SeqCst) > 0
+            || std::mem::take(&mut self.schedule.lock().is_oversized);
+        if !is_warm {
+            self.spawn_maintenance(list_views, true);
+        }
+        is_warm
+    }
+
+    fn spawn_maintenance(self: &Arc<Self>, list_views: impl FnOnce() -> ShardViews, is_warmup: bool) {
         let mut schedule = self.schedule.lock();
         let is_suspended = self.suspension_count.load(Ordering::SeqCst) > 0;
         if self.settings.shards < self.options.min_combined_shards || schedule.is_running || is_suspended {
@@ -59,22 +96,21 @@ impl CombinedIndex {
         drop(schedule);
         let (this, runtime) = (self.clone(), views[0].1.directory.runtime.clone());
         let job = move || {
-            this.run_maintenance(views);
+            this.run_maintenance(views, is_warmup);
             this.schedule.lock().is_running = false;
         };
         runtime.tasks.spawn_blocking(Pool::Background, Box::new(job));
     }
 
-    fn run_maintenance(self: &Arc<Self>, views: ShardViews) {
-        let revision_sum = views.iter().fold(0, |sum: Revision, (_, view)| sum.wrapping_add(view.revision));
+    fn run_maintenance(self: &Arc<Self>, views: ShardViews, is_warmup: bool) {
+        let revisions = views.iter().map(|(shard, view)| (*shard, view.revision)).collect();
         let (change_count, may_build) = {
             let mut schedule = self.schedule.lock();
             schedule.intervals_until_build = schedule.intervals_until_build.saturating_sub(1);
-            let previous_sum = std::mem::replace(&mut schedule.revision_sum, revision_sum);
-            (revision_sum.wrapping_sub(previous_sum), schedule.intervals_until_build == 0)
+            (schedule.count_new_changes(revisions), schedule.intervals_until_build == 0)
         };
         let saved_changes = self.search_count.swap(0, Ordering::Relaxed) * views.len() as u64 / SHARDS_PER_CHANGE;
-        let pays_off = change_count <= MIN_FOLLOWED_CHANGES + saved_changes;
+        let pays_off = is_warmup || change_count <= MIN_FOLLOWED_CHANGES + saved_changes;
 
         let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
         // With larger shards, the cost per shard is too small a part of a search to justify a copy.
@@ -89,6 +125,9 @@ impl CombinedIndex {
             (1..=max_row_count).contains(&row_count)
                 && 2 * snapshots.map(Snapshot::get_byte_count).sum::<u64>() < spare_bytes
         };
+        if is_warmup && !fits() {
+            self.schedule.lock().is_oversized = true;
+        }
         let needs_rebuild = self.follower.lock().as_ref().map(|follower| follower.needs_rebuild(&views));
         match needs_rebuild {
             Some(needs_rebuild) if needs_rebuild || row_count > 2 * max_row_count || spare_bytes == 0 => {
@@ -190,5 +229,19 @@ impl SegmentJob {
         if slot.is_some() && !self.views.is_empty() {
             self.spawn();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arriving_departing_and_reopened_shards_count_as_no_changes() {
+        let mut schedule = Schedule::default();
+        let mut count =
+            |revisions: &[(ShardId, Revision)]| schedule.count_new_changes(revisions.iter().copied().collect());
+        assert_eq!(count(&[(0, u64::MAX), (1, 1 << 50), (2, 1 << 51)]), 0);
+        assert_eq!(count(&[(0, 2), (1, 1 << 60), (3, 1 << 52)]), 3);
     }
 }

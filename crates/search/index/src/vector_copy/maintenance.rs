@@ -40,13 +40,23 @@ pub(super) struct Schedule {
     paused_job: Option<Job>,
 }
 
+impl Schedule {
+    /// Returns the rows of `segments`, and those of them that the last build did not include.
+    fn count_rows(&self, segments: &[&Arc<Shared<Segment>>]) -> (u64, u64) {
+        let (mut row_count, mut missing_count) = (0, 0);
+        for &segment in segments {
+            let is_built = self.built_segments.iter().any(|built| built.as_ptr() == Arc::as_ptr(segment));
+            row_count += u64::from(segment.rows.get_row_count());
+            missing_count += if is_built { 0 } else { u64::from(segment.rows.get_row_count()) };
+        }
+        (row_count, missing_count)
+    }
+}
+
 impl VectorCopy {
     /// Call it about once a second with the current view of each local shard.
     pub fn start_maintenance(self: &Arc<Self>, views: &[&View]) {
-        let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
-        if segments.len() < 2 || QuantizedCopy::estimate_row_bytes(views[0].space).is_none() {
-            return self.discard();
-        }
+        let Some(segments) = self.list_segments(views) else { return self.discard() };
         let schedule = &mut *self.schedule.lock();
         schedule.intervals_until_build = schedule.intervals_until_build.saturating_sub(1);
         schedule.stable_interval_count = schedule.stable_interval_count.saturating_add(1);
@@ -58,12 +68,7 @@ impl VectorCopy {
             return job.spawn();
         }
 
-        let (mut row_count, mut missing_count) = (0, 0);
-        for segment in segments {
-            let is_built = schedule.built_segments.iter().any(|built| built.as_ptr() == Arc::as_ptr(segment));
-            row_count += u64::from(segment.rows.get_row_count());
-            missing_count += if is_built { 0 } else { u64::from(segment.rows.get_row_count()) };
-        }
+        let (row_count, missing_count) = schedule.count_rows(&segments);
         let divisor = if schedule.intervals_until_build == 0 { MISSING_ROW_DIVISOR } else { URGENT_ROW_DIVISOR };
         let is_stable = schedule.stable_interval_count >= STABLE_INTERVALS
             && views.iter().all(|view| !view.needs_compaction)
@@ -95,6 +100,20 @@ impl VectorCopy {
     /// Returns whether a build has started and not finished.
     pub fn is_building(&self) -> bool {
         self.schedule.lock().is_building
+    }
+
+    /// Returns whether no build runs, and `views` call for no urgent one.
+    pub fn is_built(&self, views: &[&View]) -> bool {
+        let Some(segments) = self.list_segments(views) else { return true };
+        let schedule = self.schedule.lock();
+        let (row_count, missing_count) = schedule.count_rows(&segments);
+        !schedule.is_building && missing_count * URGENT_ROW_DIVISOR < row_count
+    }
+
+    /// Returns the segments to copy, or `None` if `views` need no copy.
+    fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
+        let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
+        (segments.len() >= 2 && QuantizedCopy::estimate_row_bytes(views[0].space).is_some()).then_some(segments)
     }
 
     fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {

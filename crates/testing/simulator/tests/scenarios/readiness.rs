@@ -1,6 +1,13 @@
 //! A node is ready once it has rejoined its cluster.
 
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
+
+use raftsearch_model::{Consistency, HealthCode};
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
+use raftsearch_runtime::Pool;
+use raftsearch_simulator::Member;
 
 use crate::harness::*;
 
@@ -26,4 +33,55 @@ fn replacing_each_disk_as_soon_as_the_last_node_is_ready_loses_nothing() {
         }
         harness.assert_tickets(0..60).await;
     });
+}
+
+impl Harness<'_> {
+    /// Restarts `members`, and returns when their shards have caught up. Their combined indexes then take 10 s.
+    async fn restart_cold(&self, members: &[Rc<Member>]) {
+        for member in members {
+            member.host.set_pool_latency(Pool::Disk, Duration::from_millis(200)..=Duration::from_millis(200));
+            member.host.kill();
+        }
+        let delay_builds = async |member: &Rc<Member>| {
+            let is_ready = || self.list_shard_replicas(member).iter().filter(|replica| replica.is_ready()).count() == 8;
+            assert!(self.cluster.simulation.wait_until(Duration::from_secs(15), is_ready).await);
+            member.host.set_pool_latency(Pool::Background, Duration::from_secs(10)..=Duration::from_secs(10));
+        };
+        futures::future::join_all(members.iter().map(delay_builds)).await;
+        for member in members {
+            assert!(self.cluster.simulation.wait_until(Duration::from_secs(4), || member.is_ready()).await);
+            assert!(self.list_shard_replicas(member).iter().all(|replica| replica.is_cold()));
+        }
+    }
+
+    fn list_shard_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
+        let Some(multiraft) = self.cluster.get_multiraft(member.id) else { return Vec::new() };
+        let groups = multiraft.list_groups().into_iter().filter(|&group| group != GroupId::METADATA);
+        groups.filter_map(|group| multiraft.get_replica(group)).collect()
+    }
+}
+
+#[test]
+fn cold_followers_leave_searches_and_leaderships_to_other_replicas_and_cold_leaders_serve() {
+    for cold_count in [1, 3] {
+        run_scenario(0..2, (8, 3), async |harness| {
+            let members = harness.cluster.list_members();
+            harness.commit(&members[0], (0..200).map(|id| create_put(id, "open"))).await;
+            harness.sleep_millis(5000).await;
+            harness.restart_cold(&members[..cold_count]).await;
+            let count_combined_searches = || harness.get_counter("raftsearch_index_combined_searches_total");
+            let previous_count = count_combined_searches();
+            let hits = harness.find_hits(&members[0], create_search(Consistency::Validated)).await;
+            assert_eq!(list_ids(&hits), Vec::from_iter(0..200));
+            if cold_count == 1 {
+                assert!(count_combined_searches() > previous_count, "no warm node has searched");
+                assert!(!harness.list_shard_replicas(&members[0]).iter().any(|replica| replica.is_leader()));
+            }
+            harness.wait_for_health(&[HealthCode::ReducedRedundancy]).await;
+            for (member, pool) in members.iter().flat_map(|member| [(member, Pool::Disk), (member, Pool::Background)]) {
+                member.host.set_pool_latency(pool, Duration::ZERO..=Duration::from_millis(1));
+            }
+            harness.wait_for_health(&[]).await;
+        });
+    }
 }
