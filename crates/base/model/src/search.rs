@@ -36,7 +36,7 @@ pub enum Fusion {
 }
 
 /// A search.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SearchRequest {
     /// The tenant, or the empty string if the request names none.
     pub tenant: String,
@@ -150,7 +150,7 @@ impl SearchRequest {
 }
 
 /// A document that a search found.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hit {
     /// The document. It has its vector only if the search asked for it.
     pub document: Document,
@@ -174,7 +174,7 @@ impl Hit {
 }
 
 /// The answer to a search.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SearchResponse {
     /// The hits, best first.
     pub hits: Vec<Hit>,

@@ -39,7 +39,7 @@ pub enum Operator {
 }
 
 /// How many typing errors a word may have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fuzziness {
     /// At most this many insertions, deletions, substitutions and transpositions.
     Edits(u8),
@@ -54,7 +54,7 @@ impl Default for Fuzziness {
 }
 
 /// How a search's text is matched. The default ORs its exact terms.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TextOptions {
     /// How the text is read.
     pub syntax: Syntax,
@@ -139,7 +139,7 @@ pub struct Cursor {
 }
 
 /// A request for the most frequent values of a metadata key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FacetRequest {
     /// The dotted path of the key.
     pub key: String,
@@ -148,7 +148,7 @@ pub struct FacetRequest {
 }
 
 /// The most frequent values of a metadata key.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Facet {
     /// The dotted path of the key.
     pub key: String,

@@ -50,6 +50,9 @@ pub trait Tasks: Send + Sync {
         true
     }
 
+    /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
+    fn expect_bursts(&self) {}
+
     /// Returns the number of cores that the process may use.
     fn get_parallelism(&self) -> usize;
 

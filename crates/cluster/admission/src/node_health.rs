@@ -14,6 +14,8 @@ use crate::tuning::node_health::*;
 struct Observations {
     penalty: Penalty,
     last_response: AtomicU64,
+    /// When the first call after a response was sent.
+    awaited_since: AtomicU64,
     mean_latency: AtomicU64,
 }
 
@@ -46,6 +48,14 @@ impl NodeHealth {
         self.get_observations(node).penalty.impose(Cause::Late, now);
     }
 
+    /// Records a call to a remote node. The time in which a node is not called does not count as its silence.
+    pub fn record_request(&self, node: NodeId, sent_at: Instant) {
+        let observations = self.get_observations(node);
+        if observations.awaited_since.load(Relaxed) <= observations.last_response.load(Relaxed) {
+            observations.awaited_since.store(sent_at.as_nanos(), Relaxed);
+        }
+    }
+
     /// Records the response of a remote node.
     pub fn record_response(&self, node: NodeId, sent_at: Instant, now: Instant) {
         let observations = self.get_observations(node);
@@ -71,8 +81,9 @@ impl NodeHealth {
 
     /// Whether `node` has answered no call for twice the hedge delay.
     pub fn is_silent(&self, node: NodeId, now: Instant) -> bool {
-        let last_response = Instant::from_nanos(self.get_observations(node).last_response.load(Relaxed));
-        now - last_response >= (self.get_hedge_delay() * 2).clamp(MIN_FAULT_LATENCY, MAX_HEDGE_DELAY)
+        let Observations { last_response, awaited_since, .. } = self.get_observations(node);
+        let silent_since = Instant::from_nanos(last_response.load(Relaxed).max(awaited_since.load(Relaxed)));
+        now - silent_since >= (self.get_hedge_delay() * 2).clamp(MIN_FAULT_LATENCY, MAX_HEDGE_DELAY)
     }
 
     /// Returns the latency at which a call is late.
@@ -126,6 +137,17 @@ mod tests {
         }
         [responsive, silent].into_iter().chain([slow; 30]).for_each(|node| health.record_late_call(node, now));
         assert_eq!([responsive, silent, slow].map(|node| health.is_penalized(node, now)), [false, true, true]);
+    }
+
+    #[test]
+    fn silence_counts_from_the_first_unanswered_call() {
+        let get_instant = |milliseconds| Instant::default() + Duration::from_millis(milliseconds);
+        let health = NodeHealth::default();
+        health.record_response(1, get_instant(100), get_instant(100));
+        health.record_request(1, get_instant(500));
+        assert!(!health.is_silent(1, get_instant(505)));
+        health.record_request(1, get_instant(600));
+        assert!(health.is_silent(1, get_instant(605)));
     }
 
     #[test]

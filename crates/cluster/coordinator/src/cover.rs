@@ -13,6 +13,8 @@ use crate::CollectionRoutes;
 
 /// The cost of an avoided replica, which exceeds every distance.
 const AVOIDANCE_COST: u32 = 4;
+/// The greatest distance of a node in the coordinator's zone.
+const MAX_ZONE_DISTANCE: u32 = 1;
 
 /// Shards that a search sends to one node, in ascending order.
 pub(crate) type Assignment = (NodeId, Arc<[ShardId]>);
@@ -27,6 +29,9 @@ pub(crate) struct Cover {
     pub assignments: Vec<Assignment>,
     /// The nodes of each shard, nearest first.
     pub replicas: Vec<SmallVec<[NodeId; 4]>>,
+    /// The nodes with a replica, and those of them in the coordinator's zone, in ascending order.
+    pub nodes: Vec<NodeId>,
+    pub zone_nodes: Vec<NodeId>,
     /// The shards that have had a forced recovery, with their epoch.
     pub epochs: Vec<(ShardId, u64)>,
     /// When the avoided replicas are tried again.
@@ -107,7 +112,11 @@ impl CollectionRoutes {
             .collect();
         let active = preferences.avoidances.values().filter(|avoidance| !avoidance.shards.is_empty());
         let expires_at = active.map(|avoidance| avoidance.penalty.get_end()).min();
-        self.cover.cover.store(Arc::new(Cover { assignments, replicas, epochs, expires_at }));
+        let mut nodes: Vec<_> = preferences.distances.keys().copied().collect();
+        nodes.sort_unstable();
+        let zone_nodes =
+            nodes.iter().copied().filter(|node| preferences.distances[node] <= MAX_ZONE_DISTANCE).collect();
+        self.cover.cover.store(Arc::new(Cover { assignments, replicas, nodes, zone_nodes, epochs, expires_at }));
     }
 
     /// Gives each of `shards` to its replica with the lowest `get_cost`, and among equals to as few nodes as possible.

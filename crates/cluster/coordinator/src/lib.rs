@@ -5,19 +5,23 @@
 //! Invariants:
 //! - A write is reported as refused only if no attempt of it can have reached a log.
 //! - A search takes each shard from exactly one view, and names every shard that it does not cover.
-//! - Routes, leader hints and node health only decide whom to ask. No answer depends on their being right.
+//! - Routes, leader hints, node health and time slots only decide whom to ask, and when. No answer depends on their being right.
 
 mod attempts;
 mod bulk;
 mod cover;
 mod deletion;
 mod export;
+mod forward;
 mod leader;
 mod purge;
+mod quantile;
 mod read;
 mod read_indexes;
 mod routes;
 mod search;
+mod shares;
+mod slots;
 mod status;
 mod write;
 
@@ -30,8 +34,9 @@ use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 pub use leader::{GroupRoute, LeaderFailure};
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
+pub use slots::SlotMode;
 
-use crate::protocol::{Request, Response};
+use crate::protocol::{CallTimes, Request, Response};
 
 /// Why a call has no response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +50,20 @@ pub enum CallError {
 /// The coordinator's access to the nodes of its cluster.
 pub trait Cluster: Send + Sync {
     /// Sends `request` to `node`, which may be this node, and waits for the response until `deadline`.
-    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>>;
+    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>> {
+        self.call_within(node, request, CallTimes::new(deadline))
+    }
+
+    /// Like [`Cluster::call`], but a request to another node may wait for others to share its frame.
+    fn call_within(
+        &self,
+        node: NodeId,
+        request: Request,
+        times: CallTimes,
+    ) -> BoxFuture<'_, Result<Response, CallError>>;
+
+    /// Returns how many search requests this node's replicas have received, from any coordinator.
+    fn count_search_calls(&self) -> u64;
 
     /// Returns a version that every member supports. It never falls.
     fn get_version(&self) -> FormatVersion;
@@ -77,6 +95,8 @@ pub struct Coordinator {
     session: u64,
     attempt_sequence: attempts::Sequence,
     health: NodeHealth,
+    slots: slots::TimeSlots,
+    forwarding: forward::Forwarding,
     /// Delays the entries of bulk writes. The caller records the searches that it protects.
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
@@ -84,7 +104,7 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Creates the coordinator of node `node_id`.
-    pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId) -> Self {
+    pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId, slot_mode: SlotMode) -> Self {
         Self {
             session: runtime.random.generate_u64(),
             bulk_throttle: Throttle::new(runtime.clone()),
@@ -93,6 +113,8 @@ impl Coordinator {
             node_id,
             attempt_sequence: attempts::Sequence::default(),
             health: NodeHealth::default(),
+            slots: slots::TimeSlots::new(slot_mode),
+            forwarding: forward::Forwarding::new(),
             search_metrics: search::SearchMetrics::new(),
         }
     }

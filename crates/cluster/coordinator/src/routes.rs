@@ -8,6 +8,7 @@ use crate::attempts::PendingWrites;
 use crate::cover::CoverCache;
 use crate::leader::GroupRoute;
 use crate::read_indexes::ReadIndexRounds;
+use crate::shares::Shares;
 
 /// The nodes of one Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,6 +39,7 @@ pub struct CollectionRoutes {
     pub(crate) analyzer: Analyzer,
     pub(crate) shards: Vec<ShardRoute>,
     pub(crate) cover: CoverCache,
+    pub(crate) shares: Shares,
     pub(crate) read_index_rounds: ReadIndexRounds,
 }
 
@@ -56,11 +58,13 @@ impl CollectionRoutes {
             analyzer,
             shards,
             cover: CoverCache::default(),
+            shares: Shares::default(),
             read_index_rounds: ReadIndexRounds::default(),
         })
     }
 
-    /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3.
+    /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3. Those up to 1
+    /// form the coordinator's zone.
     pub fn set_placements(&self, placements: Vec<Placement>, get_distance: impl Fn(NodeId) -> u32) {
         let distances =
             placements.iter().flat_map(|placement| &placement.nodes).map(|&node| (node, get_distance(node))).collect();

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use raftsearch_admission::SearchExecutor;
+use raftsearch_coordinator::SlotMode;
 use raftsearch_index::IndexOptions;
 use raftsearch_model::{FormatVersion, NodeId};
 
@@ -46,6 +47,8 @@ pub struct Tuning {
     pub scrub_interval: Duration,
     /// How long one step of a search may occupy a worker that serves connections.
     pub search_time_slice: Duration,
+    /// When searches are forwarded to the owners of time slots.
+    pub slot_mode: SlotMode,
 }
 
 impl Default for Tuning {
@@ -57,6 +60,7 @@ impl Default for Tuning {
             max_incoming_replicas: 8,
             scrub_interval: Duration::from_secs(6 * 3600),
             search_time_slice: SearchExecutor::DEFAULT_TIME_SLICE,
+            slot_mode: SlotMode::default(),
         }
     }
 }

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use raftsearch_admission::Access;
+pub use raftsearch_coordinator::SlotMode;
 use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, RecoveryConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};

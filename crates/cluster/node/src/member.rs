@@ -45,7 +45,12 @@ impl Member {
         let executor = SearchExecutor::new(runtime.clone(), config.tuning.search_time_slice);
         let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone(), executor));
         let member = Arc::new(Self {
-            coordinator: Coordinator::new(runtime.clone(), Arc::new(Peers(service.clone())), config.id),
+            coordinator: Coordinator::new(
+                runtime.clone(),
+                Arc::new(Peers(service.clone())),
+                config.id,
+                config.tuning.slot_mode,
+            ),
             admission: Admission::new(runtime.clone()),
             runtime,
             config,

@@ -1,6 +1,7 @@
 //! Carries the coordinator's requests over the transport.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -9,7 +10,9 @@ use raftsearch_coordinator::{CallError, Cluster};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_service};
-use raftsearch_protocol::{LeaderAction, Request, Response, SearchCall, decode_message, encode_message};
+use raftsearch_protocol::{
+    CallTimes, ForwardCall, LeaderAction, Request, Response, SearchCall, decode_message, encode_message,
+};
 use raftsearch_runtime::{BoxFuture, Instant, Pool, Runtime};
 use raftsearch_transport::{Lane, Responder};
 
@@ -27,10 +30,15 @@ const MAX_INLINE_RESPONSE_BYTES: usize = 512 << 10;
 pub(crate) struct Peers(pub Arc<Service>);
 
 impl Cluster for Peers {
-    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>> {
+    fn call_within(
+        &self,
+        node: NodeId,
+        request: Request,
+        times: CallTimes,
+    ) -> BoxFuture<'_, Result<Response, CallError>> {
         let service = &self.0;
         if node == service.multiraft.get_node_id() {
-            return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, deadline).await) });
+            return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, times.deadline).await) });
         }
         let lane = match &request {
             Request::Leader { action: LeaderAction::Propose(entry), .. } if entry.len() > MAX_SMALL_PROPOSAL_BYTES => {
@@ -45,13 +53,17 @@ impl Cluster for Peers {
             return Box::pin(async { Err(CallError::NotSent) });
         };
         let (transport, service_id) = (service.multiraft.get_transport(), get_coordinator_service(version));
-        let Request::Search(SearchCall { pin: earlier_pin, .. }) = request else {
-            let call = transport.call(node, lane, service_id, &payload, deadline);
-            return Box::pin(async move {
-                decode_response(&service.runtime, version, call.await.map_err(convert_error)?).await
-            });
+        let earlier_pin = match request {
+            Request::Search(SearchCall { pin, .. }) => pin,
+            Request::Forward(_) => None,
+            _ => {
+                let call = transport.call_within(node, lane, service_id, &payload, times);
+                return Box::pin(async move {
+                    decode_response(&service.runtime, version, call.await.map_err(convert_error)?).await
+                });
+            }
         };
-        let call = transport.call_with_lease(node, lane, service_id, &payload, deadline);
+        let call = transport.call_with_lease(node, lane, service_id, &payload, times);
         Box::pin(async move {
             let (payload, lease) = call.await.map_err(convert_error)?;
             // The peer may need the views of the earlier call until it has answered.
@@ -62,6 +74,10 @@ impl Cluster for Peers {
             }
             Ok(response)
         })
+    }
+
+    fn count_search_calls(&self) -> u64 {
+        self.0.search_call_count.load(Ordering::Relaxed)
     }
 
     fn get_executor(&self) -> &SearchExecutor {
@@ -128,10 +144,22 @@ pub(crate) fn register_services(member: &Arc<Member>) {
     register_registration_service(member);
 }
 
-fn register_coordinator_service(member: &Member, version: FormatVersion) {
-    let service = Arc::downgrade(&member.service);
-    member.multiraft.get_transport().register_service(get_coordinator_service(version), move |call| {
-        let (Some(service), Some(deadline)) = (service.upgrade(), call.responder.get_deadline()) else { return };
+/// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old for that.
+async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: Instant) -> Response {
+    let entry = member.catalog.snapshot.load().entries.get(&call.collection).cloned();
+    match entry.filter(|_| member.catalog.get_cluster_version() >= FormatVersion::V2) {
+        Some(entry) => {
+            Response::Forward(Box::new(member.coordinator.serve_forwarded_search(&entry.routes, call, deadline).await))
+        }
+        None => Response::Overloaded,
+    }
+}
+
+fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
+    let weak_member = Arc::downgrade(member);
+    member.multiraft.get_transport().register_service(get_coordinator_service(version), move |mut call| {
+        let (Some(member), Some(deadline)) = (weak_member.upgrade(), call.responder.get_deadline()) else { return };
+        let service = &member.service;
         let Some(request) = decode_message(version, &call.payload) else {
             return tracing::warn!(peer = call.sender, "cannot decode a request of version {version}");
         };
@@ -142,15 +170,25 @@ fn register_coordinator_service(member: &Member, version: FormatVersion) {
         {
             return send_response(call.responder, version, &response);
         }
-        let is_search = matches!(request, Request::Search(_));
+        if matches!(&request, Request::Search(search) if search.is_batched && service.has_reached_indexes(search)) {
+            call.responder.join_batch();
+            service.runtime.tasks.expect_bursts();
+        }
+        let is_search = matches!(request, Request::Search(_) | Request::Forward(_));
         let cancellation = OptionFuture::from(is_search.then(|| call.responder.watch_lease(service.runtime.now())));
-        service.clone().runtime.spawn(async move {
+        member.clone().runtime.spawn(async move {
+            let handle_request = async {
+                match request {
+                    Request::Forward(call) => Box::pin(serve_forwarded_search(&member, &call, deadline)).await,
+                    request => member.service.handle_request(request, Origin::Remote, deadline).await,
+                }
+            };
             let response = tokio::select! {
                 biased;
                 Some(()) = cancellation => return,
-                response = service.handle_request(request, Origin::Remote, deadline) => response,
+                response = handle_request => response,
             };
-            answer_call(&service.runtime, call.responder, version, response);
+            answer_call(&member.runtime, call.responder, version, response);
         });
     });
 }

@@ -22,6 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use messages::*;
+pub use raftsearch_transport::{AT_ONCE, CallTimes};
 pub use upgrade::{UpgradeCall, UpgradeReply};
 pub use views::ViewSet;
 

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress};
-use raftsearch_model::{Document, DocumentKey, ExportedDocuments, LogIndex, NodeId, ShardId};
+use raftsearch_model::{
+    Document, DocumentKey, ExportedDocuments, LogIndex, NodeId, SearchRequest, SearchResponse, ShardId,
+};
 use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -46,9 +48,11 @@ pub enum Request {
         /// If false, the node only waits for its rewrites.
         is_final: bool,
     },
+    /// Has the owner of a time slot coordinate a search. Version 1 lacks it.
+    Forward(Box<ForwardCall>),
 }
 
-/// A node's response. Its variant matches the request's, or is one of the last two.
+/// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     /// The response to [`Request::Search`].
@@ -69,22 +73,46 @@ pub enum Response {
     Overloaded,
     /// The requested documents exceed the size of a response, or the search exceeds its memory limit.
     TooLarge,
+    /// The response to [`Request::Forward`]. Version 1 lacks it.
+    Forward(Box<ForwardReply>),
 }
 
 impl Response {
     /// Returns about how much memory the candidates or the documents of a search's response take.
     pub fn estimate_byte_count(&self) -> usize {
+        let count_bytes =
+            |document: &Document| size_of::<Document>() + document.key.id.len() + document.content.get_byte_count();
         match self {
             Self::Search(reply) => reply.candidates.estimate_byte_count(),
-            Self::Confirm(reply) => {
-                let count_bytes = |document: &Document| {
-                    size_of::<Document>() + document.key.id.len() + document.content.get_byte_count()
-                };
-                reply.documents.iter().flatten().map(count_bytes).sum()
+            Self::Confirm(reply) => reply.documents.iter().flatten().map(count_bytes).sum(),
+            Self::Forward(reply) => {
+                reply.result.iter().flat_map(|response| &response.hits).map(|hit| count_bytes(&hit.document)).sum()
             }
             _ => 0,
         }
     }
+}
+
+/// A whole search, which its sender has authorized, admitted and checked against the collection's settings.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ForwardCall {
+    /// The collection's first group.
+    pub collection: u64,
+    /// The search.
+    pub request: SearchRequest,
+    /// The sender's slot clock, in nanoseconds.
+    pub clock: u64,
+    /// The number of the search's slot.
+    pub slot: u64,
+}
+
+/// The response to a [`ForwardCall`].
+#[derive(Serialize, Deserialize)]
+pub struct ForwardReply {
+    /// The owner's slot clock, in nanoseconds.
+    pub clock: u64,
+    /// The result of the search.
+    pub result: raftsearch_model::Result<SearchResponse>,
 }
 
 /// The views that one search uses on one node.
@@ -119,6 +147,8 @@ pub struct SearchCall {
     pub pin: Option<Pin>,
     /// The query.
     pub query: Arc<Query>,
+    /// Whether the call is one of a time slot, whose responses should share a frame.
+    pub is_batched: bool,
 }
 
 /// Why a node left a shard out of a search.

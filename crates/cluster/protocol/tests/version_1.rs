@@ -95,6 +95,7 @@ fn create_requests() -> Vec<Request> {
         extension: Some(Box::new(create_extension())),
     };
     let search = SearchCall {
+        is_batched: false,
         collection: 304,
         shards: [1, 2, 500].into(),
         minimum_indexes: vec![(2, 305)],

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use metrics::Counter;
 use parking_lot::Mutex;
-use raftsearch_runtime::{FrameReceiver, FrameSender, HashMap, Instant, Runtime};
+use raftsearch_runtime::{Clock, FrameReceiver, FrameSender, HashMap, Instant, Runtime};
 use tokio::sync::{Notify, oneshot};
 
 use crate::frame::{self, DuplicateFilter, FrameBuilder, MessageHeader, MessageKind};
@@ -18,12 +18,15 @@ use crate::lease::{CallLease, FINISH_SERVICE, ResourceTable};
 use crate::pacer::FramePacer;
 use crate::request::IncomingCall;
 use crate::transport::Shared;
-use crate::{CallError, Lane, MAX_MESSAGE_BYTES, NodeId, Request, Responder, SendError, ServiceId};
+use crate::{AT_ONCE, CallError, Lane, MAX_MESSAGE_BYTES, NodeId, Request, Responder, SendError, ServiceId};
 
 /// A queue that holds this much accepts no further payload. One message of the largest size still fits in the frame.
 const QUEUE_LIMIT_BYTES: usize = 64 << 20;
 /// A queue that holds this much, which takes millions of replies without payload, closes its connection.
 const QUEUE_OVERFLOW_BYTES: usize = QUEUE_LIMIT_BYTES + MAX_MESSAGE_BYTES + (16 << 20);
+
+/// How long the first response of a batch waits for the others.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 
 type CallResult = Result<Bytes, CallError>;
 
@@ -52,9 +55,13 @@ impl LaneMetrics {
 struct ChannelState {
     frame: FrameBuilder,
     message_count: u64,
+    /// When the most urgent queued message must be sent.
+    send_by: Instant,
+    /// The peer's calls that have joined the batch and are not answered.
+    batched_call_count: u32,
     /// The size of the frame that the writer is sending.
     in_flight_bytes: usize,
-    /// Set while the writer waits for a message.
+    /// Set while the writer waits for a message, or for `send_by`.
     writer: Option<Waker>,
     calls: HashMap<u32, oneshot::Sender<CallResult>>,
     next_call_id: u32,
@@ -72,6 +79,7 @@ pub(crate) struct Channel {
     state: Mutex<ChannelState>,
     pub resources: ResourceTable,
     pacer: FramePacer,
+    clock: Arc<dyn Clock>,
     closed: Notify,
     ticks_since_send: AtomicU32,
     ticks_since_receive: AtomicU32,
@@ -80,7 +88,14 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    pub fn new(peer: NodeId, lane: Lane, peer_process: u64, is_preferred: bool, metrics: LaneMetrics) -> Arc<Self> {
+    pub fn new(
+        peer: NodeId,
+        lane: Lane,
+        peer_process: u64,
+        is_preferred: bool,
+        metrics: LaneMetrics,
+        clock: Arc<dyn Clock>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             peer,
             lane,
@@ -89,6 +104,7 @@ impl Channel {
             state: Mutex::default(),
             resources: ResourceTable::default(),
             pacer: FramePacer::default(),
+            clock,
             closed: Notify::new(),
             ticks_since_send: AtomicU32::new(0),
             ticks_since_receive: AtomicU32::new(0),
@@ -103,7 +119,7 @@ impl Channel {
     }
 
     pub fn send_message(&self, header: MessageHeader, payload: &[u8]) -> Result<(), SendError> {
-        self.enqueue_message(payload, |_| header)
+        self.enqueue_message(payload, AT_ONCE, |_| header)
     }
 
     /// Adds a message without payload to the next frame, which the next tick causes at the latest.
@@ -119,10 +135,11 @@ impl Channel {
         service: ServiceId,
         timeout_ms: u32,
         payload: &[u8],
+        send_by: Instant,
     ) -> Result<PendingCall, SendError> {
         let (sender, receiver) = oneshot::channel();
         let mut call_id = 0;
-        self.enqueue_message(payload, |state| {
+        self.enqueue_message(payload, send_by, |state| {
             call_id = state.next_call_id;
             state.next_call_id = call_id.wrapping_add(1);
             state.calls.insert(call_id, sender);
@@ -131,13 +148,26 @@ impl Channel {
         Ok(PendingCall { channel: self, call_id, receiver, is_finished: false })
     }
 
+    /// Makes the responses of the batch wait for that of one more call.
+    pub fn extend_batch(&self) {
+        self.state.lock().batched_call_count += 1;
+    }
+
+    /// Removes a call from the batch, and returns when its response must be sent.
+    pub fn leave_batch(&self) -> Instant {
+        let mut state = self.state.lock();
+        // Closing the channel resets the count.
+        state.batched_call_count = state.batched_call_count.saturating_sub(1);
+        if state.batched_call_count == 0 { AT_ONCE } else { self.clock.now() + MAX_BATCH_DELAY }
+    }
+
     /// Answers the peer's call. If `payload` cannot be queued, the caller learns at once that the response is lost.
-    pub fn send_reply(&self, kind: MessageKind, call_id: u32, payload: &[u8]) {
-        let sent = self.send_message(MessageHeader { call_id, ..MessageHeader::new(kind) }, payload);
+    pub fn send_reply(&self, kind: MessageKind, call_id: u32, payload: &[u8], send_by: Instant) {
+        let sent = self.enqueue_message(payload, send_by, |_| MessageHeader { call_id, ..MessageHeader::new(kind) });
         match sent {
             Ok(()) | Err(SendError::NotConnected) => {}
             Err(_) if payload.is_empty() => self.close(),
-            Err(_) => self.send_reply(MessageKind::Dropped, call_id, &[]),
+            Err(_) => self.send_reply(MessageKind::Dropped, call_id, &[], AT_ONCE),
         }
     }
 
@@ -170,7 +200,11 @@ impl Channel {
     /// Sends queued messages until the channel is closed or the connection fails.
     pub async fn write_frames(&self, sender: &mut dyn FrameSender, runtime: &Runtime) -> io::Result<()> {
         loop {
-            self.wait_for_message().await;
+            let mut send_by = self.wait_for_message(None).await;
+            while send_by > AT_ONCE && send_by > runtime.now() {
+                let earlier_message = self.wait_for_message(Some(send_by));
+                send_by = runtime.timeout_at(send_by, earlier_message).await.unwrap_or(AT_ONCE);
+            }
             if self.lane == Lane::Request {
                 self.wait_for_more_messages(runtime).await;
             }
@@ -206,6 +240,7 @@ impl Channel {
     fn enqueue_message(
         &self,
         payload: &[u8],
+        send_by: Instant,
         create_header: impl FnOnce(&mut ChannelState) -> MessageHeader,
     ) -> Result<(), SendError> {
         if payload.len() > MAX_MESSAGE_BYTES {
@@ -222,6 +257,10 @@ impl Channel {
         let header = create_header(&mut state);
         state.frame.push_message(header, payload);
         state.message_count += 1;
+        if state.message_count > 1 && state.send_by <= send_by {
+            return Ok(());
+        }
+        state.send_by = send_by;
         let writer = state.writer.take();
         drop(state);
         if let Some(writer) = writer {
@@ -230,18 +269,18 @@ impl Channel {
         Ok(())
     }
 
-    /// Completes once a message is queued or the channel is closed.
-    async fn wait_for_message(&self) {
+    /// Completes once the channel is closed, or a message is queued that is due before `limit`. Returns when it is due.
+    async fn wait_for_message(&self, limit: Option<Instant>) -> Instant {
         poll_fn(|context| {
             let mut state = self.state.lock();
             state.in_flight_bytes = 0;
-            if state.is_closed || state.message_count > 0 {
-                return Poll::Ready(());
+            if state.is_closed || (state.message_count > 0 && limit.is_none_or(|limit| state.send_by < limit)) {
+                return Poll::Ready(state.send_by);
             }
             state.writer = Some(context.waker().clone());
             Poll::Pending
         })
-        .await;
+        .await
     }
 
     /// Lets other tasks add their messages to the next frame: those that are ready, or all until the timer's next tick.
@@ -299,10 +338,11 @@ impl Channel {
                     channel: Arc::clone(self),
                     call_id: header.call_id,
                     deadline: shared.runtime.now() + Duration::from_millis(header.timeout_ms.into()),
+                    is_batched: false,
                 });
                 handler(Request { sender: self.peer, payload, responder: Responder(call) });
             }
-            None if is_call => self.send_reply(MessageKind::NoHandler, header.call_id, &[]),
+            None if is_call => self.send_reply(MessageKind::NoHandler, header.call_id, &[], AT_ONCE),
             None => {}
         }
     }

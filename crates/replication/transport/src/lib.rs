@@ -3,7 +3,7 @@
 //! Two peers share one connection per [`Lane`], which carries one-way messages, calls and responses in both
 //! directions. Senders append to the connection's queue without blocking, and its writer sends everything that has
 //! accumulated as one frame, so batches grow with load. Only a busy request lane with a long round trip also waits for
-//! the timer's next tick.
+//! the timer's next tick. A caller may let its call wait for others, and a callee may answer a batch of calls in one frame.
 //!
 //! Invariants:
 //!
@@ -32,10 +32,15 @@ mod transport;
 #[cfg(test)]
 mod version_1_tests;
 
+use raftsearch_runtime::Instant;
+
 pub use error::{CallError, SendError};
 pub use lease::{CallLease, Resource};
 pub use request::{Request, Responder};
-pub use transport::Transport;
+pub use transport::{CallTimes, Transport};
+
+/// The `send_by` of a message that waits for no others.
+pub const AT_ONCE: Instant = Instant::from_nanos(0);
 
 /// A node's id.
 pub type NodeId = u64;

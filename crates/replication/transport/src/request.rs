@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use crate::channel::Channel;
 use crate::frame::MessageKind;
-use crate::{NodeId, Resource};
+use crate::{AT_ONCE, NodeId, Resource};
 
 /// An incoming message or call.
 pub struct Request {
@@ -27,13 +27,29 @@ pub(crate) struct IncomingCall {
     pub channel: Arc<Channel>,
     pub call_id: u32,
     pub deadline: Instant,
+    pub is_batched: bool,
+}
+
+impl IncomingCall {
+    fn send_reply(self, kind: MessageKind, payload: &[u8]) {
+        let send_by = if self.is_batched { self.channel.leave_batch() } else { AT_ONCE };
+        self.channel.send_reply(kind, self.call_id, payload, send_by);
+    }
 }
 
 impl Responder {
     /// Queues the response. Does not block.
     pub fn respond(mut self, payload: &[u8]) {
         if let Some(call) = self.0.take() {
-            call.channel.send_reply(MessageKind::Response, call.call_id, payload);
+            call.send_reply(MessageKind::Response, payload);
+        }
+    }
+
+    /// Adds the call to its connection's batch, whose responses wait for each other for a few milliseconds at most.
+    pub fn join_batch(&mut self) {
+        if let Some(call) = self.0.as_mut().filter(|call| !call.is_batched) {
+            call.is_batched = true;
+            call.channel.extend_batch();
         }
     }
 
@@ -64,7 +80,7 @@ impl Responder {
 impl Drop for Responder {
     fn drop(&mut self) {
         if let Some(call) = self.0.take() {
-            call.channel.send_reply(MessageKind::Dropped, call.call_id, &[]);
+            call.send_reply(MessageKind::Dropped, &[]);
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::frame::{MessageHeader, MessageKind};
 use crate::handshake::{Answer, Hello};
 use crate::io_thread::IoThread;
 use crate::peer::{Peer, TICK_INTERVAL};
-use crate::{CallError, CallLease, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
+use crate::{AT_ONCE, CallError, CallLease, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
 type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync>;
@@ -55,7 +55,8 @@ impl Drop for HandlerGuard {
 
 impl Shared {
     pub fn create_channel(&self, peer: NodeId, lane: Lane, peer_process: u64, is_preferred: bool) -> Arc<Channel> {
-        Channel::new(peer, lane, peer_process, is_preferred, self.lane_metrics[lane as usize].clone())
+        let metrics = self.lane_metrics[lane as usize].clone();
+        Channel::new(peer, lane, peer_process, is_preferred, metrics, self.runtime.clock.clone())
     }
 
     pub fn publish_event(&self, event: PeerEvent) {
@@ -72,6 +73,22 @@ impl Shared {
         }
         let listeners = self.listeners.lock().clone();
         listeners.iter().for_each(|listener| listener(event));
+    }
+}
+
+/// When a call leaves, and how long its response is awaited.
+#[derive(Clone, Copy)]
+pub struct CallTimes {
+    /// Until then the call waits for the frame of a more urgent message.
+    pub send_by: Instant,
+    /// The call then fails with [`CallError::Timeout`].
+    pub deadline: Instant,
+}
+
+impl CallTimes {
+    /// Returns the times of a call that leaves at once.
+    pub fn new(deadline: Instant) -> Self {
+        Self { send_by: AT_ONCE, deadline }
     }
 }
 
@@ -210,19 +227,31 @@ impl Transport {
         payload: &[u8],
         deadline: Instant,
     ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
-        self.start_call(peer, lane, service, payload, deadline, |_| ()).1
+        self.call_within(peer, lane, service, payload, CallTimes::new(deadline))
     }
 
-    /// Like [`Transport::call`], but the callee learns when the future or the returned lease is dropped.
+    /// Like [`Transport::call`], but the call may wait in the queue.
+    pub fn call_within(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        service: ServiceId,
+        payload: &[u8],
+        times: CallTimes,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
+        self.start_call(peer, lane, service, payload, times, |_| ()).1
+    }
+
+    /// Like [`Transport::call_within`], but the callee learns when the future or the returned lease is dropped.
     pub fn call_with_lease(
         &self,
         peer: NodeId,
         lane: Lane,
         service: ServiceId,
         payload: &[u8],
-        deadline: Instant,
+        times: CallTimes,
     ) -> impl Future<Output = Result<(Bytes, CallLease), CallError>> + Send + use<> {
-        let (lease, response) = self.start_call(peer, lane, service, payload, deadline, PendingCall::create_lease);
+        let (lease, response) = self.start_call(peer, lane, service, payload, times, PendingCall::create_lease);
         async move {
             let (response, mut lease) = (response.await?, lease.ok_or(CallError::Lost)?);
             lease.is_answered = true;
@@ -237,14 +266,13 @@ impl Transport {
         lane: Lane,
         service: ServiceId,
         payload: &[u8],
-        deadline: Instant,
+        CallTimes { send_by, deadline }: CallTimes,
         inspect_call: fn(&PendingCall) -> T,
     ) -> (Option<T>, impl Future<Output = Result<Bytes, CallError>> + Send + use<T>) {
         let sent_at = self.shared.runtime.now();
-        let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000);
-        let call = self
-            .get_channel(peer, lane)
-            .and_then(|channel| channel.start_call(service, timeout_ms.try_into().unwrap_or(u32::MAX), payload));
+        let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        let call =
+            self.get_channel(peer, lane).and_then(|channel| channel.start_call(service, timeout_ms, payload, send_by));
         let shared = Arc::clone(&self.shared);
         (call.as_ref().ok().map(inspect_call), async move {
             let response = call?.wait_for_response(&shared.runtime, sent_at);

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use raftsearch_runtime::Runtime;
 use raftsearch_simulation::{Host, LinkConditions, Simulation};
-use raftsearch_transport::{CallError, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, Transport};
+use raftsearch_transport::{CallError, CallTimes, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, Transport};
 
 const ECHO: ServiceId = 1;
 /// Keeps the call without answering it.
@@ -118,6 +118,51 @@ fn concurrent_calls_share_frames() {
 }
 
 #[test]
+fn deferred_calls_leave_together_when_they_are_due_or_with_an_urgent_message() {
+    let cluster = Cluster::new(1, 2);
+    cluster.simulation.block_on(async {
+        let [caller, callee] = cluster.start_pair().await;
+        let defer_call = |send_by| {
+            caller.transport.call_within(1, Lane::Request, ECHO, b"", CallTimes { send_by, deadline: send_by + SECOND })
+        };
+        let (send_by, frame_count) =
+            (caller.runtime.now() + SECOND / 10, cluster.simulation.get_network().get_sent_frame_count());
+        let first = defer_call(send_by + SECOND);
+        caller.runtime.sleep(SECOND / 20).await;
+        assert!(join_all([first, defer_call(send_by)]).await.iter().all(Result::is_ok));
+        assert!((send_by..send_by + SECOND / 10).contains(&caller.runtime.now()));
+        assert_eq!(cluster.simulation.get_network().get_sent_frame_count() - frame_count, 2);
+
+        let _deferred = defer_call(caller.runtime.now() + 60 * SECOND);
+        caller.call(1, ECHO, b"").await.unwrap();
+        assert_eq!(callee.echoed.lock().len(), 4);
+    });
+}
+
+#[test]
+fn responses_of_a_batch_share_a_frame_but_do_not_wait_for_a_slow_one() {
+    let cluster = Cluster::new(1, 2);
+    cluster.simulation.block_on(async {
+        let [caller, callee] = cluster.start_pair().await;
+        for answered_count in [3, 2] {
+            let calls = Vec::from_iter((0..3).map(|_| caller.call(1, HOLD, b"")));
+            callee.runtime.sleep(SECOND / 100).await;
+            let mut requests = std::mem::take(&mut *callee.held.lock());
+            requests.iter_mut().for_each(|request| request.responder.join_batch());
+            let frame_count = cluster.simulation.get_network().get_sent_frame_count();
+            for request in requests.drain(..answered_count) {
+                request.responder.respond(b"");
+                callee.runtime.sleep(SECOND / 1000).await;
+            }
+            let responses = join_all(calls.into_iter().take(answered_count));
+            let responses = caller.runtime.timeout_at(caller.runtime.now() + SECOND / 100, responses).await.unwrap();
+            assert!(responses.iter().all(Result::is_ok));
+            assert_eq!(cluster.simulation.get_network().get_sent_frame_count() - frame_count, 1);
+        }
+    });
+}
+
+#[test]
 fn a_lease_holds_the_callees_resource_and_its_release_needs_no_frame() {
     const LEASE: ServiceId = 4;
     let cluster = Cluster::new(1, 2);
@@ -137,8 +182,9 @@ fn a_lease_holds_the_callees_resource_and_its_release_needs_no_frame() {
             });
         });
         let deadline = caller.runtime.now() + 3600 * SECOND;
-        let call =
-            |payload: &str| caller.transport.call_with_lease(1, Lane::Request, LEASE, payload.as_bytes(), deadline);
+        let call = |payload: &str| {
+            caller.transport.call_with_lease(1, Lane::Request, LEASE, payload.as_bytes(), CallTimes::new(deadline))
+        };
         let is_released = || Arc::strong_count(&resource) == 1;
 
         let (_, lease) = call("answer").await.unwrap();

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use raftsearch_model::{CollectionRequest, Metric};
-use raftsearch_node::{BlockCache, Tuning};
+use raftsearch_node::{BlockCache, SlotMode, Tuning};
 use raftsearch_simulation::{Generator, LinkConditions};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -113,5 +113,7 @@ fn sample_tuning(generator: &mut Generator) -> Tuning {
     raft.slow_disk_penalty = Duration::from_secs(2);
     // No block, a few blocks or all of them stay in memory.
     tuning.index.block_cache = BlockCache::new(16 * raft.entry_cache_bytes);
+    // Half of the runs forward their searches.
+    tuning.slot_mode = if raft.max_append_bytes == 1 { SlotMode::Always } else { SlotMode::Automatic };
     tuning
 }

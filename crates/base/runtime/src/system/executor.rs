@@ -14,6 +14,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -33,6 +34,10 @@ const MAX_BATCH_TASKS: usize = 16;
 const MAX_BATCH_TIME: Duration = Duration::from_millis(1);
 /// If so few tasks fill [`MAX_BATCH_TIME`], a wake-up is cheap beside them, and waiting tasks get another worker at once.
 const MAX_LONG_BATCH_TASKS: usize = 2;
+/// While bursts are expected, a worker takes at most this many tasks, and the others get another worker at once.
+const MAX_BURST_BATCH_TASKS: usize = 4;
+/// An announcement of bursts lasts for this many checks of the monitor.
+const BURST_CHECK_COUNT: u8 = 2;
 /// One more worker is added at a time for each this many that are awake, so many cores are soon in use.
 const GROWTH_DIVISOR: usize = 4;
 /// Busy workers poll for events after this many tasks.
@@ -83,6 +88,8 @@ pub(super) struct Executor {
     monitor_wakeup: Condvar,
     reactor: tokio::runtime::Runtime,
     max_worker_count: usize,
+    /// For how many more checks of the monitor bursts are expected.
+    burst_check_count: AtomicU8,
 }
 
 impl Executor {
@@ -95,6 +102,7 @@ impl Executor {
             monitor_wakeup: Condvar::new(),
             reactor: reactor.expect("cannot create the reactor of the worker threads"),
             max_worker_count,
+            burst_check_count: AtomicU8::new(0),
         }));
         start_thread("worker", || executor.run_worker());
         start_thread("monitor", || executor.run_monitor());
@@ -133,6 +141,13 @@ impl Executor {
         state.is_saturated || state.ready_tasks.len() > MAX_BATCH_TASKS * self.max_worker_count
     }
 
+    /// Trades CPU time for latency until the monitor's second check from now. See `journal/time-slots.md`.
+    pub fn expect_bursts(&self) {
+        if self.burst_check_count.load(Relaxed) != BURST_CHECK_COUNT {
+            self.burst_check_count.store(BURST_CHECK_COUNT, Relaxed);
+        }
+    }
+
     fn schedule_task(&self, runnable: Runnable) {
         let mut state = self.state.lock();
         state.ready_tasks.push_back(runnable);
@@ -153,6 +168,10 @@ impl Executor {
                 self.poll_events(&mut state);
             }
             if !state.ready_tasks.is_empty() {
+                let expects_bursts = self.burst_check_count.load(Relaxed) > 0;
+                if expects_bursts {
+                    max_task_count = max_task_count.min(MAX_BURST_BATCH_TASKS);
+                }
                 let task_count = state.ready_tasks.len().min(max_task_count);
                 state.tasks_since_poll = state.tasks_since_poll.saturating_add(task_count as u32);
                 if !std::mem::replace(&mut state.was_busy, true) {
@@ -163,7 +182,7 @@ impl Executor {
                 locked_batch.tasks.extend(state.ready_tasks.drain(..task_count));
                 drop(locked_batch);
                 let now = Instant::now();
-                self.request_worker(&mut state, max_task_count <= MAX_LONG_BATCH_TASKS, now);
+                self.request_worker(&mut state, expects_bursts || max_task_count <= MAX_LONG_BATCH_TASKS, now);
                 let run_batch = || self.run_batch(batch, now + MAX_BATCH_TIME);
                 max_task_count = match MutexGuard::unlocked(&mut state, run_batch) {
                     Some(finished_count) => {
@@ -183,12 +202,12 @@ impl Executor {
     }
 
     /// Finds another worker for the tasks that the calling one has left, if they should not wait for it.
-    fn request_worker(&'static self, state: &mut MutexGuard<State>, has_long_tasks: bool, now: Instant) {
+    fn request_worker(&'static self, state: &mut MutexGuard<State>, is_urgent: bool, now: Instant) {
         let has_tasks = !state.ready_tasks.is_empty();
         if let Some(poller) = state.waiting_poller.take_if(|_| has_tasks) {
             MutexGuard::unlocked(state, || poller.wake());
         } else if state.waiting_poller.is_none()
-            && (*state.growth_deadline.get_or_insert(now + GROWTH_INTERVAL) <= now || (has_long_tasks && has_tasks))
+            && (*state.growth_deadline.get_or_insert(now + GROWTH_INTERVAL) <= now || (is_urgent && has_tasks))
         {
             state.growth_deadline = Some(now + GROWTH_INTERVAL);
             self.add_workers(state);
@@ -238,6 +257,7 @@ impl Executor {
         let mut state = self.state.lock();
         loop {
             MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
+            self.burst_check_count.store(self.burst_check_count.load(Relaxed).saturating_sub(1), Relaxed);
             let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));
             let is_waiting = state.waiting_poller.is_some();
             let State { batches, ready_tasks, .. } = &mut *state;
@@ -278,7 +298,7 @@ impl Executor {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::atomic::AtomicBool;
     use std::sync::{Arc, Barrier, mpsc};
 
     use super::*;

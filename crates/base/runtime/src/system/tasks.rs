@@ -128,6 +128,10 @@ impl Tasks for SystemTasks {
         Box::pin(WORKERS.yield_to_io())
     }
 
+    fn expect_bursts(&self) {
+        WORKERS.expect_bursts();
+    }
+
     fn has_backlog(&self) -> bool {
         WORKERS.has_backlog()
     }

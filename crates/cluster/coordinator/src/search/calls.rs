@@ -1,12 +1,18 @@
 //! The concurrent calls of one step of a search, and the decisions to hedge them.
 
+use std::time::Duration;
+
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_admission::{Hedge, StepProgress};
 use raftsearch_model::NodeId;
-use raftsearch_protocol::{Request, Response};
+use raftsearch_protocol::{CallTimes, Request, Response};
 use raftsearch_runtime::{BoxFuture, Instant};
+use smallvec::SmallVec;
 
-use crate::{CallError, Coordinator};
+use crate::{CallError, CollectionRoutes, Coordinator};
+
+/// The median latency of fewer calls says too little about a node's speed.
+const MIN_COMPARED_CALLS: usize = 6;
 
 /// The index of a call, and its result.
 type Completion = (usize, Result<Response, CallError>);
@@ -26,11 +32,18 @@ pub(super) struct Call<T> {
     /// What the step needs to interpret the response.
     pub work: T,
     sent_at: Instant,
+    /// When the node returned a result. A quick refusal is no sign of speed.
+    answered_at: Option<Instant>,
 }
 
 impl<T> Call<T> {
     pub fn is_active(&self) -> bool {
         matches!(self.state, CallState::Active(_))
+    }
+
+    /// Returns how long the call's result took, or has been missing at `now`.
+    pub fn get_latency(&self, now: Instant) -> Duration {
+        self.answered_at.unwrap_or(now) - self.sent_at
     }
 }
 
@@ -39,28 +52,36 @@ pub(super) struct HedgedCalls<'a, T> {
     /// In the order of sending.
     pub sent: Vec<Call<T>>,
     coordinator: &'a Coordinator,
-    deadline: Instant,
+    times: CallTimes,
     progress: StepProgress,
     responses: FuturesUnordered<BoxFuture<'a, Completion>>,
 }
 
 impl<'a, T> HedgedCalls<'a, T> {
-    pub fn new(coordinator: &'a Coordinator, now: Instant, deadline: Instant) -> Self {
+    pub fn new(coordinator: &'a Coordinator, now: Instant, times: CallTimes) -> Self {
         Self {
             sent: Vec::new(),
             coordinator,
-            deadline,
-            progress: StepProgress::new(now),
+            times,
+            progress: StepProgress::new(now.max(times.send_by)),
             responses: FuturesUnordered::new(),
         }
     }
 
-    /// Adds a call that is late at `late_at`. It starts with the next [`HedgedCalls::wait_for_response`].
-    pub fn send_request(&mut self, node: NodeId, request: Request, work: T, now: Instant, late_at: Instant) {
-        let (cluster, deadline, index) = (&self.coordinator.cluster, self.deadline, self.sent.len());
+    /// Adds a call that is late after `hedge_delay`. It starts with the next [`HedgedCalls::wait_for_response`].
+    pub fn send_request(&mut self, node: NodeId, request: Request, work: T, now: Instant, hedge_delay: Duration) {
+        let (Coordinator { cluster, health, .. }, times, index) = (self.coordinator, self.times, self.sent.len());
+        let sent_at = now.max(times.send_by);
+        health.record_request(node, sent_at);
         self.progress.record_call();
-        self.sent.push(Call { node, state: CallState::Active(late_at), work, sent_at: now });
-        self.responses.push(Box::pin(async move { (index, cluster.call(node, request, deadline).await) }));
+        self.sent.push(Call {
+            node,
+            state: CallState::Active(sent_at + hedge_delay),
+            work,
+            sent_at,
+            answered_at: None,
+        });
+        self.responses.push(Box::pin(async move { (index, cluster.call_within(node, request, times).await) }));
     }
 
     /// Returns when the first active call is late.
@@ -82,11 +103,29 @@ impl<'a, T> HedgedCalls<'a, T> {
         let (index, response) = runtime.timeout_at(wake_at, completion).await.ok()?;
         let (call, now) = (&mut self.sent[index], runtime.now());
         call.state = CallState::Finished;
+        call.answered_at = matches!(response, Ok(Response::Search(_) | Response::Confirm(_))).then_some(now);
         self.progress.record_response(now);
         if response.is_ok() && call.node != *node_id {
             health.record_response(call.node, call.sent_at, now);
         }
         Some(((index, response), now))
+    }
+
+    /// Compares those of the first `call_count` calls that went to other nodes inside this zone, or those outside it.
+    pub fn record_latencies(&self, routes: &CollectionRoutes, call_count: usize, is_inside_zone: bool) {
+        if call_count < MIN_COMPARED_CALLS {
+            return;
+        }
+        let now = self.coordinator.runtime.now();
+        let cover = routes.get_cover(now);
+        let calls = self.sent[..call_count].iter().filter(|call| {
+            call.node != self.coordinator.node_id
+                && cover.zone_nodes.binary_search(&call.node).is_ok() == is_inside_zone
+        });
+        let mut latencies: SmallVec<[_; 32]> = calls.map(|call| (call.get_latency(now), call.node)).collect();
+        if latencies.len() >= MIN_COMPARED_CALLS {
+            routes.shares.record_latencies(&mut latencies, now);
+        }
     }
 
     /// Decides on each late call. Returns whether the work of one must now go to other replicas.

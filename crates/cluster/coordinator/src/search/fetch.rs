@@ -15,7 +15,7 @@ use super::calls::{Call, CallState, HedgedCalls};
 use super::fusion::PageEntry;
 use super::tally::{Tally, Verdict};
 use crate::CallError;
-use crate::protocol::{Check, ConfirmCall, Fetch, Request, Response};
+use crate::protocol::{CallTimes, Check, ConfirmCall, Fetch, Request, Response};
 
 /// The most doublings of the time that a search grants a slow node before it asks another.
 const MAX_DOUBLINGS: u32 = 6;
@@ -92,10 +92,11 @@ impl Search<'_> {
             search: self,
             page,
             contents: PageContents { documents: vec![None; page.len()], shards, lost_parts: Vec::new() },
-            calls: HedgedCalls::new(self.coordinator, now, self.deadline),
+            calls: HedgedCalls::new(self.coordinator, now, CallTimes::new(self.deadline)),
             planned: Vec::new(),
         };
         fetching.plan_first_calls(now);
+        let first_call_count = fetching.planned.len();
         while fetching.must_wait() {
             fetching.send_planned_calls();
             let wake_at = fetching.calls.get_next_late_time().unwrap_or_else(|| runtime.now() + LIVENESS_INTERVAL);
@@ -110,6 +111,7 @@ impl Search<'_> {
             }
             fetching.plan_further_calls();
         }
+        fetching.calls.record_latencies(self.routes, first_call_count.min(fetching.calls.sent.len()), false);
         Ok(fetching.contents)
     }
 }
@@ -131,7 +133,7 @@ impl Fetching<'_, '_> {
     /// Asks a bare majority of each shard, and one node of it for the documents.
     fn plan_first_calls(&mut self, now: Instant) {
         let Search { coordinator, routes, parts, .. } = self.search;
-        let cover = routes.get_cover(now);
+        let (cover, shares, slot) = (routes.get_cover(now), routes.shares.get_table(), self.search.get_slot(now));
         for shard_index in 0..self.contents.shards.len() {
             let hits = &self.contents.shards[shard_index];
             let (searched_node, is_open) = (parts[hits.part_index].node, hits.tally.verdict == Verdict::Open);
@@ -150,7 +152,7 @@ impl Fetching<'_, '_> {
                 replicas.iter().copied().filter(|node| !hits.asked_voters.contains(node)).collect();
             voters.sort_by_key(|&node| {
                 let is_new_call = node != coordinator.node_id && self.planned.iter().all(|&(other, _)| other != node);
-                (!coordinator.is_responsive(node, now), is_new_call)
+                (!coordinator.is_responsive(node, now), shares.is_skipped(node, slot), is_new_call)
             });
             for &node in voters.iter().take(missing_count) {
                 let hits = &self.contents.shards[shard_index];
@@ -233,13 +235,13 @@ impl Fetching<'_, '_> {
             return;
         }
         let now = coordinator.runtime.now();
-        let late_at = now + coordinator.health.get_hedge_delay() * (1 << repeat_count.min(MAX_DOUBLINGS));
+        let hedge_delay = coordinator.health.get_hedge_delay() * (1 << repeat_count.min(MAX_DOUBLINGS));
         // A local request runs as soon as it is polled, so it goes last.
         self.planned.sort_by_key(|&(node, _)| node == coordinator.node_id);
         for (node, mut work) in std::mem::take(&mut self.planned) {
             work.pinned.sort_by_key(|&index| self.contents.shards[index as usize].part_index);
             let request = Request::Confirm(self.build_request(&work));
-            self.calls.send_request(node, request, work, now, late_at);
+            self.calls.send_request(node, request, work, now, hedge_delay);
         }
     }
 
@@ -291,6 +293,9 @@ impl Fetching<'_, '_> {
                 return Ok(());
             }
         };
+        if node != coordinator.node_id {
+            coordinator.slots.record_round_trip(self.calls.sent[call_index].get_latency(now));
+        }
         let PageContents { documents, shards, .. } = &mut self.contents;
         for (&index, vote) in work.checked.iter().zip(reply.votes) {
             shards[index as usize].tally.add_vote(node, vote);

@@ -7,12 +7,13 @@ use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::Query;
 use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Result, ShardId};
 use raftsearch_runtime::Instant;
+use smallvec::SmallVec;
 
 use super::calls::{Call, CallState, HedgedCalls};
 use super::resources::describe_execution_error;
 use super::{Part, Search};
 use crate::CallError;
-use crate::protocol::{Omission, Pin, Request, Response, SearchCall, SearchReply};
+use crate::protocol::{AT_ONCE, CallTimes, Omission, Pin, Request, Response, SearchCall, SearchReply};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
 const FIRST_INDEX_WAIT: Duration = Duration::from_millis(8);
@@ -34,6 +35,8 @@ struct Gathering<'s, 'a> {
     calls: HedgedCalls<'a, Assignment>,
     /// Whether some shard may be neither in a part nor in an active call.
     has_unassigned_shards: bool,
+    /// The slow nodes that are asked only if the other replicas fail.
+    diverted_nodes: SmallVec<[NodeId; 4]>,
     /// When the shards whose replicas have all failed are tried again.
     retry_at: Option<Instant>,
     retry_count: u32,
@@ -51,10 +54,12 @@ impl Search<'_> {
         self.resources.set_memory(self.parts.iter().map(|part| part.candidates.estimate_byte_count()).sum())?;
         let mut step_deadline = self.compute_step_deadline();
         let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
+        let send_by = self.batch.map_or(AT_ONCE, |batch| batch.send_time);
         let mut gathering = Gathering {
-            calls: HedgedCalls::new(self.coordinator, runtime.now(), self.deadline),
+            calls: HedgedCalls::new(self.coordinator, runtime.now(), CallTimes { send_by, deadline: self.deadline }),
             search: self,
             has_unassigned_shards: true,
+            diverted_nodes: SmallVec::new(),
             retry_at: None,
             retry_count: 0,
             has_hedged: false,
@@ -64,6 +69,7 @@ impl Search<'_> {
         if is_first_step {
             gathering.send_usual_requests();
         }
+        let usual_call_count = gathering.calls.sent.len();
         for part in repeated_parts {
             gathering.send_request(part.node, part.shards, part.query, Some(part.pin));
         }
@@ -88,6 +94,7 @@ impl Search<'_> {
                 None => gathering.handle_timers(runtime.now()),
             }
         }
+        gathering.calls.record_latencies(gathering.search.routes, usual_call_count, true);
         Ok(())
     }
 }
@@ -98,7 +105,8 @@ impl Gathering<'_, '_> {
         covered_count + self.search.abandoned_shards.len() == self.search.routes.shards.len()
     }
 
-    /// Sends the precomputed requests, except to nodes that are dead or penalized, which the next cover leaves out.
+    /// Sends the precomputed requests, except to diverted nodes, and to those that are dead or penalized, which the next
+    /// cover leaves out.
     fn send_usual_requests(&mut self) {
         let coordinator = self.search.coordinator;
         let now = coordinator.runtime.now();
@@ -107,9 +115,14 @@ impl Gathering<'_, '_> {
         let is_remote = |node: NodeId| node != coordinator.node_id;
         let remote = cover.assignments.iter().filter(|(node, _)| is_remote(*node));
         let local = cover.assignments.iter().filter(|(node, _)| !is_remote(*node));
+        let shares = self.search.routes.shares.get_table();
+        let slot = self.search.get_slot(now);
         let mut assigned_count = 0;
         for (node, shards) in remote.chain(local) {
-            if coordinator.is_responsive(*node, now) {
+            if shares.is_diverted(*node, slot) {
+                coordinator.search_metrics.diverted_requests.increment(1);
+                self.diverted_nodes.push(*node);
+            } else if coordinator.is_responsive(*node, now) {
                 assigned_count += shards.len();
                 let query = self.search.queries.build_query(shards.len());
                 self.send_request(*node, shards.clone(), query, None);
@@ -131,8 +144,8 @@ impl Gathering<'_, '_> {
         let sent_at = coordinator.runtime.now();
         let wait = if minimum_indexes.is_empty() { Duration::ZERO } else { self.scale_by_retries(FIRST_INDEX_WAIT) };
         let wait = wait.min((deadline - sent_at) / 2);
-        let late_at =
-            if node == coordinator.node_id { deadline } else { sent_at + wait + coordinator.health.get_hedge_delay() };
+        let hedge_delay =
+            if node == coordinator.node_id { deadline - sent_at } else { wait + coordinator.health.get_hedge_delay() };
         let call = SearchCall {
             collection: routes.first_group,
             shards: shards.clone(),
@@ -141,8 +154,9 @@ impl Gathering<'_, '_> {
             is_validated: request.consistency == Consistency::Validated,
             pin,
             query: query.clone(),
+            is_batched: self.search.batch.is_some_and(|batch| sent_at < batch.send_time),
         };
-        self.calls.send_request(node, Request::Search(call), Assignment { shards, query }, sent_at, late_at);
+        self.calls.send_request(node, Request::Search(call), Assignment { shards, query }, sent_at, hedge_delay);
     }
 
     fn scale_by_retries(&self, duration: Duration) -> Duration {
@@ -168,6 +182,7 @@ impl Gathering<'_, '_> {
     fn assign_missing_shards(&mut self, now: Instant) -> Result<()> {
         let Search { coordinator, routes, ref failures, .. } = *self.search;
         let shards = self.list_missing_shards(Call::is_active);
+        let shares = routes.shares.get_table();
         let (assignments, mut exhausted_shards) = routes.assign_shards(&shards, |shard, node| {
             let failures = failures.get(&shard);
             let has_failed = failures.is_some_and(|failures| failures.nodes.contains(&node));
@@ -179,7 +194,9 @@ impl Gathering<'_, '_> {
                 Some(failures) if failures.is_lagging => coordinator.choose_leader(routes.get_group(shard), None, &[]),
                 _ => Some(coordinator.node_id),
             };
-            Some(2 * u32::from(coordinator.health.is_penalized(node, now)) + u32::from(preferred_node != Some(node)))
+            let is_avoided = coordinator.health.is_penalized(node, now) || self.diverted_nodes.contains(&node);
+            let cost = if preferred_node == Some(node) { 0 } else { 1 + u32::from(shares.is_outlier(node)) };
+            Some(3 * u32::from(is_avoided) + cost)
         });
         for (node, shards) in assignments {
             let query = self.search.queries.build_query(shards.len());
@@ -243,7 +260,9 @@ impl Gathering<'_, '_> {
                 if !matches!(response, Ok(Response::Overloaded)) {
                     coordinator.health.penalize(node, now);
                 } else if now < self.search.deadline
-                    // Another replica may have capacity, but a search asks only once, and within the hedge budget.
+                    // Another replica may have capacity. Unless `node` is known to be the exception, a search asks
+                    // only once, and within the hedge budget.
+                    && !self.search.routes.shares.get_table().is_outlier(node)
                     && (std::mem::replace(&mut self.was_refused, true) || !coordinator.health.try_acquire_hedge())
                 {
                     return Err(Error::new(

@@ -37,6 +37,7 @@ use self::paging::Pager;
 use self::query::{QueryBuilder, parse_text};
 pub(crate) use self::resources::SearchResources;
 use crate::protocol::{Omission, Pin, Vote};
+use crate::slots::{Batch, Slot};
 use crate::{CollectionRoutes, Coordinator};
 
 const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
@@ -44,6 +45,7 @@ const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
 /// Counts the steps beyond a search's usual two round trips.
 pub(crate) struct SearchMetrics {
     pub hedges: Counter,
+    diverted_requests: Counter,
     inexact_parts: Counter,
     stale_shards: Counter,
     leader_validations: Counter,
@@ -53,6 +55,7 @@ impl SearchMetrics {
     pub fn new() -> Self {
         Self {
             hedges: counter!("raftsearch_search_hedges_total"),
+            diverted_requests: counter!("raftsearch_search_diverted_requests_total"),
             inexact_parts: counter!("raftsearch_search_repeated_requests_total", "cause" => "bound"),
             stale_shards: counter!("raftsearch_search_repeated_requests_total", "cause" => "stale_hit"),
             leader_validations: counter!("raftsearch_search_leader_validations_total"),
@@ -86,6 +89,7 @@ struct Search<'a> {
     coordinator: &'a Coordinator,
     routes: &'a CollectionRoutes,
     request: &'a SearchRequest,
+    batch: Option<Batch>,
     deadline: Instant,
     resources: SearchResources<'a>,
     queries: QueryBuilder,
@@ -113,11 +117,12 @@ impl Drop for Search<'_> {
 }
 
 impl Coordinator {
-    /// Searches every shard of a collection. `request` must fit the collection's settings.
-    pub async fn search(
+    /// Searches every shard from this node. Its first requests share the frames of `batch`.
+    pub(crate) async fn coordinate_search(
         &self,
         routes: &CollectionRoutes,
         request: &SearchRequest,
+        batch: Option<Batch>,
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let vector = match &request.similar_to {
@@ -129,6 +134,7 @@ impl Coordinator {
         let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
         let mut search =
             self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
+        search.batch = batch;
         let mut response = search.find_hits().await?;
         response.hits = search.present_hits(response.hits).await?;
         Ok(search.describe_coverage(response))
@@ -150,6 +156,7 @@ impl Coordinator {
             coordinator: self,
             routes,
             request,
+            batch: None,
             deadline,
             resources: SearchResources::new(self, routes, request, deadline),
             queries,
@@ -268,6 +275,11 @@ impl Search<'_> {
         let failures = self.failures.entry(shard).or_default();
         failures.nodes.push(node);
         failures.is_lagging |= omission == Omission::Lagging;
+    }
+
+    /// Returns the slot that decides which slow nodes the search avoids.
+    fn get_slot(&self, now: Instant) -> Slot {
+        self.batch.map_or_else(|| self.coordinator.slots.get_current_slot(now), |batch| batch.slot)
     }
 
     fn has_token(&self, shard: ShardId) -> bool {

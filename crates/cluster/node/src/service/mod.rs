@@ -11,6 +11,7 @@ mod search;
 mod views;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use raftsearch_admission::{ExecutionError, SearchExecutor};
 use raftsearch_coordinator::protocol::{Request, Response};
@@ -39,6 +40,7 @@ pub(crate) struct Service {
     pub stamper: Stamper,
     pub catalog: Arc<Catalog>,
     pub executor: SearchExecutor,
+    pub search_call_count: AtomicU64,
 }
 
 /// The collection of a request was dropped.
@@ -60,6 +62,7 @@ impl Service {
             exports: ExportTable::default(),
             stamper: Stamper::new(&runtime),
             executor,
+            search_call_count: AtomicU64::new(0),
             runtime,
             multiraft,
             catalog,
@@ -76,6 +79,8 @@ impl Service {
             }
             Request::Export(call) => self.export_page(call).await,
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
+            // The coordinator answers this request.
+            Request::Forward(_) => Ok(Response::Overloaded),
         };
         response.unwrap_or(Response::Dropped)
     }

@@ -1,6 +1,7 @@
 //! Searches many local shards at once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftsearch_admission::search_cost::*;
@@ -33,6 +34,7 @@ impl Service {
         deadline: Instant,
     ) -> Result<Response, DroppedError> {
         self.multiraft.record_read();
+        self.search_call_count.fetch_add(1, Ordering::Relaxed);
         let replicas = self.get_replicas(call.collection)?;
         self.wait_for_indexes(&replicas, &call).await;
         let (views, omissions, Findings { positions, candidates }) =
@@ -110,6 +112,14 @@ impl Service {
             result = search => result.map_err(SearchError::Execution)?,
             _ = eviction => Ok(None),
         }
+    }
+
+    /// Returns whether `call` can start without waiting for a replica to apply a write.
+    pub fn has_reached_indexes(&self, call: &SearchCall) -> bool {
+        call.minimum_indexes.iter().all(|&(shard, index)| {
+            let replicas = self.get_replicas(call.collection).unwrap_or_default();
+            replicas.find_replica(shard).is_none_or(|replica| replica.handle.get_applied_index() >= index)
+        })
     }
 
     async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {

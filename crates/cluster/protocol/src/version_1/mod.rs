@@ -25,7 +25,7 @@ freeze_derived!(bool, u8, u32, u64, usize, i128, f32, f64, (), String, CompactSt
 freeze_derived!(Document, DocumentKey, FacetCounts, Fingerprint);
 
 freeze_structs! {
-    SearchCall { collection, shards, minimum_indexes, wait_ms, is_validated, pin, query }
+    SearchCall { collection, shards, minimum_indexes, wait_ms, is_validated, pin, query; is_batched: false }
     Query { tenant, keyword, vector, filter, extension; version: FormatVersion::V1 }
     KeywordQuery { terms, limit, statistics }
     VectorQuery { vector, limit, window, exact }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use raftsearch_credentials::Credentials;
 use raftsearch_model::{FormatVersion, NodeId};
-use raftsearch_node::{NodeConfig, Tuning};
+use raftsearch_node::{NodeConfig, SlotMode, Tuning};
 use raftsearch_server::{Security, ServerConfig};
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
@@ -51,6 +51,9 @@ pub struct Arguments {
     /// How long another node must be down before its replicas are rebuilt elsewhere.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().replacement_delay.as_secs() as u32)]
     replacement_delay: u32,
+    /// Coordinate each search on the node that receives it, even in a large and busy zone with a slow network.
+    #[arg(long)]
+    no_time_slots: bool,
     /// Keep the cluster at this version, so that nodes can be rolled back, until `raftsearch upgrade --finish`.
     #[arg(long, value_name = "VERSION", value_parser = parse_version)]
     hold_cluster_version: Option<FormatVersion>,
@@ -149,6 +152,7 @@ impl Arguments {
             held_version: self.hold_cluster_version,
             tuning: Tuning {
                 replacement_delay: Duration::from_secs(self.replacement_delay.into()),
+                slot_mode: if self.no_time_slots { SlotMode::Never } else { SlotMode::Automatic },
                 ..Tuning::default()
             },
         })

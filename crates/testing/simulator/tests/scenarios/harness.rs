@@ -13,7 +13,7 @@ use raftsearch_simulation::{Simulation, initialize_logging};
 use raftsearch_simulator::{Client, Cluster, Counters, Member};
 use serde_json::json;
 
-/// A client of a converged cluster of 3 nodes.
+/// A client of a converged cluster.
 pub struct Harness<'a> {
     client: Client<'a>,
     counters: &'a Counters,
@@ -28,12 +28,28 @@ impl<'a> Deref for Harness<'a> {
 }
 
 /// Runs `scenario` once for each of `seeds`, on a collection of `shard_count` shards with `replica_count` replicas.
-pub fn run_scenario(seeds: Range<u64>, (shard_count, replica_count): (u32, u32), scenario: impl AsyncFn(&Harness)) {
+/// The cluster has 3 nodes.
+pub fn run_scenario(seeds: Range<u64>, collection: (u32, u32), scenario: impl AsyncFn(&Harness)) {
+    run_scenario_on(
+        seeds,
+        |simulation| Cluster::new(simulation, 3, 0, Tuning::create_for_simulation()),
+        collection,
+        scenario,
+    );
+}
+
+/// Like [`run_scenario`], on any cluster.
+pub fn run_scenario_on(
+    seeds: Range<u64>,
+    create_cluster: impl Fn(Simulation) -> Cluster,
+    (shard_count, replica_count): (u32, u32),
+    scenario: impl AsyncFn(&Harness),
+) {
     initialize_logging();
     for seed in seeds {
         let counters = Counters::default();
         let _recorder = metrics::set_default_local_recorder(&counters);
-        let cluster = Cluster::new(Simulation::new(seed), 3, 0, Tuning::create_for_simulation());
+        let cluster = create_cluster(Simulation::new(seed));
         cluster.run(async {
             let (shards, replicas) = (Some(shard_count), Some(replica_count));
             let request = CollectionRequest { shards, replicas, ..CollectionRequest::new(2) };

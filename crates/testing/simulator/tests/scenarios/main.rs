@@ -13,4 +13,5 @@ mod loading;
 mod membership;
 mod ranking;
 mod readiness;
+mod time_slots;
 mod visibility;

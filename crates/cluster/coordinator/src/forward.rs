@@ -1,0 +1,149 @@
+//! Has the owner of the current time slot coordinate a search, so that the slot's searches share their frames.
+//!
+//! Any node may coordinate any search. So the entry node takes an owner's complete response as its own, and searches by
+//! itself if the owner is late, fails or covers only some shards.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use metrics::{Counter, counter};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, Result, SearchRequest, SearchResponse};
+use raftsearch_runtime::{BoxFuture, Instant};
+
+use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
+use crate::quantile::Quantile;
+use crate::slots::Slot;
+use crate::{CollectionRoutes, Coordinator, SlotMode};
+
+/// A search with less time left could not afford to wait for a paused owner.
+const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
+/// A search with a larger page gains little from shared frames, and its response would be costly to pass on.
+const MAX_PAGE_END: usize = 100;
+/// A search joins a later slot if an owner is unsuitable, and is not forwarded if this many in a row are.
+const MAX_SLOT_COUNT: u64 = 4;
+/// The hedge delay is the latency that this fraction of the forwarded searches exceed, which also bounds the extra load.
+const HEDGED_FRACTION: f64 = 0.01;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Forwarding {
+    hedge_delay: Quantile,
+    forwarded_searches: Counter,
+    hedges: Counter,
+}
+
+impl Forwarding {
+    pub fn new() -> Self {
+        Self {
+            hedge_delay: Quantile::new(HEDGED_FRACTION, MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
+            forwarded_searches: counter!("raftsearch_search_forwarded_total"),
+            hedges: counter!("raftsearch_search_forward_hedges_total"),
+        }
+    }
+}
+
+impl Coordinator {
+    /// Searches every shard of a collection. `request` must fit the collection's settings.
+    pub async fn search(
+        &self,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<SearchResponse> {
+        let now = self.runtime.now();
+        let is_cheap = request.offset + request.limit <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
+        let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always)
+            && deadline - now >= MIN_REMAINING_TIME
+            && self.get_cluster_version() >= FormatVersion::V2;
+        let batch = match is_suitable.then(|| self.choose_owner(routes, now)).flatten() {
+            None => None,
+            Some((owner, slot)) if owner == self.node_id => Some(self.slots.schedule_search(slot, now)),
+            Some((owner, slot)) => return Box::pin(self.forward_search(owner, slot, routes, request, deadline)).await,
+        };
+        self.coordinate_search(routes, request, batch, deadline).await
+    }
+
+    /// Coordinates another node's search as the owner of its slot.
+    pub async fn serve_forwarded_search(
+        &self,
+        routes: &CollectionRoutes,
+        call: &ForwardCall,
+        deadline: Instant,
+    ) -> ForwardReply {
+        let now = self.runtime.now();
+        self.slots.advance_clock(call.clock, now);
+        let batch = self.slots.schedule_search(Slot(call.slot), now);
+        let result = self.coordinate_search(routes, &call.request, Some(batch), deadline).await;
+        ForwardReply { clock: self.slots.read_clock(self.runtime.now()), result }
+    }
+
+    /// Returns the first slot from `now` on whose owner is responsive and not too busy, unless slots do not pay.
+    fn choose_owner(&self, routes: &CollectionRoutes, now: Instant) -> Option<(NodeId, Slot)> {
+        let (cover, shares) = (routes.get_cover(now), routes.shares.get_table());
+        let owners = if self.slots.mode == SlotMode::Always { &cover.nodes } else { &cover.zone_nodes };
+        if owners.is_empty() || !self.slots.should_forward(owners.len(), now, || self.cluster.count_search_calls()) {
+            return None;
+        }
+        let Slot(first) = self.slots.get_current_slot(now);
+        (first..first + MAX_SLOT_COUNT)
+            .map(|number| (owners[(number % owners.len() as u64) as usize], Slot(number)))
+            .find(|&(owner, slot)| self.is_responsive(owner, now) && !shares.is_skipped(owner, slot))
+    }
+
+    async fn forward_search(
+        &self,
+        owner: NodeId,
+        slot: Slot,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        deadline: Instant,
+    ) -> Result<SearchResponse> {
+        let (Forwarding { hedge_delay, forwarded_searches, hedges }, now) = (&self.forwarding, self.runtime.now());
+        forwarded_searches.increment(1);
+        let (collection, clock) = (routes.first_group, self.slots.read_clock(now));
+        let call = ForwardCall { collection, request: request.clone(), clock, slot: slot.0 };
+        let mut forwarded = pin!(self.call_owner(owner, call, deadline));
+        let hedge_at = now + hedge_delay.get_estimate().min((deadline - now) / 2);
+        let outcome = self.runtime.timeout_at(hedge_at, &mut forwarded).await;
+        hedge_delay.record_sample(outcome.is_err());
+        let search_locally =
+            || -> BoxFuture<'_, _> { Box::pin(self.coordinate_search(routes, request, None, deadline)) };
+        match outcome {
+            Ok(Some(result)) => return result,
+            Ok(None) => return search_locally().await,
+            Err(_) => hedges.increment(1),
+        }
+        self.cluster.probe_node(owner);
+        let mut hedge = search_locally();
+        tokio::select! {
+            biased;
+            result = &mut forwarded => match result {
+                Some(Ok(response)) => Ok(response),
+                _ => hedge.await,
+            },
+            result = &mut hedge => match result {
+                // The search itself was not refused.
+                Err(error) if is_refusal(&error) => forwarded.await.unwrap_or(Err(error)),
+                result => result,
+            },
+        }
+    }
+
+    /// Returns the owner's result if that is complete or a refusal. This node's own search decides on any other error,
+    /// because the owner may be cut off or have older metadata.
+    async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {
+        let response = self.cluster.call(owner, Request::Forward(Box::new(call)), deadline).await;
+        let now = self.runtime.now();
+        if let Ok(Response::Forward(reply)) = response {
+            self.slots.advance_clock(reply.clock, now);
+            let is_final =
+                reply.result.as_ref().map_or_else(is_refusal, |response| response.unreachable_shards.is_empty());
+            return is_final.then_some(reply.result);
+        }
+        None
+    }
+}
+
+fn is_refusal(error: &Error) -> bool {
+    error.code == ErrorCode::Overloaded
+}

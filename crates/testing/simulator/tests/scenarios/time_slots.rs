@@ -1,0 +1,113 @@
+//! Searches that the owner of a time slot coordinates, and the work that a slow node gives up.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::{Consistency, SearchRequest};
+use raftsearch_node::{SlotMode, Tuning};
+use raftsearch_simulation::{LinkConditions, Simulation};
+use raftsearch_simulator::{Cluster, Member};
+
+use crate::harness::*;
+
+const TICKET_COUNT: usize = 4;
+const FORWARDED: &str = "raftsearch_search_forwarded_total";
+
+fn create_cluster(node_count: u64, zone_count: u64, slot_mode: SlotMode) -> impl Fn(Simulation) -> Cluster {
+    move |simulation| Cluster::new(simulation, node_count, zone_count, Tuning { slot_mode, ..Tuning::default() })
+}
+
+fn create_link(latency_us: u64) -> LinkConditions {
+    let latency = Duration::from_micros(latency_us);
+    LinkConditions { latency: latency..=latency * 5 / 4, ..LinkConditions::default() }
+}
+
+impl Harness<'_> {
+    async fn load_tickets(&self) {
+        self.commit(&self.cluster.get_member(1), (0..TICKET_COUNT).map(|id| create_put(id, "open"))).await;
+        self.converge().await;
+    }
+
+    /// Starts `count` searches through `members` in turn, one per `interval_us`, and asserts that each finds every ticket.
+    /// Returns by how much the counter `name` has risen.
+    async fn offer_searches(&self, members: &[Rc<Member>], count: u64, interval_us: u64, name: &str) -> u64 {
+        let initial_value = self.get_counter(name);
+        let search = async |index: u64| {
+            self.cluster.simulation.sleep(Duration::from_micros(index * interval_us)).await;
+            let request = SearchRequest { limit: 10, ..create_search(Consistency::Validated) };
+            let hits = self.find_hits(&members[index as usize % members.len()], request).await;
+            assert_eq!(list_ids(&hits), Vec::from_iter(0..TICKET_COUNT));
+        };
+        join_all((0..count).map(search)).await;
+        self.get_counter(name) - initial_value
+    }
+}
+
+#[test]
+fn owner_that_is_paused_dead_or_cut_off_from_the_replicas_fails_no_search() {
+    for fault in ["pause", "kill", "partition"] {
+        run_scenario_on(0..2, create_cluster(6, 3, SlotMode::Always), (6, 3), async |harness| {
+            harness.load_tickets().await;
+            let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+            let (entry, owner) = (&members[..1], &members[5]);
+            assert!(harness.offer_searches(entry, 50, 1000, FORWARDED).await > 25);
+            match fault {
+                "pause" => owner.host.pause(),
+                "kill" => owner.host.kill(),
+                _ => network.partition(std::slice::from_ref(&owner.host), &harness.cluster.list_hosts()[1..5]),
+            }
+            let hedge_count = harness.offer_searches(entry, 200, 1000, "raftsearch_search_forward_hedges_total").await;
+            assert!(hedge_count > 0 || fault != "pause", "no search was sent to the paused owner");
+            owner.host.resume();
+            network.heal();
+        });
+    }
+}
+
+#[test]
+fn slots_are_used_only_at_a_high_rate_on_a_slow_network_and_then_save_frames() {
+    run_scenario_on(0..1, create_cluster(12, 1, SlotMode::Automatic), (12, 1), async |harness| {
+        harness.load_tickets().await;
+        let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+        let mut frames_per_search = Vec::new();
+        for (latency_us, interval_us, is_expected) in
+            [(100, 300, false), (2000, 2000, false), (2000, 300, true), (2000, 2000, false)]
+        {
+            network.set_conditions(create_link(latency_us));
+            harness.offer_searches(&members, 600_000 / interval_us, interval_us, FORWARDED).await;
+            let frame_count = network.get_sent_frame_count();
+            let forwarded_count = harness.offer_searches(&members, 200, interval_us, FORWARDED).await;
+            assert_eq!(forwarded_count > 0, is_expected, "latency_us is {latency_us} and interval_us is {interval_us}");
+            frames_per_search.push((network.get_sent_frame_count() - frame_count) / 200);
+        }
+        assert!(frames_per_search[2] * 2 < frames_per_search[0], "frames_per_search is {frames_per_search:?}");
+    });
+}
+
+#[test]
+fn small_zone_uses_no_slots() {
+    run_scenario_on(0..1, create_cluster(4, 1, SlotMode::Automatic), (4, 1), async |harness| {
+        harness.load_tickets().await;
+        harness.cluster.simulation.get_network().set_conditions(create_link(2000));
+        assert_eq!(harness.offer_searches(&harness.cluster.list_members(), 2500, 300, FORWARDED).await, 0);
+    });
+}
+
+#[test]
+fn searches_are_diverted_from_a_node_only_while_it_is_slow() {
+    const DIVERTED: &str = "raftsearch_search_diverted_requests_total";
+    run_scenario_on(0..1, create_cluster(16, 2, SlotMode::Never), (16, 2), async |harness| {
+        harness.load_tickets().await;
+        let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+        network.set_conditions(create_link(100));
+        // The slow node still answers within the hedge delay, so no penalty takes it out of the cover.
+        for (latency_us, is_expected) in [(100, false), (4000, true), (100, false)] {
+            network.set_link_conditions(&members[2].host, &members[0].host, create_link(latency_us));
+            harness.offer_searches(&members[..1], 150, 20_000, DIVERTED).await;
+            let diverted_count = harness.offer_searches(&members[..1], 100, 5000, DIVERTED).await;
+            assert_eq!(diverted_count > 0, is_expected, "latency_us is {latency_us}");
+            assert!(diverted_count < 90, "diverted_count is {diverted_count}");
+        }
+    });
+}
