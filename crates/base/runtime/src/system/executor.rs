@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::allocator::enable_thread_cache;
 use super::tasks::start_thread;
 use crate::BoxFuture;
 
@@ -159,6 +160,7 @@ impl Executor {
     }
 
     fn run_worker(&'static self) {
+        enable_thread_cache();
         let batch: &Mutex<Batch> = Box::leak(Box::default());
         let mut state = self.state.lock();
         state.batches.push(batch);

@@ -9,7 +9,7 @@ use std::{io, thread};
 use tokio::runtime::Builder;
 
 use super::LogOutput;
-use super::allocator::release_free_memory;
+use super::allocator::{disable_thread_cache, enable_thread_cache, release_free_memory};
 use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
 
@@ -25,12 +25,13 @@ const RELEASE_DELAY: Duration = Duration::from_secs(2);
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Starts a Tokio runtime of `thread_count` threads, by default one per core.
+/// Starts a Tokio runtime whose threads keep freed memory as the workers of a node do. By default it has one per core.
 pub fn create_tokio_runtime(thread_count: Option<usize>) -> io::Result<tokio::runtime::Runtime> {
     let mut builder = Builder::new_multi_thread();
     if let Some(thread_count) = thread_count {
         builder.worker_threads(thread_count);
     }
+    builder.on_thread_start(enable_thread_cache).on_thread_stop(disable_thread_cache);
     builder.thread_name("worker").enable_all().build()
 }
 
@@ -138,8 +139,10 @@ impl Tasks for SystemTasks {
 
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {
         start_thread(name, move || {
+            enable_thread_cache();
             let executor = Builder::new_current_thread().enable_all().build();
             executor.expect("cannot create the executor of a dedicated thread").block_on(task);
+            disable_thread_cache();
         });
     }
 
