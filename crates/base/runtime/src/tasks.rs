@@ -40,15 +40,14 @@ pub trait Tasks: Send + Sync {
     /// Runs `job` on a thread of `pool`.
     fn spawn_blocking(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
 
-    /// Completes after the calling thread has run its other ready tasks and looked for socket events.
+    /// Gives way to the other ready tasks and to socket events. Call it before a costly step.
     fn yield_to_io(&self) -> BoxFuture<'static, ()> {
         Box::pin(tokio::task::yield_now())
     }
 
-    /// Returns false if few tasks wait for the shared workers, so that [`Tasks::yield_to_io`] may be skipped.
-    fn has_backlog(&self) -> bool {
-        true
-    }
+    /// Blocks the calling thread for a bounded time while many tasks wait in [`Tasks::yield_to_io`]. A job of
+    /// [`Pool::Background`] that calls it often runs mostly when cores are free, but is never starved.
+    fn pause_during_backlog(&self) {}
 
     /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
     fn expect_bursts(&self) {}

@@ -80,11 +80,7 @@ impl<'a> StepRunner<'a> {
     pub async fn acquire_inline_slot(self) -> Result<Slot<'a>, ExecutionError> {
         let slot = self.acquire_slot(&self.executor.inline).await?;
         // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
-        // Without a backlog, the search continues on the core that has its request in the cache.
-        let tasks = &self.executor.runtime.tasks;
-        if slot.was_queued || tasks.has_backlog() {
-            tasks.yield_to_io().await;
-        }
+        self.executor.runtime.tasks.yield_to_io().await;
         Ok(slot)
     }
 

@@ -75,8 +75,6 @@ pub struct Slot<'a> {
     kind: SlotKind,
     /// Set while the slot is only requested.
     grant: Option<oneshot::Receiver<SlotKind>>,
-    /// Whether no slot was free when this one was requested.
-    pub(crate) was_queued: bool,
 }
 
 impl Scheduler {
@@ -115,10 +113,10 @@ impl Scheduler {
         let mut queue = self.queue.lock();
         if queue.free_slots > 0 {
             queue.free_slots -= 1;
-            return Ok(Slot { scheduler: self, kind: SlotKind::Shared, grant: None, was_queued: false });
+            return Ok(Slot { scheduler: self, kind: SlotKind::Shared, grant: None });
         }
         if queue.reserve_holders.len() < queue.reserve_slot_count && queue.reserve_holders.insert(tenant) {
-            return Ok(Slot { scheduler: self, kind: SlotKind::Reserve(tenant), grant: None, was_queued: false });
+            return Ok(Slot { scheduler: self, kind: SlotKind::Reserve(tenant), grant: None });
         }
         let Queue { waiters, waiter_count, rotation, busy_since, .. } = &mut *queue;
         let Some(next_tenant) = rotation.front() else {
@@ -149,7 +147,7 @@ impl Scheduler {
         tenant_queue.waiters.push_back(Waiter { enqueued_at: now, grant });
         tenant_queue.join_rotation(tenant, &mut queue.rotation);
         queue.waiter_count += 1;
-        Slot { scheduler: self, kind: SlotKind::Shared, grant: Some(receiver), was_queued: true }
+        Slot { scheduler: self, kind: SlotKind::Shared, grant: Some(receiver) }
     }
 }
 

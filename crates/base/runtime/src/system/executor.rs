@@ -8,6 +8,9 @@
 //! A worker takes up to [`MAX_BATCH_TASKS`] tasks at once. Adjacent tasks were mostly woken by one event, so they use the
 //! same code and data. A monitor thread replaces a worker that is blocked or preempted, and requeues its batch.
 //!
+//! A search yields before its costly step. Yielded tasks wait in a second queue, and resume a few at a time when nothing
+//! else is ready. A request therefore waits behind the backlog once, and not for each of its cheap steps.
+//!
 //! Sockets and timers are those of a single-threaded Tokio runtime, which the workers take turns to poll.
 //!
 //! Invariant: at least one worker is awake. It runs a task, polls for events, or waits for them.
@@ -43,6 +46,13 @@ const BURST_CHECK_COUNT: u8 = 2;
 const GROWTH_DIVISOR: usize = 4;
 /// Busy workers poll for events after this many tasks.
 const TASKS_PER_POLL: u32 = 61;
+/// The yielded tasks that resume together. Their messages share frames, and other tasks wait for all of them.
+const RESUMED_TASKS: usize = 6;
+/// Yielded tasks resume after this many other tasks at the latest.
+const MAX_OVERTAKING_TASKS: usize = 128;
+/// Another worker is added at once if this many yielded tasks wait for each awake one.
+const YIELDED_TASKS_PER_WORKER: usize = 4;
+const MIN_BACKLOG_TASKS: usize = 12;
 
 /// The tasks that one worker has taken and not started. The alignment prevents false sharing between workers.
 #[derive(Default)]
@@ -65,12 +75,12 @@ struct State {
     batches: Vec<&'static Mutex<Batch>>,
     /// When another worker is added, unless one runs out of tasks first.
     growth_deadline: Option<Instant>,
-    /// Whether a worker was to be added while all were awake, and none has run out of tasks since.
-    is_saturated: bool,
     /// Each task is in the queue at most once.
     ready_tasks: VecDeque<Runnable>,
-    /// The tasks that continue after the next poll for events.
-    yielded_tasks: Vec<Waker>,
+    yielded_tasks: VecDeque<Waker>,
+    /// The tasks that were taken while others had yielded, and whether a poll has ended, since some of those last resumed.
+    overtaking_count: usize,
+    has_polled: bool,
     tasks_since_poll: u32,
     /// Whether a worker polls or waits for events.
     is_polling: bool,
@@ -81,6 +91,21 @@ struct State {
     /// Whether a worker has run out of tasks, and whether one has started a task, since the monitor's last check.
     was_idle: bool,
     was_busy: bool,
+}
+
+impl State {
+    fn count_awake_workers(&self) -> usize {
+        self.worker_count - self.sleeping_count
+    }
+
+    fn has_tasks(&self) -> bool {
+        !self.ready_tasks.is_empty() || !self.yielded_tasks.is_empty()
+    }
+
+    fn should_resume_tasks(&self) -> bool {
+        let has_no_other_task = self.ready_tasks.is_empty() && (self.has_polled || self.is_polling);
+        !self.yielded_tasks.is_empty() && (has_no_other_task || self.overtaking_count >= MAX_OVERTAKING_TASKS)
+    }
 }
 
 pub(super) struct Executor {
@@ -118,7 +143,7 @@ impl Executor {
         runnable.schedule();
     }
 
-    /// Completes after the next poll for events, and after the tasks that were ready by then have started.
+    /// Completes when the workers have nothing else to do, in the order of the calls.
     pub async fn yield_to_io(&self) {
         let mut has_yielded = false;
         poll_fn(|context| {
@@ -130,16 +155,15 @@ impl Executor {
                 // No task is ready and no event is pending.
                 return Poll::Ready(());
             }
-            state.yielded_tasks.push(context.waker().clone());
+            state.yielded_tasks.push_back(context.waker().clone());
             Poll::Pending
         })
         .await;
     }
 
-    /// Returns whether all workers have been busy for a while, or more tasks are ready than they take in one batch each.
+    /// Returns whether more tasks have yielded than a short burst of requests explains.
     pub fn has_backlog(&self) -> bool {
-        let state = self.state.lock();
-        state.is_saturated || state.ready_tasks.len() > MAX_BATCH_TASKS * self.max_worker_count
+        self.state.lock().yielded_tasks.len() >= MIN_BACKLOG_TASKS
     }
 
     /// Trades CPU time for latency until the monitor's second check from now. See `journal/time-slots.md`.
@@ -166,8 +190,12 @@ impl Executor {
         state.batches.push(batch);
         let mut max_task_count = MAX_BATCH_TASKS;
         loop {
-            if !state.is_polling && (state.ready_tasks.is_empty() || state.tasks_since_poll >= TASKS_PER_POLL) {
+            let needs_tasks = state.ready_tasks.is_empty() && !state.should_resume_tasks();
+            if !state.is_polling && (needs_tasks || state.tasks_since_poll >= TASKS_PER_POLL) {
                 self.poll_events(&mut state);
+            }
+            if state.should_resume_tasks() {
+                self.resume_yielded_tasks(&mut state);
             }
             if !state.ready_tasks.is_empty() {
                 let expects_bursts = self.burst_check_count.load(Relaxed) > 0;
@@ -176,6 +204,7 @@ impl Executor {
                 }
                 let task_count = state.ready_tasks.len().min(max_task_count);
                 state.tasks_since_poll = state.tasks_since_poll.saturating_add(task_count as u32);
+                state.overtaking_count += if state.yielded_tasks.is_empty() { 0 } else { task_count };
                 if !std::mem::replace(&mut state.was_busy, true) {
                     self.monitor_wakeup.notify_one();
                 }
@@ -193,10 +222,7 @@ impl Executor {
                     }
                     None => (max_task_count + task_count).min(MAX_BATCH_TASKS),
                 };
-            } else if state.is_polling && !state.yielded_tasks.is_empty() {
-                Self::resume_yielded_tasks(&mut state);
-            } else if state.is_polling {
-                state.is_saturated = false;
+            } else if state.is_polling && state.yielded_tasks.is_empty() {
                 state.sleeping_count += 1;
                 self.worker_wakeup.wait(&mut state);
             }
@@ -205,7 +231,7 @@ impl Executor {
 
     /// Finds another worker for the tasks that the calling one has left, if they should not wait for it.
     fn request_worker(&'static self, state: &mut MutexGuard<State>, is_urgent: bool, now: Instant) {
-        let has_tasks = !state.ready_tasks.is_empty();
+        let has_tasks = state.has_tasks();
         if let Some(poller) = state.waiting_poller.take_if(|_| has_tasks) {
             MutexGuard::unlocked(state, || poller.wake());
         } else if state.waiting_poller.is_none()
@@ -226,13 +252,12 @@ impl Executor {
         last_index.map(|index| index + 1)
     }
 
-    /// Wakes the tasks of socket events and timers, and then those that have yielded. Waits if there is no task at all.
+    /// Wakes the tasks of socket events and timers. Waits if there is no task at all.
     fn poll_events(&self, state: &mut MutexGuard<State>) {
-        let has_tasks = |state: &State| !state.ready_tasks.is_empty() || !state.yielded_tasks.is_empty();
-        let may_wait = !has_tasks(state);
+        let may_wait = !state.has_tasks();
         let wait_for_task = poll_fn(|context| {
             let mut state = self.state.lock();
-            let is_ready = has_tasks(&state);
+            let is_ready = state.has_tasks();
             state.waiting_poller = (!is_ready).then(|| context.waker().clone());
             if is_ready { Poll::Ready(()) } else { Poll::Pending }
         });
@@ -241,18 +266,20 @@ impl Executor {
             true => self.reactor.block_on(wait_for_task),
             false => self.reactor.block_on(tokio::task::yield_now()),
         });
-        state.is_polling = false;
+        (state.is_polling, state.has_polled) = (false, true);
         if may_wait {
-            (state.was_idle, state.is_saturated, state.growth_deadline) = (true, false, None);
+            (state.was_idle, state.growth_deadline) = (true, None);
         }
-        Self::resume_yielded_tasks(state);
     }
 
-    fn resume_yielded_tasks(state: &mut MutexGuard<State>) {
-        if !state.yielded_tasks.is_empty() {
-            let tasks = std::mem::take(&mut state.yielded_tasks);
-            MutexGuard::unlocked(state, || tasks.into_iter().for_each(Waker::wake));
+    /// Wakes the oldest yielded tasks, and another worker if many remain.
+    fn resume_yielded_tasks(&'static self, state: &mut MutexGuard<State>) {
+        let tasks: [_; RESUMED_TASKS] = std::array::from_fn(|_| state.yielded_tasks.pop_front());
+        (state.has_polled, state.overtaking_count) = (false, 0);
+        if state.yielded_tasks.len() >= YIELDED_TASKS_PER_WORKER * state.count_awake_workers() {
+            self.add_workers(state);
         }
+        MutexGuard::unlocked(state, || tasks.into_iter().flatten().for_each(Waker::wake));
     }
 
     fn run_monitor(&'static self) {
@@ -283,9 +310,7 @@ impl Executor {
     }
 
     fn add_workers(&'static self, state: &mut MutexGuard<State>) {
-        let awake_count = state.worker_count - state.sleeping_count;
-        state.is_saturated = awake_count == self.max_worker_count;
-        (0..=awake_count / GROWTH_DIVISOR).for_each(|_| self.add_worker(state));
+        (0..=state.count_awake_workers() / GROWTH_DIVISOR).for_each(|_| self.add_worker(state));
     }
 
     fn add_worker(&'static self, state: &mut MutexGuard<State>) {
@@ -302,6 +327,8 @@ impl Executor {
 mod tests {
     use std::sync::atomic::AtomicBool;
     use std::sync::{Arc, Barrier, mpsc};
+
+    use futures::FutureExt;
 
     use super::*;
 
@@ -355,7 +382,10 @@ mod tests {
                 tasks.into_iter().map(|task| async_task::spawn(task, |_| unreachable!())).unzip();
             executor.state.lock().ready_tasks.extend(runnables);
             executor.spawn(Box::pin(async {}));
-            let indexes = result_receiver.recv_timeout(Duration::from_secs(60)).expect("another worker runs the batch");
+            let mut indexes =
+                result_receiver.recv_timeout(Duration::from_secs(60)).expect("another worker runs the batch");
+            // If a worker is preempted, both may run these tasks before the blocked one starts.
+            indexes.sort_unstable();
             assert_eq!(indexes, Vec::from_iter(0..MAX_BATCH_TASKS - 1));
         }
     }
@@ -371,24 +401,45 @@ mod tests {
     }
 
     #[test]
-    fn one_long_task_on_each_worker_is_a_backlog_until_it_ends() {
-        let executor = Executor::start(2);
-        let wait_for_backlog = move |expected: bool| {
-            let deadline = Instant::now() + Duration::from_secs(60);
-            while executor.has_backlog() != expected {
-                assert!(Instant::now() < deadline, "has_backlog did not become {expected}");
-                thread::sleep(GROWTH_INTERVAL);
+    fn yielded_tasks_are_a_backlog_and_resume_in_order_between_the_tasks_that_they_wake() {
+        let (executor, task_count) = (Executor::start(1), 3 * RESUMED_TASKS);
+        let (sender, receiver) = mpsc::channel();
+        // The only worker runs this task, so all others are queued before the first of them starts.
+        executor.spawn(Box::pin(async move {
+            for (index, sender) in std::iter::repeat_n(sender, task_count).enumerate() {
+                executor.spawn(Box::pin(async move {
+                    executor.yield_to_io().await;
+                    sender.send(("resumed", index, executor.has_backlog())).unwrap();
+                    executor.spawn(Box::pin(async move { sender.send(("spawned", index, false)).unwrap() }));
+                }));
             }
-        };
-        let barrier = Arc::new(Barrier::new(2));
-        run_tasks(executor, 2, |_| {
-            let barrier = barrier.clone();
-            async move {
-                wait_for_backlog(true);
-                barrier.wait();
-            }
+        }));
+        let expected = (0..task_count).step_by(RESUMED_TASKS).flat_map(|start| {
+            let indexes = start..start + RESUMED_TASKS;
+            let has_backlog = task_count - indexes.end >= MIN_BACKLOG_TASKS;
+            let resumed = indexes.clone().map(move |index| ("resumed", index, has_backlog));
+            resumed.chain(indexes.map(|index| ("spawned", index, false)))
         });
-        wait_for_backlog(false);
+        assert_eq!(Vec::from_iter(receiver), Vec::from_iter(expected));
+    }
+
+    #[test]
+    fn yielded_task_resumes_while_another_task_is_always_ready() {
+        let (executor, has_resumed) = (Executor::start(1), Arc::new(AtomicBool::new(false)));
+        run_tasks(executor, 2, |index| {
+            let has_resumed = has_resumed.clone();
+            poll_fn(move |context| {
+                if index == 0 && !has_resumed.load(Relaxed) {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                Poll::Ready(has_resumed.clone())
+            })
+            .then(move |has_resumed| async move {
+                executor.yield_to_io().await;
+                has_resumed.store(true, Relaxed);
+            })
+        });
     }
 
     #[test]

@@ -1,9 +1,11 @@
 //! Executors and thread pools.
 
+use std::cell::Cell;
 use std::num::NonZero;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tokio::runtime::Builder;
@@ -22,6 +24,12 @@ static WORKERS: LazyLock<&Executor> = LazyLock::new(|| Executor::start(count_cor
 
 /// A thread of a pool that is idle for this long releases its memory, which mimalloc otherwise does only while allocating.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);
+
+/// A job runs for at least the first of these times between two pauses. No more than the second counts toward a pause.
+const PAUSE_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(5);
+/// A pause lasts at most this many times as long as the job has run before it.
+const MAX_PAUSE_RATIO: u32 = 8;
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -133,8 +141,19 @@ impl Tasks for SystemTasks {
         WORKERS.expect_bursts();
     }
 
-    fn has_backlog(&self) -> bool {
-        WORKERS.has_backlog()
+    /// A low priority is not enough: a worker that wakes is often queued behind another worker, while the job keeps its core.
+    fn pause_during_backlog(&self) {
+        thread_local! {
+            static RESUMED_AT: Cell<Instant> = Cell::new(Instant::now());
+        }
+        let run_time = RESUMED_AT.get().elapsed();
+        if run_time >= *PAUSE_INTERVALS.start() {
+            let deadline = Instant::now() + run_time.min(*PAUSE_INTERVALS.end()) * MAX_PAUSE_RATIO;
+            while WORKERS.has_backlog() && Instant::now() < deadline {
+                thread::sleep(BACKLOG_CHECK_INTERVAL);
+            }
+            RESUMED_AT.set(Instant::now());
+        }
     }
 
     fn spawn_dedicated(&self, name: &str, task: BoxFuture<'static, ()>) {

@@ -14,7 +14,6 @@ mod terms;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::ReadScope;
@@ -59,17 +58,17 @@ pub(crate) struct BuiltSegment {
 }
 
 impl Builder {
-    /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. Returns `None` soon after
-    /// `is_cancelled` is set. Fails with [`ErrorKind::OutOfMemory`] if the metadata needs more than `max_column_bytes`.
+    /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. It calls `is_cancelled`
+    /// often, which may block, and returns `None` once that is true. Fails with [`ErrorKind::OutOfMemory`] if the metadata
+    /// needs more than `max_column_bytes`.
     pub fn build_segment(
         &self,
         inputs: &[Snapshot],
         compresses_text: bool,
         max_column_bytes: u64,
-        is_cancelled: &AtomicBool,
+        is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Option<BuiltSegment>> {
         let _scope = ReadScope::enter();
-        let is_cancelled = || is_cancelled.load(Ordering::Relaxed);
         let order = RowOrder::new(inputs)?;
         let mut partitions = order.list_partitions();
         let (temporary, mut writer) = TemporaryFile::create(&self.directory)?;
@@ -104,6 +103,9 @@ impl Builder {
         writer.begin_section(section::VECTORS)?;
         let mut vectors = SegmentVectorsWriter::new(self.space, self.format_version);
         for tenant in &order.tenants {
+            if is_cancelled() {
+                return Ok(None);
+            }
             let read_vector = |index: usize| {
                 let (snapshot, row) = order.get_origin(tenant.rows.start + index as u32);
                 Ok::<_, IndexError>(snapshot.read_vector(row)?)
@@ -119,7 +121,7 @@ impl Builder {
         let mut postings = PostingsWriter::new(&order, &inversion, &terms);
         for (_, partition) in &mut partitions {
             if is_cancelled()
-                || ReadScope::run_step(|| postings.write_partition(partition, &is_cancelled, &mut writer))?.is_break()
+                || ReadScope::run_step(|| postings.write_partition(partition, is_cancelled, &mut writer))?.is_break()
             {
                 return Ok(None);
             }

@@ -212,7 +212,7 @@ impl SegmentJob {
         let reservation =
             (byte_count <= max_bytes).then(|| memory.try_reserve(MemoryUse::Builds, byte_count).ok()).flatten();
         let _reservation = reservation.ok_or(std::io::Error::from(std::io::ErrorKind::OutOfMemory))?;
-        self.builder.build_segment(inputs, false, max_bytes, &self.is_cancelled)
+        self.builder.build_segment(inputs, false, max_bytes, &|| self.is_cancelled.load(Ordering::Relaxed))
     }
 
     fn run(mut self) {

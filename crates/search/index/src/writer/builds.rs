@@ -198,6 +198,14 @@ impl BuildJob {
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
             return self.wait_for_admission(runtime, step);
         }
+        // Writes wait for the builds of memtables once those accumulate.
+        let may_pause = !is_bulk && inputs.iter().filter_map(Snapshot::as_memtable).count() <= 1;
+        let is_cancelled = || {
+            if may_pause {
+                runtime.tasks.pause_during_backlog();
+            }
+            self.is_cancelled.load(Ordering::Relaxed)
+        };
         let start_time = runtime.now();
         let build_step = || {
             if inputs.iter().all(|input| input.count_live_rows() == 0) {
@@ -207,7 +215,7 @@ impl BuildJob {
                 inputs,
                 compresses_text,
                 step.memory.column_bytes + COLUMN_SLACK_BYTES,
-                &self.is_cancelled,
+                &is_cancelled,
             )?;
             let Some(built) = built else { return Ok(false) };
             metrics::counter!("raftsearch_index_built_rows_total").increment(built.segment.get_row_count().into());
