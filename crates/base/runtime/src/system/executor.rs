@@ -26,6 +26,7 @@ use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::allocator::enable_thread_cache;
+use super::core_share::CoreShare;
 use super::tasks::start_thread;
 use crate::BoxFuture;
 
@@ -88,6 +89,8 @@ struct State {
     waiting_poller: Option<Waker>,
     worker_count: usize,
     sleeping_count: usize,
+    /// The workers that may be awake. It is at least 1.
+    max_awake_count: usize,
     /// Whether a worker has run out of tasks, and whether one has started a task, since the monitor's last check.
     was_idle: bool,
     was_busy: bool,
@@ -119,11 +122,11 @@ pub(super) struct Executor {
 }
 
 impl Executor {
-    /// Starts an executor that runs until the process ends.
-    pub fn start(max_worker_count: usize) -> &'static Self {
+    /// Starts an executor that runs until the process ends. `core_share` limits its awake workers.
+    pub fn start(max_worker_count: usize, core_share: Option<CoreShare>) -> &'static Self {
         let reactor = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let executor: &Self = Box::leak(Box::new(Self {
-            state: Mutex::new(State { worker_count: 1, ..State::default() }),
+            state: Mutex::new(State { worker_count: 1, max_awake_count: max_worker_count, ..State::default() }),
             worker_wakeup: Condvar::new(),
             monitor_wakeup: Condvar::new(),
             reactor: reactor.expect("cannot create the reactor of the worker threads"),
@@ -131,7 +134,7 @@ impl Executor {
             burst_check_count: AtomicU8::new(0),
         }));
         start_thread("worker", || executor.run_worker());
-        start_thread("monitor", || executor.run_monitor());
+        start_thread("monitor", || executor.run_monitor(core_share));
         executor
     }
 
@@ -190,6 +193,9 @@ impl Executor {
         state.batches.push(batch);
         let mut max_task_count = MAX_BATCH_TASKS;
         loop {
+            if state.count_awake_workers() > state.max_awake_count && state.waiting_poller.is_none() {
+                self.suspend_worker(&mut state);
+            }
             let needs_tasks = state.ready_tasks.is_empty() && !state.should_resume_tasks();
             if !state.is_polling && (needs_tasks || state.tasks_since_poll >= TASKS_PER_POLL) {
                 self.poll_events(&mut state);
@@ -223,10 +229,14 @@ impl Executor {
                     None => (max_task_count + task_count).min(MAX_BATCH_TASKS),
                 };
             } else if state.is_polling && state.yielded_tasks.is_empty() {
-                state.sleeping_count += 1;
-                self.worker_wakeup.wait(&mut state);
+                self.suspend_worker(&mut state);
             }
         }
+    }
+
+    fn suspend_worker(&self, state: &mut MutexGuard<State>) {
+        state.sleeping_count += 1;
+        self.worker_wakeup.wait(state);
     }
 
     /// Finds another worker for the tasks that the calling one has left, if they should not wait for it.
@@ -282,10 +292,14 @@ impl Executor {
         MutexGuard::unlocked(state, || tasks.into_iter().flatten().for_each(Waker::wake));
     }
 
-    fn run_monitor(&'static self) {
+    fn run_monitor(&'static self, mut core_share: Option<CoreShare>) {
         let mut state = self.state.lock();
         loop {
-            MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
+            let new_share = MutexGuard::unlocked(&mut state, || {
+                thread::sleep(MONITOR_INTERVAL);
+                core_share.as_mut()?.update_estimate()
+            });
+            state.max_awake_count = new_share.unwrap_or(state.max_awake_count);
             self.burst_check_count.store(self.burst_check_count.load(Relaxed).saturating_sub(1), Relaxed);
             let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));
             let is_waiting = state.waiting_poller.is_some();
@@ -301,6 +315,10 @@ impl Executor {
             {
                 MutexGuard::unlocked(&mut state, || poller.wake());
             } else if !is_waiting && !was_idle {
+                if !was_busy {
+                    // No awake worker makes progress, so they may use no core at all.
+                    state.max_awake_count = state.max_awake_count.max(state.count_awake_workers() + 1);
+                }
                 self.add_workers(&mut state);
             } else if is_waiting && !was_busy {
                 // No batch was taken since the last check, so all batches are empty now.
@@ -314,6 +332,9 @@ impl Executor {
     }
 
     fn add_worker(&'static self, state: &mut MutexGuard<State>) {
+        if state.count_awake_workers() >= state.max_awake_count {
+            return;
+        }
         if self.worker_wakeup.notify_one() {
             state.sleeping_count -= 1;
         } else if state.worker_count < self.max_worker_count {
@@ -352,7 +373,7 @@ mod tests {
 
     #[test]
     fn busy_workers_are_joined_by_all_others_after_each_idle_period() {
-        let executor = Executor::start(6);
+        let executor = Executor::start(6, None);
         for idle_intervals in [0, 1, 2, 20, 0, 20] {
             thread::sleep(MONITOR_INTERVAL * idle_intervals);
             let barrier = Arc::new(Barrier::new(6));
@@ -365,8 +386,22 @@ mod tests {
     }
 
     #[test]
+    fn blocked_workers_are_replaced_beyond_the_limit_of_awake_workers() {
+        let executor = Executor::start(4, None);
+        for _ in 0..3 {
+            executor.state.lock().max_awake_count = 1;
+            let barrier = Arc::new(Barrier::new(4));
+            run_tasks(executor, 4, |_| {
+                let barrier = barrier.clone();
+                async move { _ = barrier.wait() }
+            });
+        }
+        assert_eq!(executor.state.lock().worker_count, 4);
+    }
+
+    #[test]
     fn batch_of_a_blocked_worker_is_requeued() {
-        let executor = Executor::start(2);
+        let executor = Executor::start(2, None);
         // In the first round the second worker is not started yet. In the others it sleeps or waits for events.
         for idle_intervals in [0, 0, 1, 5] {
             thread::sleep(MONITOR_INTERVAL * idle_intervals);
@@ -393,7 +428,7 @@ mod tests {
     #[test]
     fn batch_ends_with_the_task_that_passes_its_deadline() {
         let (tasks, _handles): (VecDeque<_>, Vec<_>) = (0..3).map(|_| async_task::spawn(async {}, drop)).unzip();
-        let (executor, batch) = (Executor::start(1), Mutex::new(Batch { tasks, is_overdue: false }));
+        let (executor, batch) = (Executor::start(1, None), Mutex::new(Batch { tasks, is_overdue: false }));
         assert_eq!(executor.run_batch(&batch, Instant::now()), Some(1));
         assert_eq!(batch.lock().tasks.len(), 2);
         assert_eq!(executor.run_batch(&batch, Instant::now() + Duration::from_secs(600)), None);
@@ -402,7 +437,7 @@ mod tests {
 
     #[test]
     fn yielded_tasks_are_a_backlog_and_resume_in_order_between_the_tasks_that_they_wake() {
-        let (executor, task_count) = (Executor::start(1), 3 * RESUMED_TASKS);
+        let (executor, task_count) = (Executor::start(1, None), 3 * RESUMED_TASKS);
         let (sender, receiver) = mpsc::channel();
         // The only worker runs this task, so all others are queued before the first of them starts.
         executor.spawn(Box::pin(async move {
@@ -425,7 +460,7 @@ mod tests {
 
     #[test]
     fn yielded_task_resumes_while_another_task_is_always_ready() {
-        let (executor, has_resumed) = (Executor::start(1), Arc::new(AtomicBool::new(false)));
+        let (executor, has_resumed) = (Executor::start(1, None), Arc::new(AtomicBool::new(false)));
         run_tasks(executor, 2, |index| {
             let has_resumed = has_resumed.clone();
             poll_fn(move |context| {
@@ -446,7 +481,7 @@ mod tests {
     fn timer_fires_while_another_task_is_always_ready_or_blocks_its_worker() {
         for (worker_count, is_blocking) in [(1, false), (2, true)] {
             let has_fired = Arc::new(AtomicBool::new(false));
-            run_tasks(Executor::start(worker_count), 2, |index| {
+            run_tasks(Executor::start(worker_count, None), 2, |index| {
                 let has_fired = has_fired.clone();
                 async move {
                     if index == 0 {
@@ -464,7 +499,7 @@ mod tests {
     #[test]
     fn no_wakeup_is_lost_between_yields_timers_and_other_threads() {
         for worker_count in [1, 4] {
-            let executor = Executor::start(worker_count);
+            let executor = Executor::start(worker_count, None);
             run_tasks(executor, 20, |index| async move {
                 for step in index..index + 300 {
                     match step % 30 {
@@ -480,7 +515,7 @@ mod tests {
 
     #[test]
     fn panic_ends_only_its_task() {
-        let executor = Executor::start(1);
+        let executor = Executor::start(1, None);
         executor.spawn(Box::pin(async { panic!("this panic is expected") }));
         run_tasks(executor, 1, |_| async {});
     }

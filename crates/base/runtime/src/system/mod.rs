@@ -2,6 +2,7 @@
 
 mod allocator;
 mod clock;
+mod core_share;
 mod disk;
 mod executor;
 #[cfg(target_os = "linux")]

@@ -12,6 +12,7 @@ use tokio::runtime::Builder;
 
 use super::LogOutput;
 use super::allocator::{disable_thread_cache, enable_thread_cache, release_free_memory};
+use super::core_share::CoreShare;
 use super::executor::Executor;
 use crate::{BoxFuture, Pool, Tasks};
 
@@ -20,7 +21,8 @@ const DISK_THREAD_COUNT: usize = 8;
 
 static CORE_COUNT: OnceLock<usize> = OnceLock::new();
 /// The shared worker threads of the process, which start with its first task.
-static WORKERS: LazyLock<&Executor> = LazyLock::new(|| Executor::start(count_cores()));
+static WORKERS: LazyLock<&Executor> =
+    LazyLock::new(|| Executor::start(count_cores(), CORE_COUNT.get().is_none().then(CoreShare::new)));
 
 /// A thread of a pool that is idle for this long releases its memory, which mimalloc otherwise does only while allocating.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);
@@ -104,13 +106,14 @@ fn run_jobs(receiver: &flume::Receiver<Job>) {
     }
 }
 
-/// Sizes the process's workers and pools for `core_count` cores. It has no effect once a runtime exists.
+/// Sizes the process's workers and pools for `core_count` cores. Call it before creating a runtime.
 pub fn set_core_count(core_count: NonZero<usize>) {
     CORE_COUNT.get_or_init(|| core_count.get());
 }
 
 fn count_cores() -> usize {
-    *CORE_COUNT.get_or_init(|| thread::available_parallelism().map_or(1, NonZero::get))
+    static AVAILABLE_COUNT: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get));
+    *CORE_COUNT.get().unwrap_or(&AVAILABLE_COUNT)
 }
 
 pub(super) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {

@@ -67,8 +67,8 @@ pub struct Arguments {
     /// With --credentials, also accept API keys without TLS, from a proxy that terminates it.
     #[arg(long)]
     allow_plain_http: bool,
-    /// The cores that the node sizes its threads for. Set it to the node's share where several busy processes use the
-    /// same cores [default: all that it may run on].
+    /// The cores that the node sizes its threads for. By default these are all that it may run on, and it keeps fewer
+    /// workers awake while other processes use them too.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub cores: Option<u16>,
     /// The memory that the node may use, such as 8GiB. Set it to the node's share where several nodes run on one machine
