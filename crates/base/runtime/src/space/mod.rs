@@ -111,7 +111,7 @@ pub struct SpaceUsage {
 }
 
 #[derive(Default)]
-struct Ledger {
+struct BudgetState {
     /// Each account's usage, and the flag that asks its owner for a checkpoint.
     accounts: BTreeMap<u64, (SpaceUsage, Arc<AtomicBool>)>,
     next_account_id: u64,
@@ -126,7 +126,7 @@ struct Ledger {
     status: SpaceStatus,
 }
 
-impl Ledger {
+impl BudgetState {
     fn sum_obsolete_bytes(&self) -> u64 {
         self.sum_usages(|usage| usage.obsolete_bytes + usage.expiring_bytes)
     }
@@ -143,7 +143,7 @@ impl Ledger {
 /// Accounts for the space of one node's disk. Clones share the accounts.
 #[derive(Clone, Default)]
 pub struct DiskBudget {
-    ledger: Arc<Mutex<Ledger>>,
+    state: Arc<Mutex<BudgetState>>,
     reserve_file: Arc<ReserveFile>,
     queued_log_bytes: Arc<AtomicU64>,
     /// Zero until the first measurement.
@@ -163,7 +163,7 @@ fn compute_margin(space: DiskSpace) -> u64 {
 impl DiskBudget {
     /// Returns the result of the last [`Self::record_space`].
     pub fn get_status(&self) -> SpaceStatus {
-        self.ledger.lock().status
+        self.state.lock().status
     }
 
     /// Returns the size above which a merge writes several files, so that the reserve stays a small share of the disk.
@@ -177,30 +177,30 @@ impl DiskBudget {
     /// Takes a measurement of the disk, and returns the new status.
     pub fn record_space(&self, space: DiskSpace, now: Instant) -> SpaceStatus {
         self.capacity_bytes.store(space.total_bytes, Relaxed);
-        let mut ledger = self.ledger.lock();
+        let mut state = self.state.lock();
         let (free_bytes, margin_bytes) = (self.count_free_bytes(space), compute_margin(space));
-        let pending_bytes = ledger.sum_usages(|usage| usage.pending_bytes);
+        let pending_bytes = state.sum_usages(|usage| usage.pending_bytes);
         let rewrite_bytes =
-            ledger.iterate_usages().map(|usage| usage.rewrite_bytes).fold(ledger.reserved_bytes, u64::max);
-        let transient_bytes = ledger.reserved_bytes + ledger.sum_obsolete_bytes();
+            state.iterate_usages().map(|usage| usage.rewrite_bytes).fold(state.reserved_bytes, u64::max);
+        let transient_bytes = state.reserved_bytes + state.sum_obsolete_bytes();
         let headroom_bytes = free_bytes as i64 - (pending_bytes + rewrite_bytes + 3 * margin_bytes) as i64;
         let final_headroom_bytes =
-            headroom_bytes + (transient_bytes + ledger.sum_usages(|usage| usage.garbage_bytes)) as i64;
+            headroom_bytes + (transient_bytes + state.sum_usages(|usage| usage.garbage_bytes)) as i64;
 
-        let is_working = std::mem::take(&mut ledger.has_finished_work) || ledger.reservation_count > 0;
+        let is_working = std::mem::take(&mut state.has_finished_work) || state.reservation_count > 0;
         if is_working {
-            ledger.last_work_time = now;
+            state.last_work_time = now;
         }
-        ledger.is_idle = now >= ledger.last_work_time + IDLE_DELAY;
+        state.is_idle = now >= state.last_work_time + IDLE_DELAY;
         let is_short = final_headroom_bytes < 0 || (headroom_bytes < 0 && !is_working);
-        ledger.shortage_start = is_short.then(|| ledger.shortage_start.unwrap_or(now));
-        let is_full = ledger.shortage_start.is_some_and(|start| now >= start + FULL_DELAY)
-            || (final_headroom_bytes < 0 && free_bytes + ledger.reserved_bytes < margin_bytes)
-            || (ledger.status.level >= SpaceLevel::Full && headroom_bytes < margin_bytes as i64 / 2);
+        state.shortage_start = is_short.then(|| state.shortage_start.unwrap_or(now));
+        let is_full = state.shortage_start.is_some_and(|start| now >= start + FULL_DELAY)
+            || (final_headroom_bytes < 0 && free_bytes + state.reserved_bytes < margin_bytes)
+            || (state.status.level >= SpaceLevel::Full && headroom_bytes < margin_bytes as i64 / 2);
         let mut status =
             SpaceStatus { level: SpaceLevel::Ample, free_bytes, headroom_bytes, transient_bytes, margin_bytes };
         let uses_reserve = headroom_bytes + ((transient_bytes + margin_bytes) as i64) < 0;
-        if is_full && (uses_reserve || ledger.status.level == SpaceLevel::Exhausted) {
+        if is_full && (uses_reserve || state.status.level == SpaceLevel::Exhausted) {
             status.level = SpaceLevel::Exhausted;
         } else if is_full {
             status.level = SpaceLevel::Full;
@@ -210,46 +210,46 @@ impl DiskBudget {
             status.level = SpaceLevel::Low;
         }
         if status.level >= SpaceLevel::Low {
-            let accounts = ledger.accounts.values().filter(|(usage, _)| {
+            let accounts = state.accounts.values().filter(|(usage, _)| {
                 usage.obsolete_bytes > if is_full { 0 } else { usage.stored_bytes / MARGIN_DIVISOR }
             });
             accounts.for_each(|(_, checkpoint_request)| checkpoint_request.store(true, Relaxed));
         }
-        ledger.status = status;
+        state.status = status;
         status
     }
 
     /// Opens an account. `checkpoint_request` is set when space is low and the account has obsolete bytes.
     pub fn open_account(&self, checkpoint_request: Arc<AtomicBool>) -> SpaceAccount {
-        let mut ledger = self.ledger.lock();
-        let id = ledger.next_account_id;
-        ledger.next_account_id += 1;
-        ledger.accounts.insert(id, (SpaceUsage::default(), checkpoint_request));
+        let mut state = self.state.lock();
+        let id = state.next_account_id;
+        state.next_account_id += 1;
+        state.accounts.insert(id, (SpaceUsage::default(), checkpoint_request));
         SpaceAccount { budget: self.clone(), id, usage: SpaceUsage::default() }
     }
 
     /// Reserves `byte_count` bytes of `space` for new files, if that leaves two margins to the log and to checkpoints.
     /// Once nothing else frees space, one job at a time may take most of those too.
     pub fn reserve_space(&self, byte_count: u64, space: DiskSpace) -> Option<SpaceReservation> {
-        let mut ledger = self.ledger.lock();
-        let is_idle = ledger.is_idle && !ledger.has_finished_work && ledger.reservation_count == 0;
+        let mut state = self.state.lock();
+        let is_idle = state.is_idle && !state.has_finished_work && state.reservation_count == 0;
         // The checkpoint that removes the last job's inputs needs space too, so it goes first.
-        let awaits_checkpoint = ledger.sum_obsolete_bytes() > 0;
-        let is_last_resort = match ledger.status.level {
+        let awaits_checkpoint = state.sum_obsolete_bytes() > 0;
+        let is_last_resort = match state.status.level {
             SpaceLevel::Ample | SpaceLevel::Low => false,
             SpaceLevel::Throttled => is_idle,
-            SpaceLevel::Full | SpaceLevel::Exhausted => is_idle || (ledger.reserved_bytes == 0 && !awaits_checkpoint),
+            SpaceLevel::Full | SpaceLevel::Exhausted => is_idle || (state.reserved_bytes == 0 && !awaits_checkpoint),
         };
         // Checkpoints store the documents of memtables, which take about half as much space as their segments.
-        let checkpoint_bytes = ledger.sum_usages(|usage| usage.pending_bytes).saturating_sub(byte_count) / 2;
-        let needed_bytes = ledger.reserved_bytes + byte_count;
+        let checkpoint_bytes = state.sum_usages(|usage| usage.pending_bytes).saturating_sub(byte_count) / 2;
+        let needed_bytes = state.reserved_bytes + byte_count;
         if !is_last_resort && needed_bytes + checkpoint_bytes + 2 * compute_margin(space) > self.count_free_bytes(space)
         {
             return None;
         }
         let reservation =
-            self.leaves_log_space(needed_bytes, space).then(|| self.add_reservation(&mut ledger, byte_count))?;
-        drop(ledger);
+            self.leaves_log_space(needed_bytes, space).then(|| self.add_reservation(&mut state, byte_count))?;
+        drop(state);
         self.claim_space(needed_bytes, space);
         Some(reservation)
     }
@@ -260,7 +260,7 @@ impl DiskBudget {
         let margin_bytes = compute_margin(space);
         let must_yield = byte_count > freed_bytes
             && byte_count + margin_bytes > self.count_free_bytes(space)
-            && self.ledger.lock().sum_obsolete_bytes() > freed_bytes + margin_bytes;
+            && self.state.lock().sum_obsolete_bytes() > freed_bytes + margin_bytes;
         !must_yield && self.claim_space(byte_count, space)
     }
 
@@ -293,18 +293,18 @@ impl DiskBudget {
 
     /// Notes, until the result is dropped, that a job runs which is going to free space.
     pub fn begin_reclamation(&self) -> SpaceReservation {
-        self.add_reservation(&mut self.ledger.lock(), 0)
+        self.add_reservation(&mut self.state.lock(), 0)
     }
 
-    fn add_reservation(&self, ledger: &mut Ledger, byte_count: u64) -> SpaceReservation {
-        ledger.reservation_count += 1;
-        ledger.reserved_bytes += byte_count;
+    fn add_reservation(&self, state: &mut BudgetState, byte_count: u64) -> SpaceReservation {
+        state.reservation_count += 1;
+        state.reserved_bytes += byte_count;
         SpaceReservation { budget: self.clone(), byte_count }
     }
 
     /// Grows the reserve file at `path` toward its share of the stored bytes, up to `max_bytes`. It blocks.
     pub fn extend_reserve_file(&self, runtime: &Runtime, path: &Path, max_bytes: u64) -> io::Result<()> {
-        let stored_bytes = self.ledger.lock().sum_usages(|usage| usage.stored_bytes);
+        let stored_bytes = self.state.lock().sum_usages(|usage| usage.stored_bytes);
         let status = self.get_status();
         if status.level > SpaceLevel::Low {
             return Ok(());
@@ -330,14 +330,14 @@ impl SpaceAccount {
     /// Replaces the usage. It takes no lock if `usage` is unchanged.
     pub fn set_usage(&mut self, usage: SpaceUsage) {
         if std::mem::replace(&mut self.usage, usage) != usage {
-            self.budget.ledger.lock().accounts.entry(self.id).and_modify(|account| account.0 = usage);
+            self.budget.state.lock().accounts.entry(self.id).and_modify(|account| account.0 = usage);
         }
     }
 }
 
 impl Drop for SpaceAccount {
     fn drop(&mut self) {
-        self.budget.ledger.lock().accounts.remove(&self.id);
+        self.budget.state.lock().accounts.remove(&self.id);
     }
 }
 
@@ -349,10 +349,10 @@ pub struct SpaceReservation {
 
 impl Drop for SpaceReservation {
     fn drop(&mut self) {
-        let mut ledger = self.budget.ledger.lock();
-        ledger.reservation_count -= 1;
-        ledger.reserved_bytes -= self.byte_count;
-        ledger.has_finished_work |= self.byte_count > 0;
+        let mut state = self.budget.state.lock();
+        state.reservation_count -= 1;
+        state.reserved_bytes -= self.byte_count;
+        state.has_finished_work |= self.byte_count > 0;
     }
 }
 
