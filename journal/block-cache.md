@@ -46,6 +46,10 @@ does not explain the first row. The steady difference is in the background threa
 of about 32,000, or 0.5%. The 15 µs more per write in the first table are mostly the zeroing of fresh huge pages, about 3 ms
 each on a virtual machine that returns free memory to its host. [bulk-load-stalls.md](bulk-load-stalls.md) has their reuse.
 
+A steadier comparison alternated `67cc5ca` and `120c294`, which has this cache, the comparison of replicas and the memory budget,
+on each of 8 idle virtual machines. A search cost **3.2% more** in the median, and 1.7% to 5.1% more by machine. A bulk load took 1.4 to 2.25
+times the CPU time, which led to that reuse.
+
 ## More data than memory
 
 One node, 2.5M documents, 2.9 GB, a busy machine with a shared virtual disk, one run each:
