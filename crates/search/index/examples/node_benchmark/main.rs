@@ -251,7 +251,7 @@ impl Benchmark {
     fn build_combined_index(&self) -> Arc<CombinedIndex> {
         let combined = Arc::new(CombinedIndex::new(self.get_settings(), IndexOptions::default()));
         let (start_time, mut previous_time, mut idle_count) = (get_process_time(), 0.0, 0);
-        while idle_count < 5 && !self.arguments.no_combined_index {
+        while (idle_count < 5 || combined.get_vector_copy_status().1) && !self.arguments.no_combined_index {
             let get_view = |shard: &Shard| (shard.number, shard.index.get_reader().get_view());
             combined.start_maintenance(|| self.shards.iter().map(get_view).collect());
             std::thread::sleep(IDLE_INTERVAL);

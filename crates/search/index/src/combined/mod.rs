@@ -91,9 +91,9 @@ impl CombinedIndex {
         Suspension(self)
     }
 
-    /// Returns whether the index has a file, or a build that may still create one.
+    /// Returns whether the index has a file, or a build that may still create or use one.
     pub fn has_files(&self) -> bool {
-        let is_maintaining = self.schedule.lock().is_running;
+        let is_maintaining = self.schedule.lock().is_running || self.vector_copy.is_reading_segments();
         is_maintaining || self.directories.lock().iter().any(|directory| directory.strong_count() > 0)
     }
 

@@ -12,8 +12,8 @@ use crate::IndexError;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
 const MIN_TENANT_ROWS: u32 = 16;
-/// A larger tenant would get no more centroids than its segments have together.
-const MAX_TENANT_ROWS: u32 = 4 << 20;
+/// The build of a tenant is one step, which takes minutes at this size.
+const MAX_TENANT_ROWS: u32 = 32 << 20;
 /// A batch ends at about this size, which fills huge pages and takes about a second.
 const BATCH_BYTES: u64 = 32 << 20;
 
@@ -26,14 +26,20 @@ struct PlannedTenant {
 
 /// The tenants that a build has not copied yet.
 pub(super) struct Plan {
-    pub segments: SegmentSet,
+    segments: SegmentSet,
     space: VectorSpace,
     /// By ascending size.
     tenants: Vec<PlannedTenant>,
 }
 
 impl Plan {
-    pub fn new(segments: SegmentSet, space: VectorSpace) -> Result<Self, Corruption> {
+    /// Plans the share of the tenants that belongs to job `job_index` of `job_count`.
+    pub fn new(
+        segments: SegmentSet,
+        space: VectorSpace,
+        job_index: usize,
+        job_count: usize,
+    ) -> Result<Self, Corruption> {
         let mut tenants = HashMap::<u64, PlannedTenant>::default();
         for (segment_index, segment) in (0..).zip(segments.iter()) {
             let Some(segment) = segment.upgrade() else { continue };
@@ -51,7 +57,7 @@ impl Plan {
         };
         let mut tenants: Vec<_> = tenants.into_values().filter(is_copied).collect();
         tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
-        Ok(Self { segments, space, tenants })
+        Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(job_count).collect() })
     }
 
     /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.

@@ -23,8 +23,10 @@ const MERGING_ROW_DIVISOR: u64 = 32;
 const URGENT_ROW_DIVISOR: u64 = 2;
 const MISSING_ROW_DIVISOR: u64 = 10;
 const ROWS_PER_INTERVAL: u64 = 16 << 10;
-/// The peak memory of building a batch, relative to the batch.
-const BUILD_MEMORY_FACTOR: u64 = 3;
+/// The working memory of building a batch, relative to the batch.
+const BUILD_MEMORY_FACTOR: u64 = 2;
+/// A build has one job for each this many cores.
+const CORES_PER_JOB: usize = 4;
 
 /// What one maintenance remembers for the next.
 #[derive(Default)]
@@ -35,9 +37,9 @@ pub(super) struct Schedule {
     /// The segments of the last build, and the intervals until one that is not urgent may follow.
     built_segments: SegmentSet,
     intervals_until_build: u64,
-    is_building: bool,
-    /// A build that waits for memory.
-    paused_job: Option<Job>,
+    /// The unfinished jobs of that build, and those of them that wait for memory.
+    job_count: usize,
+    paused_jobs: Vec<Job>,
 }
 
 impl Schedule {
@@ -64,27 +66,29 @@ impl VectorCopy {
             schedule.current_segments = segments.iter().copied().map(Arc::downgrade).collect();
             schedule.stable_interval_count = 0;
         }
-        if let Some(job) = schedule.paused_job.take() {
-            return job.spawn();
-        }
+        schedule.paused_jobs.drain(..).for_each(Job::spawn);
 
         let (row_count, missing_count) = schedule.count_rows(&segments);
         let divisor = if schedule.intervals_until_build == 0 { MISSING_ROW_DIVISOR } else { URGENT_ROW_DIVISOR };
         let is_stable = schedule.stable_interval_count >= STABLE_INTERVALS
             && views.iter().all(|view| !view.needs_compaction)
             && views.iter().map(|view| view.merging_row_count).sum::<u64>() * MERGING_ROW_DIVISOR <= row_count;
-        if missing_count * divisor >= row_count && is_stable && !schedule.is_building {
-            (schedule.is_building, schedule.intervals_until_build) = (true, row_count / ROWS_PER_INTERVAL);
+        if missing_count * divisor >= row_count && is_stable && schedule.job_count == 0 {
+            let runtime = &views[0].directory.runtime;
+            schedule.job_count = (runtime.tasks.get_parallelism() / CORES_PER_JOB).max(1);
+            schedule.intervals_until_build = row_count / ROWS_PER_INTERVAL;
             schedule.built_segments = schedule.current_segments.clone();
-            Job {
+            let create_job = |index| Job {
+                index,
+                count: schedule.job_count,
                 owner: Arc::downgrade(self),
                 discard_count: self.discard_count.load(Ordering::Relaxed),
-                runtime: views[0].directory.runtime.clone(),
+                runtime: runtime.clone(),
                 space: views[0].space,
                 segments: schedule.built_segments.clone(),
                 plan: None,
-            }
-            .spawn();
+            };
+            (0..schedule.job_count).map(create_job).for_each(Job::spawn);
         }
     }
 
@@ -92,14 +96,19 @@ impl VectorCopy {
     pub fn discard(&self) {
         let mut schedule = self.schedule.lock();
         if !std::mem::take(&mut *schedule).built_segments.is_empty() {
-            self.discard_count.fetch_add(1, Ordering::Relaxed);
+            self.discard_count.fetch_add(1, Ordering::SeqCst);
             self.published.store(Arc::default());
         }
     }
 
     /// Returns whether a build has started and not finished.
     pub fn is_building(&self) -> bool {
-        self.schedule.lock().is_building
+        self.schedule.lock().job_count > 0
+    }
+
+    /// Returns whether a build keeps segments, and so their files, alive. After [`Self::discard`], none starts to.
+    pub fn is_reading_segments(&self) -> bool {
+        self.running_step_count.load(Ordering::SeqCst) > 0
     }
 
     /// Returns whether no build runs, and `views` call for no urgent one.
@@ -107,7 +116,7 @@ impl VectorCopy {
         let Some(segments) = self.list_segments(views) else { return true };
         let schedule = self.schedule.lock();
         let (row_count, missing_count) = schedule.count_rows(&segments);
-        !schedule.is_building && missing_count * URGENT_ROW_DIVISOR < row_count
+        schedule.job_count == 0 && missing_count * URGENT_ROW_DIVISOR < row_count
     }
 
     /// Returns the segments to copy, or `None` if `views` need no copy.
@@ -132,8 +141,10 @@ enum Progress {
     Finish,
 }
 
-/// One build. It keeps neither the copy nor a segment alive between its steps.
+/// One of the `count` parts of a build. It keeps neither the copy nor a segment alive between its steps.
 struct Job {
+    index: usize,
+    count: usize,
     owner: Weak<VectorCopy>,
     /// The owner's count at the start.
     discard_count: u64,
@@ -149,20 +160,26 @@ impl Job {
     }
 
     fn run(mut self) {
-        let Some(owner) = self.owner.upgrade().filter(|owner| !self.is_cancelled(owner)) else { return };
-        let progress = self.run_step(&owner).unwrap_or_else(|error| {
+        let Some(owner) = self.owner.upgrade() else { return };
+        owner.running_step_count.fetch_add(1, Ordering::SeqCst);
+        let result = if self.is_cancelled(&owner) { Ok(Progress::Finish) } else { self.run_step(&owner) };
+        owner.running_step_count.fetch_sub(1, Ordering::SeqCst);
+        let progress = result.unwrap_or_else(|error| {
             tracing::warn!(%error, "the build of a vector copy has failed");
             Progress::Finish
         });
-        if matches!(progress, Progress::Finish) {
-            self.remove_earlier_builds(&owner);
-        }
         let mut schedule = owner.schedule.lock();
         match progress {
             _ if self.is_cancelled(&owner) => {}
             Progress::Continue => self.spawn(),
-            Progress::Pause => schedule.paused_job = Some(self),
-            Progress::Finish => schedule.is_building = false,
+            Progress::Pause => schedule.paused_jobs.push(self),
+            Progress::Finish if schedule.job_count > 1 => schedule.job_count -= 1,
+            Progress::Finish => {
+                drop(schedule);
+                self.remove_earlier_builds(&owner);
+                let mut schedule = owner.schedule.lock();
+                schedule.job_count -= usize::from(!self.is_cancelled(&owner));
+            }
         }
     }
 
@@ -170,12 +187,12 @@ impl Job {
     fn run_step(&mut self, owner: &VectorCopy) -> crate::Result<Progress> {
         let plan = match &mut self.plan {
             Some(plan) => plan,
-            None => self.plan.insert(Plan::new(self.segments.clone(), self.space)?),
+            None => self.plan.insert(Plan::new(self.segments.clone(), self.space, self.index, self.count)?),
         };
         let Some((tenant_count, byte_count)) = plan.measure_batch() else { return Ok(Progress::Finish) };
         let (budget, build_bytes) = (&self.runtime.memory, BUILD_MEMORY_FACTOR * byte_count);
         let share_bytes = budget.get_share_bytes(MemoryUse::VectorCopies);
-        if byte_count > share_bytes || build_bytes > budget.get_share_bytes(MemoryUse::Builds) / 2 {
+        if byte_count > share_bytes || build_bytes > budget.get_share_bytes(MemoryUse::Builds) / 3 * 2 {
             plan.skip_tenant();
             return Ok(Progress::Continue);
         }
@@ -197,7 +214,8 @@ impl Job {
     }
 
     fn update_copies(&self, owner: &VectorCopy, update: impl FnOnce(&mut TenantCopies)) {
-        // The earlier table outlives the lock, because freeing its batches takes time.
+        // Cloning a table and freeing its batches take time, so neither happens under the lock of the schedule.
+        let _update_guard = owner.update_lock.lock();
         let earlier_copies = owner.published.load_full();
         let mut copies = TenantCopies::clone(&earlier_copies);
         update(&mut copies);
@@ -208,6 +226,6 @@ impl Job {
     }
 
     fn is_cancelled(&self, owner: &VectorCopy) -> bool {
-        owner.discard_count.load(Ordering::Relaxed) != self.discard_count
+        owner.discard_count.load(Ordering::SeqCst) != self.discard_count
     }
 }

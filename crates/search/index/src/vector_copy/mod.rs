@@ -8,7 +8,7 @@ mod build;
 mod maintenance;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -67,14 +67,18 @@ pub(crate) struct VectorCopy {
     /// It is replaced only under the lock of `schedule`.
     pub published: ArcSwap<TenantCopies>,
     schedule: Mutex<Schedule>,
+    /// Orders the jobs' updates of `published`.
+    update_lock: Mutex<()>,
     /// Counts the calls of [`VectorCopy::discard`], each of which cancels the build.
     discard_count: AtomicU64,
+    /// The jobs that are in a step, even if they have been cancelled.
+    running_step_count: AtomicUsize,
 }
 
 impl VectorCopy {
     pub fn new(min_segment_rows: u32) -> Self {
-        let (published, schedule, discard_count) = Default::default();
-        Self { min_segment_rows, published, schedule, discard_count }
+        let (published, schedule, update_lock, discard_count, running_step_count) = Default::default();
+        Self { min_segment_rows, published, schedule, update_lock, discard_count, running_step_count }
     }
 
     /// Returns the copied rows, including those of segments that have been replaced.

@@ -7,7 +7,7 @@ use raftsearch_model::Metric;
 
 use super::calibration::{Calibration, RowLocation};
 use super::centroids::CentroidCodes;
-use super::clustering::{Assignment, ByteRows, MAX_CLUSTER_COUNT, cluster_rows};
+use super::clustering::{Assignment, ByteRows, cluster_rows};
 use super::{
     BFloat16, BlockDetails, BlockDirectory, ListCounts, ListHeader, MAX_LIST_BLOCKS, PADDING_ROW, count_record_words,
 };
@@ -33,10 +33,7 @@ pub(crate) fn build_lists(
 ) -> ListCounts {
     let row_count = rows.rows.len();
     let mean_rows = (LIST_ROWS_FACTOR * row_count.isqrt().isqrt()).min(MAX_MEAN_LIST_ROWS);
-    let mut assignments = instruction_set.vectorize(
-        #[inline(always)]
-        || cluster_rows(instruction_set, rows, row_count.div_ceil(mean_rows).min(MAX_CLUSTER_COUNT)),
-    );
+    let mut assignments = cluster_rows(instruction_set, rows, mean_rows);
     let lists = split_clusters(&mut assignments, mean_rows);
     let mut encoder = ListEncoder::new(rows, &lists, has_biases);
     let mut calibration = Calibration::new(rows, metric, has_biases);

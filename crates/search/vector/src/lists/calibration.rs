@@ -207,8 +207,15 @@ impl<'a> Calibration<'a> {
                         (&row.products[..count], &self.steps[..count], &self.exclusions[..count]);
                     let (bias_weights, scores, blocks) =
                         (&self.bias_weights[..count], &mut best_scores[..count], &mut best_blocks[..count]);
-                    for query in 0..count {
-                        let score = row.scale_product(products[query]) * steps[query] + bias * bias_weights[query];
+                    let compute_score =
+                        |query: usize| row.scale_product(products[query]) * steps[query] + bias * bias_weights[query];
+                    // Few rows are the best so far of any query, and this loop stores nothing.
+                    let mut better_count = 0;
+                    for (query, &score) in scores.iter().enumerate() {
+                        better_count += u32::from(compute_score(query) > score);
+                    }
+                    for query in 0..if better_count > 0 { count } else { 0 } {
+                        let score = compute_score(query);
                         let is_excluded = (exclusions[query] == cluster) | (exclusions[query] == !row.index);
                         let is_better = (score > scores[query]) & !is_excluded;
                         scores[query] = if is_better { score } else { scores[query] };

@@ -10,8 +10,11 @@ use crate::encoding::BYTE_DEVIATION;
 use crate::kernels::{BLOCK_ROWS, BYTE_BIAS, InstructionSet, LINE_BYTES, QuerySlice, SLICE_DIMENSIONS};
 use crate::space::compute_squared_norm;
 
-/// A power of two. It bounds the time for each row.
-pub(super) const MAX_CLUSTER_COUNT: usize = 4096;
+/// The most centroids that a row is compared with, a power of two. More clusters are found in two levels.
+const MAX_CLUSTER_COUNT: usize = 4096;
+
+/// The mean number of clusters in one cluster of the upper level.
+const GROUP_CLUSTER_COUNT: usize = 3072;
 
 /// Each iteration draws this many new rows for each centroid.
 const SAMPLES_PER_CENTROID: usize = 32;
@@ -144,11 +147,42 @@ pub(super) struct Assignment {
     pub distance: f32,
 }
 
-/// Assigns each of `rows` to one of `cluster_count` clusters, of which some may stay empty.
+/// Assigns each of `rows` to one of the clusters that have `mean_rows` rows on average.
+pub(super) fn cluster_rows(instruction_set: InstructionSet, rows: &ByteRows, mean_rows: usize) -> Vec<Assignment> {
+    let run_level = |indexes: &[u32], mean_rows: usize| {
+        let cluster_count = indexes.len().div_ceil(mean_rows).min(MAX_CLUSTER_COUNT);
+        instruction_set.vectorize(
+            #[inline(always)]
+            || run_k_means(instruction_set, rows, indexes, cluster_count),
+        )
+    };
+    let mut indexes: Vec<u32> = (0..rows.norms.len() as u32).collect();
+    if indexes.len() <= 2 * MAX_CLUSTER_COUNT * mean_rows {
+        return run_level(&indexes, mean_rows);
+    }
+    let mut assignments = run_level(&indexes, GROUP_CLUSTER_COUNT * mean_rows);
+    assignments.sort_by_key(|assignment| assignment.cluster);
+    for members in assignments.chunk_by_mut(|left, right| left.cluster == right.cluster) {
+        let first_cluster = members[0].cluster * MAX_CLUSTER_COUNT as u32;
+        indexes.clear();
+        indexes.extend(members.iter().map(|member| member.index));
+        for (member, assignment) in members.iter_mut().zip(run_level(&indexes, mean_rows)) {
+            *member = Assignment { cluster: first_cluster + assignment.cluster, ..assignment };
+        }
+    }
+    assignments
+}
+
+/// Assigns each row at `indexes` to one of `cluster_count` clusters, of which some may stay empty.
 #[inline(always)]
-pub(super) fn cluster_rows(instruction_set: InstructionSet, rows: &ByteRows, cluster_count: usize) -> Vec<Assignment> {
-    let row_count = rows.norms.len() as u64;
-    let mut samples = (0u32..).map(|index| ((u64::from(index.wrapping_mul(SAMPLE_STRIDE)) * row_count) >> 32) as u32);
+fn run_k_means(
+    instruction_set: InstructionSet,
+    rows: &ByteRows,
+    indexes: &[u32],
+    cluster_count: usize,
+) -> Vec<Assignment> {
+    let scale_index = |index: u32| (u64::from(index.wrapping_mul(SAMPLE_STRIDE)) * indexes.len() as u64) >> 32;
+    let mut samples = (0u32..).map(|index| indexes[scale_index(index) as usize]);
     let block_count = cluster_count.div_ceil(BLOCK_ROWS);
     let mut model = Model {
         codes: CentroidCodes::new(rows.length, cluster_count),
@@ -160,11 +194,9 @@ pub(super) fn cluster_rows(instruction_set: InstructionSet, rows: &ByteRows, clu
         seeds.map(|(cluster, index)| Assignment { index, cluster, distance: 0.0 }).collect::<Vec<_>>();
     for iteration in 0..=ITERATION_COUNT {
         model.update_centroids(rows, &assignments);
-        let indexes: Vec<u32> = match iteration {
-            ITERATION_COUNT => (0..row_count as u32).collect(),
-            _ => samples.by_ref().take(cluster_count * SAMPLES_PER_CENTROID).collect(),
-        };
-        assignments = model.assign_rows(instruction_set, rows, &indexes);
+        let sample: Vec<u32> = samples.by_ref().take(cluster_count * SAMPLES_PER_CENTROID).collect();
+        assignments =
+            model.assign_rows(instruction_set, rows, if iteration < ITERATION_COUNT { &sample } else { indexes });
     }
     assignments
 }
@@ -220,5 +252,34 @@ impl Model {
             min_key = min_key.min(distance.to_bits() as i32 & !CLUSTER_MASK | cluster as i32);
         }
         Assignment { index, cluster: (min_key & CLUSTER_MASK) as u32, distance: f32::from_bits(min_key as u32) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn two_levels_find_more_clusters_than_one_and_keep_equal_rows_together() {
+        const DISTINCT_COUNT: u32 = 16_000;
+        let mut rows = ByteRows::new(SLICE_DIMENSIONS, 0);
+        for row in 0..3 * DISTINCT_COUNT {
+            let generate_byte = |index| {
+                let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&[index as u8], (row % DISTINCT_COUNT).into());
+                BYTE_BIAS - 48 + (hash % 97) as u8
+            };
+            rows.push_row(row, &array::from_fn::<_, SLICE_DIMENSIONS, _>(generate_byte), 1.0);
+        }
+        let mut assignments = cluster_rows(InstructionSet::detect(), &rows, 5);
+        assignments.sort_by_key(|assignment| assignment.index);
+        assert!(assignments.iter().map(|assignment| assignment.index).eq(0..3 * DISTINCT_COUNT));
+        let mut sizes = BTreeMap::<u32, usize>::new();
+        for assignment in &assignments {
+            assert_eq!(assignment.cluster, assignments[(assignment.index % DISTINCT_COUNT) as usize].cluster);
+            *sizes.entry(assignment.cluster).or_default() += 1;
+        }
+        assert!(sizes.len() > MAX_CLUSTER_COUNT && sizes.values().all(|&size| size < 100), "{} clusters", sizes.len());
     }
 }

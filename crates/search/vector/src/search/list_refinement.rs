@@ -11,7 +11,7 @@ use super::source::SourceCorruption;
 use crate::kernels::InstructionSet;
 
 /// Each round refines this many times the candidates of the previous one.
-const ROUND_GROWTH: usize = 10;
+const ROUND_GROWTH: usize = 30;
 
 /// The most blocks whose candidates are collected at once, which bounds their memory.
 const STEP_BLOCKS: usize = 1024;
