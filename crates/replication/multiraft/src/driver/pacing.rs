@@ -22,7 +22,6 @@ const SMOOTHING_SAMPLE_COUNT: u64 = 8;
 const MIN_ENTRY_RATE: f64 = 1500.0;
 /// Writes yield to reads while there are at least this many reads per entry.
 const MIN_READS_PER_ENTRY: f64 = 0.5;
-const INTERVAL_FOR_READS: Duration = Duration::from_millis(2);
 
 /// The moving average of a counter's increase per second.
 #[derive(Default)]
@@ -87,7 +86,7 @@ impl Pacing {
         let interval = Duration::from_nanos(self.worker_delay_ns.load(Ordering::Relaxed)) * INTERVAL_PER_WORKER_DELAY;
         let entry_rate = self.entry_rate.per_second;
         if entry_rate >= MIN_ENTRY_RATE && self.read_rate.per_second >= MIN_READS_PER_ENTRY * entry_rate {
-            interval.max(INTERVAL_FOR_READS).min(self.max_interval)
+            self.max_interval
         } else if interval < MIN_INTERVAL {
             Duration::ZERO
         } else {
@@ -129,7 +128,7 @@ mod tests {
 
     #[test]
     fn only_frequent_writes_yield_to_reads() {
-        assert_eq!(find_interval(3000, 4000), INTERVAL_FOR_READS);
+        assert_eq!(find_interval(3000, 4000), Duration::from_millis(3));
         assert_eq!(find_interval(600, 4000), Duration::ZERO);
         assert_eq!(find_interval(20_000, 4000), Duration::ZERO);
     }
