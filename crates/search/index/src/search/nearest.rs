@@ -36,7 +36,7 @@ pub(super) fn rank_documents(
     };
     let read_copied_vector = |row: u32| {
         let (scope, row) = find_origin(COPY_TAG, row);
-        scope.snapshot.read_vector(row)
+        scope.snapshot.as_segment().expect("a copy has only rows of segments").vectors.read_stored_vector(row)
     };
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
     search.set_window(query.window, query.estimate_share());

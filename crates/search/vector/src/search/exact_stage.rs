@@ -5,7 +5,7 @@ use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, RowFilter, VectorHit, VectorReader, prefetch_slice};
-use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_score, compute_squared_norm, filter_present};
+use crate::space::{VectorSpace, compute_score, compute_squared_norm, filter_present};
 
 const MAX_BATCH_LENGTH: usize = 64;
 
@@ -86,7 +86,7 @@ impl<'a> ExactStage<'a> {
         let mut stored_vectors: [&[f32]; MAX_BATCH_LENGTH] = [&[]; _];
         for ((source, row), stored_vector) in self.batch.iter().zip(&mut stored_vectors) {
             *stored_vector = match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
-                Some((_, read_vector)) => source.tag_error(read_vector(*row))?.unwrap_or(&[ABSENT_COMPONENT]),
+                Some((_, read_vector)) => source.tag_error(read_vector(*row))?,
                 None => source.read_stored_vector(*row)?,
             };
             prefetch_slice(stored_vector);

@@ -52,8 +52,8 @@ const MIN_SCANNED_ROWS_PER_WORD: usize = 12;
 /// Tells whether the row with this source tag and number may be a hit.
 pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
 
-/// Returns the vector that a row of a [`QuantizedCopy`] was built from.
-pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<Option<&'a [f32]>, Corruption>;
+/// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of a [`QuantizedCopy`] was built from.
+pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<&'a [f32], Corruption>;
 
 /// A row and its exact score.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -133,9 +133,10 @@ impl SegmentVectors {
         (PartitionKind::decode(partition.kind_tag), partition.end_row)
     }
 
-    /// Returns the vector of `row` or the marker of its absence.
+    /// Returns the vector of the existing `row`, or the marker of its absence. It reads no component, so the caller can
+    /// prefetch many vectors at once.
     #[inline(always)]
-    pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
+    pub fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
         self.section.read_slice(self.get_vector_offset(row), self.space.dimensions)
     }
 
