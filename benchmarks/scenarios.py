@@ -172,7 +172,7 @@ def create_large_scenario(document_count: int, rate: float) -> Scenario:
 
 def create_idle_scenario() -> Scenario:
     target = Target("CPU time per node, % of a core", 1, lambda phase: 100 * phase["summary"]["server_cores"] / 3)
-    return Scenario(3, 20, "0:wait", [target], {"rate": 0.001, "warmup": 15})
+    return Scenario(3, 20, "0:wait", [target], {"rate": 1, "write-ratio": 0, "warmup": 15})
 
 
 def create_scenarios(capacity: float, arguments: argparse.Namespace) -> dict[str, Scenario]:

@@ -23,6 +23,8 @@ const EXTENT_WORDS: usize = EXTENT_BLOCKS / 64;
 const MIN_HUGE_PAGE_BLOCKS: usize = EXTENT_BLOCKS / 4;
 /// Each miss that continues the previous one doubles the blocks that are read ahead, up to this number.
 const MAX_READ_AHEAD_BLOCKS: usize = 128;
+/// This many misses take as long as one read of their whole extent, which then follows if the cache has spare capacity.
+const MAX_EXTENT_MISSES: u8 = 12;
 
 /// How much a block is worth keeping in memory. Blocks are preloaded in descending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +45,7 @@ struct ExtentState {
     is_reusable: bool,
     /// How many more times the eviction passes the extent by.
     remaining_passes: u8,
+    miss_count: u8,
     /// The end of the last miss and its read-ahead, and the length of that read-ahead.
     next_block: usize,
     read_ahead_blocks: usize,
@@ -127,6 +130,11 @@ impl Residency {
             let Some(first_absent) = requested.clone().find(|&block| !self.is_loaded(block)) else { continue };
             self.cache.miss_count.fetch_add(1, Relaxed);
             self.fill_absent_blocks(extent, state, first_absent..requested.end)?;
+            state.miss_count = state.miss_count.saturating_add(1);
+            if state.miss_count >= MAX_EXTENT_MISSES && self.cache.has_spare_capacity(EXTENT_BYTES as u64) {
+                self.complete_extent(extent, state).ok();
+                continue;
+            }
 
             let was_scanning = state.read_ahead_blocks == MAX_READ_AHEAD_BLOCKS;
             state.read_ahead_blocks = match first_absent == state.next_block && first_absent > 0 {
