@@ -16,8 +16,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a start the preload waits for replicas to catch up, which they cannot without a leader.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a preloaded replica waits for the node's derived indexes, whose builds may fail or wait for merges.
-const DERIVED_INDEX_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a preloaded replica waits for the combined index, whose builds may fail or wait for merges.
+const COMBINED_INDEX_TIMEOUT: Duration = Duration::from_secs(30);
 /// One job preloads at most this much, so that other jobs of its pool get their turn.
 const PRELOAD_JOB_BYTES: usize = 32 << 20;
 /// Half of the threads of [`Pool::Disk`].
@@ -48,12 +48,11 @@ pub(super) async fn warm_up_replicas(member: &Member) -> Infallible {
 
         let (now, previous_deadlines) = (runtime.now(), std::mem::take(&mut deadlines));
         for (entry, replicas) in cold_replicas {
-            let (is_combined, is_copied) = (warm_up_combined_index(&entry), has_vector_copy(&entry));
+            let is_combined = warm_up_combined_index(&entry);
             for replica in replicas {
                 let group = replica.handle.get_group();
-                let deadline = previous_deadlines.get(&group).copied().unwrap_or(now + DERIVED_INDEX_TIMEOUT);
-                // The copy is built anew for all shards, which would delay the promotion of a learner for too long.
-                if (is_combined && (is_copied || !replica.is_full_voter())) || now >= deadline {
+                let deadline = previous_deadlines.get(&group).copied().unwrap_or(now + COMBINED_INDEX_TIMEOUT);
+                if is_combined || now >= deadline {
                     replica.handle.mark_warm();
                 } else {
                     deadlines.insert(group, deadline);
@@ -95,10 +94,4 @@ fn warm_up_combined_index(entry: &CollectionEntry) -> bool {
     let replicas = entry.replicas.load();
     let shards = (0..).zip(&replicas.by_shard).filter_map(|(shard, replica)| replica.as_ref().and(Some(shard)));
     entry.combined.warm_up(shards, || replicas.list_ready_views())
-}
-
-fn has_vector_copy(entry: &CollectionEntry) -> bool {
-    let views =
-        Vec::from_iter(entry.replicas.load().by_shard.iter().flatten().map(|replica| replica.reader.get_view()));
-    entry.combined.has_vector_copy(&Vec::from_iter(views.iter().map(|view| &**view)))
 }

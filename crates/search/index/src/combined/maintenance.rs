@@ -39,11 +39,12 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the changes since the last call. A shard that was opened meanwhile starts at a random revision, and has none.
-    fn count_new_changes(&mut self, revisions: HashMap<ShardId, Revision>) -> u64 {
+    /// Returns the changes since the last call, if there was one. A shard that was opened meanwhile starts at a random
+    /// revision, and has none.
+    fn count_new_changes(&mut self, revisions: HashMap<ShardId, Revision>) -> Option<u64> {
         let previous = std::mem::replace(&mut self.revisions, revisions);
         let counts = previous.iter().filter_map(|(shard, old)| Some(self.revisions.get(shard)?.wrapping_sub(*old)));
-        counts.filter(|&count| count <= u32::MAX.into()).sum()
+        (!previous.is_empty()).then(|| counts.filter(|&count| count <= u32::MAX.into()).sum())
     }
 }
 
@@ -56,11 +57,6 @@ impl CombinedIndex {
             self.vector_copy.start_maintenance(&views.iter().map(|(_, view)| &**view).collect::<Vec<_>>());
         }
         self.spawn_maintenance(|| views, false);
-    }
-
-    /// Returns whether the copy of the vectors lacks few rows of `views`, or cannot have them.
-    pub fn has_vector_copy(&self, views: &[&View]) -> bool {
-        self.suspension_count.load(Ordering::SeqCst) > 0 || self.vector_copy.is_built(views)
     }
 
     /// Returns whether the index lacks few of the local `shards`, or cannot have them. Otherwise it starts to add
@@ -110,7 +106,7 @@ impl CombinedIndex {
             (schedule.count_new_changes(revisions), schedule.intervals_until_build == 0)
         };
         let saved_changes = self.search_count.swap(0, Ordering::Relaxed) * views.len() as u64 / SHARDS_PER_CHANGE;
-        let pays_off = is_warmup || change_count <= MIN_FOLLOWED_CHANGES + saved_changes;
+        let pays_off = is_warmup || change_count.is_some_and(|count| count <= MIN_FOLLOWED_CHANGES + saved_changes);
 
         let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
         // With larger shards, the cost per shard is too small a part of a search to justify a copy.
@@ -241,7 +237,7 @@ mod tests {
         let mut schedule = Schedule::default();
         let mut count =
             |revisions: &[(ShardId, Revision)]| schedule.count_new_changes(revisions.iter().copied().collect());
-        assert_eq!(count(&[(0, u64::MAX), (1, 1 << 50), (2, 1 << 51)]), 0);
-        assert_eq!(count(&[(0, 2), (1, 1 << 60), (3, 1 << 52)]), 3);
+        assert_eq!(count(&[(0, u64::MAX), (1, 1 << 50), (2, 1 << 51)]), None);
+        assert_eq!(count(&[(0, 2), (1, 1 << 60), (3, 1 << 52)]), Some(3));
     }
 }

@@ -111,14 +111,6 @@ impl VectorCopy {
         self.running_step_count.load(Ordering::SeqCst) > 0
     }
 
-    /// Returns whether no build runs, and `views` call for no urgent one.
-    pub fn is_built(&self, views: &[&View]) -> bool {
-        let Some(segments) = self.list_segments(views) else { return true };
-        let schedule = self.schedule.lock();
-        let (row_count, missing_count) = schedule.count_rows(&segments);
-        schedule.job_count == 0 && missing_count * URGENT_ROW_DIVISOR < row_count
-    }
-
     /// Returns the segments to copy, or `None` if `views` need no copy.
     fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
         let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
