@@ -226,10 +226,10 @@ def create_scenarios(capacity: float, arguments: argparse.Namespace) -> dict[str
             zone_nodes,
         ),
         "replace": lose_node(25, f"{start}:replace:1,{start}:wait", [*invisible, rebalanced]),
-        "dead": lose_node(25, f"{start}:kill:1,{start}:wait", invisible, **{"node-argument": "--replacement-delay=3"}),
+        "dead": lose_node(40, f"{start}:kill:1,{start}:wait", invisible, **{"node-argument": "--replacement-delay=3"}),
         "rolling-restart": lose_node(45, restarts, [*invisible, no_failovers, rebalanced]),
-        "drain": lose_node(20, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
-        "join": keep_nodes(35, f"{start}:join:{JOINED_NODE_COUNT - 3},34:wait", [*invisible, no_failovers]),
+        "drain": lose_node(40, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
+        "join": keep_nodes(70, f"{start}:join:{JOINED_NODE_COUNT - 3},69:wait", [*invisible, no_failovers]),
         "write-burst": keep_nodes(
             20,
             f"{start}:writes:{9 * write_rate:.0f},{REPAIR_SECOND}:writes:{29 * write_rate:.0f},{end}:writes:0",

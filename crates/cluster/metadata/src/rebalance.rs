@@ -24,12 +24,14 @@ struct Planner<'a> {
     /// The replicas that each node is receiving.
     incoming_counts: BTreeMap<NodeId, usize>,
     max_incoming_count: usize,
+    /// How many more replicas this plan may move.
+    remaining_count: usize,
     moves: Vec<Move>,
 }
 
 /// Returns the next moves. Each replaces at most one replica of its shard, and no node receives more than
-/// `max_incoming_count` replicas at once. Repeated calls converge to an empty plan.
-pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count: usize) -> Vec<Move> {
+/// `max_incoming_count` replicas at once. At most `max_count` replace one. Repeated calls converge to an empty plan.
+pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count: usize, max_count: usize) -> Vec<Move> {
     let mut planner = Planner {
         liveness,
         topology: Topology::new(state, |node| liveness.dead_nodes.contains(&node)),
@@ -37,6 +39,7 @@ pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count:
         leader_loads: Loads::count_totals(state, get_leaders),
         incoming_counts: BTreeMap::new(),
         max_incoming_count,
+        remaining_count: max_count,
         moves: Vec::new(),
     };
     let collections = || state.collections.values().filter(|collection| !collection.is_dropping);
@@ -68,7 +71,10 @@ impl Planner<'_> {
         let domain_limit = self.topology.compute_domain_limit(collection.settings.replicas as usize);
         for (group, placement) in collection.iter_groups() {
             let mut voters = placement.target.voters.clone();
-            if let Some((source, destination)) = choose(self, placement, domain_limit) {
+            if self.remaining_count > 0
+                && let Some((source, destination)) = choose(self, placement, domain_limit)
+            {
+                self.remaining_count -= 1;
                 voters.retain(|&node| node != source);
                 voters.push(destination);
                 voters.sort_unstable();

@@ -42,8 +42,8 @@ fn create_collection(state: &mut ClusterState, shards: Option<u32>, replicas: Op
 /// Plans and completes moves until none is left, and returns how many replicas moved.
 fn settle(state: &mut ClusterState, liveness: &Liveness) -> usize {
     let mut moved_count = 0;
-    for _ in 0..10_000 {
-        let moves = plan_moves(state, liveness, MAX_INCOMING_COUNT);
+    for max_count in [2, usize::MAX].into_iter().cycle().take(10_000) {
+        let moves = plan_moves(state, liveness, MAX_INCOMING_COUNT, max_count);
         if moves.is_empty() {
             return moved_count;
         }
@@ -59,6 +59,7 @@ fn settle(state: &mut ClusterState, liveness: &Liveness) -> usize {
             reports.push(ConfigurationReport { group: change.group, index: state.index, nodes: change.voters.clone() });
         }
         assert!(incoming_counts.values().all(|&count| count <= MAX_INCOMING_COUNT));
+        assert!(incoming_counts.values().sum::<usize>() <= max_count);
         moved_count += incoming_counts.values().sum::<usize>();
         apply(state, Command::ApplyMoves(moves)).unwrap();
         apply(state, Command::ReportConfigurations(reports)).unwrap();

@@ -129,6 +129,7 @@ impl Applier {
                         self.handle.is_cleanup_requested.store(true, Release);
                     }
                     self.announce_applied();
+                    self.shared.subscribers.notify(&[self.handle.get_group()], false);
                     return Ok(Some(machine));
                 }
                 Err(error) if is_disk_full(&error) || error.is::<DirectoryError>() => {

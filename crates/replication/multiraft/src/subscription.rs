@@ -11,8 +11,8 @@ use crate::GroupId;
 /// The changes since the previous call of [`Subscription::wait_for_changes`].
 #[derive(Debug, Default)]
 pub struct Changes {
-    /// The groups whose replica was added, replaced or removed, or changed its leader, configuration, readiness or
-    /// quorum contact.
+    /// The groups whose replica was added, opened, replaced or removed, or changed its leader, configuration, readiness
+    /// or quorum contact.
     pub groups: BTreeSet<GroupId>,
     /// Whether some node's liveness changed.
     pub has_liveness_changed: bool,

@@ -13,6 +13,9 @@ use super::PROPOSAL_TIMEOUT;
 use crate::member::Member;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
+/// The replicas that start to move in one interval. Small ones move at once, and each costs several nodes milliseconds
+/// of CPU time at the priority of searches.
+const MAX_MOVES_PER_INTERVAL: usize = 2;
 
 pub(super) async fn control_cluster(member: &Member) -> Infallible {
     let mut down_since = BTreeMap::<NodeId, Instant>::new();
@@ -64,7 +67,7 @@ fn plan_commands(
     configuration: &Configuration,
 ) -> Vec<Command> {
     let mut commands = Vec::new();
-    let moves = plan_moves(state, liveness, member.config.tuning.max_incoming_replicas);
+    let moves = plan_moves(state, liveness, member.config.tuning.max_incoming_replicas, MAX_MOVES_PER_INTERVAL);
     if !moves.is_empty() {
         commands.push(Command::ApplyMoves(moves));
     }

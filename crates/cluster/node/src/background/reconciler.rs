@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use raftsearch_coordinator::{CollectionRoutes, Placement};
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
-use raftsearch_model::NodeId;
+use raftsearch_model::{NodeId, ShardId};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
 use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
@@ -111,7 +111,16 @@ fn follow_groups(member: &Member, snapshot: &Snapshot, groups: &BTreeSet<GroupId
     for collection in snapshot.state.collections.values() {
         let first_group = collection.first_group;
         let range = GroupId(first_group)..GroupId(first_group + collection.shards.len() as u64);
-        if let (Some(_), Some(entry)) = (groups.range(range).next(), snapshot.entries.get(&first_group)) {
+        let Some(entry) = snapshot.entries.get(&first_group) else { continue };
+        // Most changes are of a leader or a configuration, and leave the list of replicas as it is.
+        let (replicas, mut has_changed) = (entry.replicas.load_full(), false);
+        for &group in groups.range(range) {
+            let (shard, handle) = ((group.0 - first_group) as usize, member.multiraft.get_replica(group));
+            handle.iter().for_each(|handle| follow_target(member, handle, &collection.shards[shard].target));
+            let listed = replicas.find_replica(shard as ShardId).map(|replica| Arc::as_ptr(&replica.handle));
+            has_changed |= listed != handle.as_ref().filter(|handle| handle.get_reader().is_some()).map(Arc::as_ptr);
+        }
+        if has_changed {
             follow_replicas(member, entry, collection);
         }
     }
