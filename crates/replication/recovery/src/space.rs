@@ -38,10 +38,12 @@ pub(crate) fn measure_space(boot: &Boot) {
 /// Measures the free space regularly, and adapts the files that only hold space.
 pub(crate) async fn monitor_space(boot: Arc<Boot>) {
     while boot.state.lock().is_active() {
-        let job_boot = Arc::clone(&boot);
+        let (job_boot, start_time) = (Arc::clone(&boot), boot.runtime.now());
         boot.runtime.run_blocking(Pool::Log, move || maintain_space(&job_boot)).await;
         let is_throttled = boot.config.disk_budget.get_status().level == SpaceLevel::Throttled;
-        boot.runtime.sleep(if is_throttled { THROTTLED_INTERVAL } else { MEASUREMENT_INTERVAL }).await;
+        // The job shares its thread with the WAL, so on a slow disk it waits for or occupies it a fifth of the time.
+        let interval = MEASUREMENT_INTERVAL.max((boot.runtime.now() - start_time) * 4);
+        boot.runtime.sleep(if is_throttled { THROTTLED_INTERVAL } else { interval }).await;
     }
 }
 
