@@ -73,7 +73,7 @@ impl Default for Tuning {
             max_node_unapplied_bytes: 256 << 20,
             max_append_bytes: 1 << 20,
             snapshot_chunk_bytes: 1 << 20,
-            snapshot_bytes_per_second: 128 << 20,
+            snapshot_bytes_per_second: 192 << 20,
             max_concurrent_snapshots: 4,
             max_concurrent_checkpoints: 2,
         }
