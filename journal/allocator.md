@@ -1,6 +1,7 @@
 # The allocator
 
-The product uses mimalloc without the stacks that are described first. [They were removed](#the-stacks-were-removed).
+The product uses mimalloc behind per-thread stacks. They were linked lists at first, [were removed](#the-stacks-were-removed), and
+[returned as arrays](#the-stacks-returned-as-arrays).
 
 ## Problem
 
@@ -59,7 +60,25 @@ Their gain of 10% came from one run on a loaded machine. The repetition used idl
 | Machine 1 | 583, 598, 592 | 554, 560, 592 |
 | Machine 2 | 568, 438, 498 | 586, 582, 510 |
 
-The machines disagree on the sign, which does not justify the unsafe code. It is in `experiments/allocator-thread-cache`.
+The machines disagree on the sign, which does not justify the unsafe code.
 
 **Wrong guess:** that the top of a stack is in the CPU's cache. In a profile of the main job, allocating had 4.1% of the
 samples, 94% of them on the load of the popped block's link. The stack had moved the miss and not removed it.
+
+## The stacks returned as arrays
+
+Without them, mimalloc had 11.6% of an aged cluster's profile: 5.4% on the load of a popped block's link, 2.2% on the walk over
+blocks that other threads had freed, and 1.9% in `mi_free`. An array of pointers touches no block, so the first access is the
+caller's store, which does not stall.
+
+Separate runs differ by more than the expected gain, so one cluster switched between the variants each second, 16 times each: 3
+nodes with 3 workers each on 8 cores, 13,000 searches/s with writes, a busy machine, no LTO.
+
+| Variant | CPU µs per search without builds, median | Mean | Search p50, ms |
+|---|---:|---:|---:|
+| mimalloc alone | 484 | 502 | 15.2 |
+| **Arrays** | **457** | **477** | **11.6** |
+| Arrays, and `prefetchw` of the next block | 459 | 479 | 11.8 |
+| The same, and of the returned block's first 512 bytes | 461 | 475 | 11.4 |
+
+The allocator now has about 2.5% of the profile. **Wrong guess:** that the misses would move to the callers unless the blocks were prefetched.

@@ -139,3 +139,8 @@ One profile of the main job at 8,000 searches/s with 300,000 documents, without 
 
 The last two rows are lower bounds, because inlined code counts for its caller. Apart from the allocator and `memmove`, no function
 of ours outside the index has more than 1.1%.
+
+## Later changes
+
+Searches now always yield, into a second queue, and the limit of awake workers follows the idle time of the cores. Both are in
+[aged-collections.md](aged-collections.md).

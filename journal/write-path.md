@@ -69,3 +69,10 @@ point. A fixed interval has it, but adds 3 ms to every write, which would miss t
 So rounds also start when a node appends over 1,500 entries/s and serves at least half as many searches. In the mixed
 workload that selects the last column, and for writers alone the middle one. The combined rule was not timed on the quiet
 machine.
+
+### Rounds of 3 ms
+
+The round that writes yield to reads with is now 3 ms. In one cluster that switched every 2 s at 13,000 searches/s, 5 ms instead of
+2 ms took the CPU time per search from 494 to 469 µs, and the write p50 from 18.4 to 19.6 ms. But a search that carries a fresh token
+waits for a round too, and the p99 of calm seconds was 14 to 19 ms in a run with 4 ms, against 10 to 15 ms in one with 2 ms. The
+compromise itself was not timed alone.
