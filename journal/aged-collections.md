@@ -55,12 +55,12 @@ The price: beside processes that never sleep, a node with fewer runnable threads
 ### Merges
 
 All three replicas of a shard rewrite it in the same second, which takes three cores for a second or two. **Wrong guess:** that workers were
-blocked meanwhile, on the address space's lock or on the shard's. A trace of all context switches had no such wait above 25 ms. The cores were
-simply full, and workers waited for one during a third of the time, although builds run at nice 10.
+blocked meanwhile, on the address space's lock or on the shard's. In a trace of all context switches, no worker slept for more than 37 ms. The cores were
+simply full, and workers were preempted for 0.3 s per second and node, although builds run at nice 10.
 
 `SCHED_IDLE` for builds cut the worst second from 210 to 72 ms, but left the median p99 at 39 ms. It can also starve a build that holds a lock.
 Instead a build sleeps while 12 searches wait, for at most eight times as long as it has run. Builds of bulk writes or of several memtables
-never do, because writes are refused when those fall behind.
+never do, because writes are refused when those fall behind. The build of the [vector copy](vector-copy.md) pauses as well.
 
 ## What gained nothing
 

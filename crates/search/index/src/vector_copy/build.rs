@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 
 use raftsearch_blockfile::{Corruption, ReadScope};
-use raftsearch_runtime::{HashMap, Reservation};
+use raftsearch_runtime::{HashMap, Reservation, Tasks};
 use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
 
 use super::{Batch, Part, SegmentSet, TenantCopy, find_part};
@@ -16,6 +16,9 @@ const MIN_TENANT_ROWS: u32 = 16;
 const MAX_TENANT_ROWS: u32 = 32 << 20;
 /// A batch ends at about this size, which fills huge pages and takes about a second.
 const BATCH_BYTES: u64 = 32 << 20;
+
+/// A build gives way to waiting searches after this many rows.
+const ROWS_PER_PAUSE: usize = 64;
 
 #[derive(Default)]
 struct PlannedTenant {
@@ -84,6 +87,7 @@ impl Plan {
         &mut self,
         tenant_count: usize,
         mut memory: Reservation,
+        tasks: &dyn Tasks,
     ) -> crate::Result<Vec<(u64, TenantCopy)>> {
         let tenants = self.tenants.split_off(self.tenants.len() - tenant_count);
         let segments: Vec<_> = self.segments.iter().map(Weak::upgrade).collect();
@@ -92,6 +96,9 @@ impl Plan {
             QuantizedCopyWriter::new(self.space, tenants.iter().map(|tenant| tenant.row_count as usize).sum());
         for PlannedTenant { row_count, parts, .. } in &tenants {
             writer.push_tenant_with(*row_count as usize, |offset| {
+                if offset.is_multiple_of(ROWS_PER_PAUSE) {
+                    tasks.pause_during_backlog();
+                }
                 let (index, row) = find_part(parts, offset as u32);
                 let Some(segment) = &segments[parts[index].segment_index as usize] else { return Ok(None) };
                 Ok::<_, IndexError>(segment.rows.vectors.get_vector(row)?)
