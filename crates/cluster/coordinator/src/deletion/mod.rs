@@ -43,7 +43,7 @@ impl Coordinator {
         let mut deleted_count = 0;
         let mut has_written = false;
         loop {
-            let response = self.search(routes, &request, deadline).await;
+            let response = self.coordinate_search(routes, &request, None, deadline).await;
             if request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 request.limit = request.limit.div_ceil(8);
                 continue;
@@ -106,7 +106,7 @@ impl Coordinator {
                 consistency: Consistency::Linearizable,
                 ..SearchRequest::default()
             };
-            if self.search(routes, &request, deadline).await?.total_hits == Some(0) {
+            if self.coordinate_search(routes, &request, None, deadline).await?.total_hits == Some(0) {
                 return Err(error);
             }
         }
