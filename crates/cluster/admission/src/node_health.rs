@@ -94,7 +94,12 @@ impl NodeHealth {
 
     /// Pays for one hedge, or returns false if the budget is used up.
     pub fn try_acquire_hedge(&self) -> bool {
-        let cost = if self.get_hedge_delay() < MAX_HEDGE_DELAY { HEDGE_COST } else { BUSY_HEDGE_COST };
+        self.try_acquire_hedges(1)
+    }
+
+    /// Pays for `count` hedges, or for none.
+    pub fn try_acquire_hedges(&self, count: usize) -> bool {
+        let cost = count as i64 * if self.get_hedge_delay() < MAX_HEDGE_DELAY { HEDGE_COST } else { BUSY_HEDGE_COST };
         self.spent_credits
             .fetch_update(Relaxed, Relaxed, |spent| (spent + cost <= MAX_CREDITS).then_some(spent + cost))
             .is_ok()

@@ -21,10 +21,12 @@ const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
 const MAX_PAGE_END: usize = 100;
 /// A search joins a later slot if an owner is unsuitable, and is not forwarded if this many in a row are.
 const MAX_SLOT_COUNT: u64 = 4;
-/// The hedge delay is the latency that this fraction of the forwarded searches exceed, which also bounds the extra load.
+/// The hedge delay is the latency that this fraction of the forwarded searches exceed.
 const HEDGED_FRACTION: f64 = 0.01;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// How often a late search whose hedge is unaffordable is examined again.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Forwarding {
     hedge_delay: Quantile,
@@ -51,7 +53,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let now = self.runtime.now();
-        let is_cheap = request.offset + request.limit <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
+        let is_cheap = request.get_page_end() <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
         let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always)
             && deadline - now >= MIN_REMAINING_TIME
             && self.get_cluster_version() >= FormatVersion::V2;
@@ -103,9 +105,16 @@ impl Coordinator {
         let (collection, clock) = (routes.first_group, self.slots.read_clock(now));
         let call = ForwardCall { collection, request: request.clone(), clock, slot: slot.0 };
         let mut forwarded = pin!(self.call_owner(owner, call, deadline));
-        let hedge_at = now + hedge_delay.get_estimate().min((deadline - now) / 2);
-        let outcome = self.runtime.timeout_at(hedge_at, &mut forwarded).await;
+        let latest_hedge_at = now + (deadline - now) / 2;
+        let mut outcome =
+            self.runtime.timeout_at(latest_hedge_at.min(now + hedge_delay.get_estimate()), &mut forwarded).await;
         hedge_delay.record_sample(outcome.is_err());
+        while outcome.is_err() && !self.should_hedge(owner, routes, latest_hedge_at) {
+            outcome = self
+                .runtime
+                .timeout_at(latest_hedge_at.min(self.runtime.now() + RECHECK_INTERVAL), &mut forwarded)
+                .await;
+        }
         let search_locally =
             || -> BoxFuture<'_, _> { Box::pin(self.coordinate_search(routes, request, None, deadline)) };
         match outcome {
@@ -113,7 +122,6 @@ impl Coordinator {
             Ok(None) => return search_locally().await,
             Err(_) => hedges.increment(1),
         }
-        self.cluster.probe_node(owner);
         let mut hedge = search_locally();
         tokio::select! {
             biased;
@@ -127,6 +135,16 @@ impl Coordinator {
                 result => result,
             },
         }
+    }
+
+    /// Decides on a late search. When the whole cluster stalls, all are late, and hedges would double its load. So until
+    /// `latest_hedge_at`, a hedge of a live owner pays for all of its calls.
+    fn should_hedge(&self, owner: NodeId, routes: &CollectionRoutes, latest_hedge_at: Instant) -> bool {
+        let now = self.runtime.now();
+        self.cluster.probe_node(owner);
+        now >= latest_hedge_at
+            || !self.cluster.is_node_alive(owner)
+            || self.health.try_acquire_hedges(routes.get_cover(now).assignments.len())
     }
 
     /// Returns the owner's result if that is complete or a refusal. This node's own search decides on any other error,

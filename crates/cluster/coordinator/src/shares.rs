@@ -36,7 +36,7 @@ struct Ramp {
 /// A node keeps some slots, so that it observes its peers too.
 const SKIPPED_SLOTS: Ramp = Ramp { slowness: (1.15, 1.5), max_fraction: 0.875, seed: 1 };
 /// A node keeps some searches, which show when it has recovered.
-const DIVERTED_SEARCHES: Ramp = Ramp { slowness: (1.4, 2.2), max_fraction: 0.75, seed: 2 };
+const DIVERTED_SEARCHES: Ramp = Ramp { slowness: (1.8, 3.0), max_fraction: 0.75, seed: 2 };
 
 impl Ramp {
     /// All coordinators draw the same number for a slot, so those with similar observations decide alike.

@@ -86,7 +86,10 @@ impl Response {
             Self::Search(reply) => reply.candidates.estimate_byte_count(),
             Self::Confirm(reply) => reply.documents.iter().flatten().map(count_bytes).sum(),
             Self::Forward(reply) => {
-                reply.result.iter().flat_map(|response| &response.hits).map(|hit| count_bytes(&hit.document)).sum()
+                let hits = reply.result.iter().flat_map(|response| &response.hits);
+                let fragments =
+                    hits.clone().flat_map(|hit| hit.highlights.iter().flatten()).flat_map(|(_, texts)| texts);
+                hits.map(|hit| count_bytes(&hit.document)).chain(fragments.map(String::len)).sum()
             }
             _ => 0,
         }

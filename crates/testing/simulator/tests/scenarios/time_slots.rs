@@ -13,6 +13,7 @@ use crate::harness::*;
 
 const TICKET_COUNT: usize = 4;
 const FORWARDED: &str = "raftsearch_search_forwarded_total";
+const FORWARD_HEDGES: &str = "raftsearch_search_forward_hedges_total";
 
 fn create_cluster(node_count: u64, zone_count: u64, slot_mode: SlotMode) -> impl Fn(Simulation) -> Cluster {
     move |simulation| Cluster::new(simulation, node_count, zone_count, Tuning { slot_mode, ..Tuning::default() })
@@ -57,7 +58,7 @@ fn owner_that_is_paused_dead_or_cut_off_from_the_replicas_fails_no_search() {
                 "kill" => owner.host.kill(),
                 _ => network.partition(std::slice::from_ref(&owner.host), &harness.cluster.list_hosts()[1..5]),
             }
-            let hedge_count = harness.offer_searches(entry, 200, 1000, "raftsearch_search_forward_hedges_total").await;
+            let hedge_count = harness.offer_searches(entry, 200, 1000, FORWARD_HEDGES).await;
             assert!(hedge_count > 0 || fault != "pause", "no search was sent to the paused owner");
             owner.host.resume();
             network.heal();
@@ -82,6 +83,19 @@ fn slots_are_used_only_at_a_high_rate_on_a_slow_network_and_then_save_frames() {
             frames_per_search.push((network.get_sent_frame_count() - frame_count) / 200);
         }
         assert!(frames_per_search[2] * 2 < frames_per_search[0], "frames_per_search is {frames_per_search:?}");
+    });
+}
+
+#[test]
+fn sudden_delay_of_all_searches_causes_few_hedges() {
+    run_scenario_on(0..1, create_cluster(12, 1, SlotMode::Always), (12, 1), async |harness| {
+        harness.load_tickets().await;
+        let entry = &harness.cluster.list_members()[..1];
+        harness.offer_searches(entry, 100, 1000, FORWARDED).await;
+        harness.cluster.simulation.get_network().set_conditions(create_link(30_000));
+        let hedge_count = harness.offer_searches(entry, 400, 50, FORWARD_HEDGES).await;
+        assert!(hedge_count < 100, "hedge_count is {hedge_count}");
+        harness.cluster.simulation.get_network().set_conditions(create_link(100));
     });
 }
 
