@@ -14,6 +14,7 @@ replica hides that node. But under overload every call is late, and second reque
 | Hedge | After twice the mean latency (6 to 40 ms), if the node is silent, the other calls have long answered, or 40 ms have passed |
 | Budget | One hedge per 20 responses, with 1,000 saved. While the mean latency is above 20 ms, a hedge costs ten times as much |
 | Load | A node that is silent, or three times slower than the mean, is left out for 200 ms |
+| Silence | It counts from the first unanswered call, because the owner of a [time slot](time-slots.md) calls a node only once per rotation |
 | Outage | A dead node or an unavailable replica is left out for 200 ms, doubling up to 3.2 s |
 
 ## Alternatives

@@ -1,13 +1,13 @@
 # Sharing searches by the speed of the nodes
 
-**Not in the product.** The design is in `experiments/search-diversion`.
+The product has the second design. The first is in `experiments/search-diversion`.
 
 ## Problem
 
 Every node gets an equal share of the searches, and is avoided only when it is silent or three times slower than the mean. Machines
 differ by 2×, so 9 full-size nodes saturated at 18,000 searches/s with about 4.8 of 8 cores busy.
 
-## Options
+## The first design
 
 | Option | Assessment |
 |---|---|
@@ -20,7 +20,7 @@ A reply says whether the node's search queue has been non-empty for 2 ms. Each c
 which rises by one per congested 100 ms and falls four times slower. A node at level n is skipped in n of 16 searches, unless
 the other replicas are skipped too. So an idle cluster and one that is overloaded throughout keep their fan-out.
 
-## Measurements
+### Measurements
 
 In the patch's test, a queue model without a fixed cost per request, two of nine nodes cannot serve an equal share. Their delay stays
 below 100 ms at a fan-out below 4.
@@ -46,8 +46,38 @@ Their latency at low load revealed that fault.
 **Wrong guess:** that the slow nodes would limit C to 1,200 searches/s without diversion. It served about 1,600, probably because
 hedges and penalties already move work once calls take over 40 ms.
 
-## Open questions
+## The second design: move the free work first
 
-- A skipped node's request becomes three, which cost 1.6 times as much in B and C. That uses up much of the spare capacity.
-- A queue of 2 ms also occurs on a node that keeps up. A threshold relative to the service time may divert less below saturation.
-- A and B were within about 15% of the machine's own limit. Separate full-size machines, with 40% of their cores idle, may differ.
+The first design had only one remedy, and that made more work: a skipped node's request becomes three or four. It also took any queue of
+2 ms for congestion, which a node that keeps up has too. With [time slots](time-slots.md), two kinds of work can move at no cost: coordinating,
+and returning votes and documents, for which each shard has two other replicas.
+
+A node's *slowness* is its latency divided by the median of the same step, smoothed over about a second. Those calls have equal work and
+distance, which answers the objection to latencies above, and an overload of all nodes moves nothing. No message changes.
+
+| Slowness | The node loses |
+|---|---|
+| 1.15 to 1.5 | From none to 7 of 8 slots, and as many confirming calls |
+| 1.8 to 3 | From none to 3 of 4 searches, by whole slots. If it refuses a search, the retry elsewhere needs no hedge budget |
+
+A step needs 6 comparable calls, so **a cluster of 9 nodes is not balanced**.
+
+### Measurements
+
+90 machines of 4 cores with 80M documents, alternating as in [time-slots.md](time-slots.md#method). Periods in a network stall or at the start of a
+run are left out: two without sharing and one with free work only at 16,000 searches/s, and one of diversion from 1.4.
+
+| Sharing | 16,000/s: p50 / p99 ms | 19,000/s: p50 / p99 ms | Refused at 19,000/s |
+|---|---|---|---|
+| None | 53 / 93, 52 / 91 | 69 / 202, 81 / 261 | 536, 2,773 |
+| Free work only | 50 / 83, 47 / 81 | 60 / 99, 90 / 236 | 0, 1,761 |
+| **And diversion from 1.8** | 50 / 88, 51 / 93, 50 / 81, 49 / 79 | 60 / 99, 61 / 103 | 0, 0 |
+| And diversion from 1.4 | | 71 / 164 | 4,309 |
+
+- **The free work gives the gain:** about 3 ms at the median and 10 at p99, and fewer refusals near the limit. With 3M documents at 25,000 searches/s, far
+  from the limit, moving slots alone changed nothing (62 / 107 and 64 / 101 against 61 / 103 and 62 / 117).
+- **Diversion from 1.8 is rare,** 0.01 to 0.09 requests per search, and two periods do not prove its gain. It stays for a machine that is much slower than these.
+- **Wrong guess: that even machines serve more.** Diversion from 1.3 or 1.4 did even them out: the busiest fell from 76% to 64–72% busy with 3M documents. But near the limit it
+  fed itself, to 3.4 diverted requests per search, and the cluster served 18,600 of 26,000 searches/s after 19,900 of 22,000.
+- **The target of a median machine 85% busy is missed.** The limit was about 19,000 searches/s, with the median at 65% and the busiest at 75 to 80%. Without slots and sharing it was
+  about 14,500. Even in overload the median stayed below 80%.

@@ -4,6 +4,8 @@
 connections within the zone carries about 700 messages a second in each direction. That is too few for batches to form by
 themselves, and on the virtual machines at hand a packet costs as much CPU as a small search.
 
+The product now also has [time slots](time-slots.md), which beat every design on this page.
+
 **Wrong guess.** On 2-core machines at 4,000 searches/s the network's tunnel process used 0.46 cores for 5,300 frames a
 second, so I expected it to saturate at half of the target rate. It batches by itself, and used 0.55 cores for 16,000.
 

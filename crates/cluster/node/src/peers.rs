@@ -25,6 +25,8 @@ const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;
 const MAX_INLINE_DOCUMENTS: usize = 16;
 /// A larger response is encoded and decoded outside the workers that serve connections.
 const MAX_INLINE_RESPONSE_BYTES: usize = 512 << 10;
+/// A larger result of a forwarded search is not returned, because no memory budget of the caller would cover it.
+const MAX_FORWARDED_RESPONSE_BYTES: usize = 2 << 20;
 
 /// The coordinator's view of the cluster. A request to this node is a function call.
 pub(crate) struct Peers(pub Arc<Service>);
@@ -144,15 +146,15 @@ pub(crate) fn register_services(member: &Arc<Member>) {
     register_registration_service(member);
 }
 
-/// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old for that.
+/// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old or the response too large.
 async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: Instant) -> Response {
     let entry = member.catalog.snapshot.load().entries.get(&call.collection).cloned();
-    match entry.filter(|_| member.catalog.get_cluster_version() >= FormatVersion::V2) {
-        Some(entry) => {
-            Response::Forward(Box::new(member.coordinator.serve_forwarded_search(&entry.routes, call, deadline).await))
-        }
-        None => Response::Overloaded,
-    }
+    let Some(entry) = entry.filter(|_| member.catalog.get_cluster_version() >= FormatVersion::V2) else {
+        return Response::Overloaded;
+    };
+    let reply = member.coordinator.serve_forwarded_search(&entry.routes, call, deadline).await;
+    let response = Response::Forward(Box::new(reply));
+    if response.estimate_byte_count() > MAX_FORWARDED_RESPONSE_BYTES { Response::TooLarge } else { response }
 }
 
 fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {

@@ -100,6 +100,17 @@ fn sudden_delay_of_all_searches_causes_few_hedges() {
 }
 
 #[test]
+fn search_whose_response_is_too_large_to_pass_on_succeeds() {
+    run_scenario_on(0..1, create_cluster(3, 0, SlotMode::Always), (2, 3), async |harness| {
+        let entry = &harness.cluster.list_members()[..1];
+        let status = "-".repeat(700_000);
+        harness.commit(&entry[0], (0..TICKET_COUNT).map(|id| create_put(id, &status))).await;
+        harness.converge().await;
+        assert!(harness.offer_searches(entry, 6, 4000, FORWARDED).await > 0);
+    });
+}
+
+#[test]
 fn small_zone_uses_no_slots() {
     run_scenario_on(0..1, create_cluster(4, 1, SlotMode::Automatic), (4, 1), async |harness| {
         harness.load_tickets().await;
