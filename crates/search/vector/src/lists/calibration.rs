@@ -31,6 +31,9 @@ const DEVIATION_SLACK: f32 = 1.25;
 const PROMISED_RECALL: f32 = 0.98;
 const WINDOW_RECALL: f32 = 0.95;
 
+/// Replaces [`PROMISED_RECALL`] for the rows as queries. Each is part of its own centroid, and so easier than a new query.
+const ROW_RECALL: f32 = 0.992;
+
 /// Below [`FIRST_RANK`], the share keeps falling as it does over this many levels above it, for as many halvings of the
 /// rank, and by no more than [`MIN_HALVING_RATIO`] for each.
 const EXTRAPOLATED_LEVELS: usize = 4;
@@ -44,20 +47,26 @@ pub(crate) struct ShareTable {
     window: [f32; LEVEL_COUNT],
     /// No row is expected to exceed the mean score of its block by more standard deviations.
     pub max_deviations: f32,
+    /// The share does not fall below this at any rank.
+    min_share: f32,
 }
 
 impl ShareTable {
     /// Returns the share of the blocks to scan, given how many of all rows of the lists are expected to score as high
     /// as the last promised hit, and as the last hit of the ranking.
     pub fn compute_share(&self, promised_rank: f32, window_rank: f32) -> f32 {
-        interpolate_share(&self.promised, promised_rank).max(interpolate_share(&self.window, window_rank))
+        let promised_share = interpolate_share(&self.promised, promised_rank).max(self.min_share);
+        promised_share.max(interpolate_share(&self.window, window_rank))
     }
 
+    /// Adds the table of the rows to that of the offsets. A row's best neighbors are of its own group, and a better one
+    /// is no more likely to lie in an early block, so that table is not extrapolated.
     fn merge(self, other: Self) -> Self {
         Self {
             promised: array::from_fn(|level| self.promised[level].max(other.promised[level])),
             window: array::from_fn(|level| self.window[level].max(other.window[level])),
             max_deviations: self.max_deviations.max(other.max_deviations),
+            min_share: other.promised[0],
         }
     }
 }
@@ -175,7 +184,8 @@ impl<'a> Calibration<'a> {
                 ranks.push(rank);
             }
         }
-        let [promised, window] = [PROMISED_RECALL, WINDOW_RECALL].map(|recall| {
+        let promised_recall = [PROMISED_RECALL, ROW_RECALL][first_query];
+        let [promised, window] = [promised_recall, WINDOW_RECALL].map(|recall| {
             let mut max_rank = 0;
             block_ranks.each_mut().map(|ranks| {
                 max_rank = max_rank.max(*ranks.select_nth_unstable((deviations.len() as f32 * recall) as usize).1);
@@ -184,7 +194,7 @@ impl<'a> Calibration<'a> {
         });
         let quantile_index = (deviations.len() as f32 * PROMISED_RECALL) as usize;
         let max_deviations = DEVIATION_SLACK * *deviations.select_nth_unstable_by(quantile_index, f32::total_cmp).1;
-        ShareTable { promised, window, max_deviations }
+        ShareTable { promised, window, max_deviations, min_share: 0.0 }
     }
 
     #[inline(always)]

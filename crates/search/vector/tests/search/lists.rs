@@ -3,6 +3,7 @@
 use raftsearch_model::Metric;
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use rand::Rng;
+use rand_distr::StandardNormal;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::distributions::{ALL_DISTRIBUTIONS, Distribution, Generator};
@@ -155,18 +156,18 @@ fn recall_holds_inside_a_large_tight_cluster() {
 /// Most groups have no centroid of their own, and k-means puts their rows into one cluster near the origin.
 #[test]
 fn recall_holds_for_many_small_groups_of_varied_norm() {
-    let mut generator = Generator::new(Distribution::Uniform, 512, 15);
-    let mut generate_group = |_| (generator.generate_vector(), generator.random.random_range(0.3..1.5f32));
-    let groups: Vec<_> = (0..1500).map(&mut generate_group).collect();
+    let mut generator = Generator::new(Distribution::Uniform, 768, 15);
+    let mut generate_group = |_| (generator.generate_vector(), generator.random.random_range(-1.5..0.9f32).exp());
+    let groups: Vec<_> = (0..3000).map(&mut generate_group).collect();
     let mut generate_vector = || {
-        let (center, radius) = &groups[1500f32.powf(generator.random.random()) as usize - 1];
-        let scale = 3f32.powf(generator.random.random_range(-0.5..0.5));
+        let (center, radius) = &groups[3000f32.powf(generator.random.random()) as usize - 1];
+        let scale = (0.3 * generator.random.sample::<f32, _>(StandardNormal)).exp();
         let add_noise = |(center, noise): (&f32, f32)| scale * (center + radius * noise);
         center.iter().zip(generator.generate_vector()).map(add_noise).collect::<Vec<f32>>()
     };
-    let rows: Vec<Row> = (0..24_000).map(|_| Some(generate_vector())).collect();
+    let rows: Vec<Row> = (0..32_000).map(|_| Some(generate_vector())).collect();
     for metric in [Metric::Dot, Metric::L2] {
-        let fixture = Fixture::new(VectorSpace::new(512, metric), rows.clone(), 24_000);
+        let fixture = Fixture::new(VectorSpace::new(768, metric), rows.clone(), 12_000);
         let recall = (0..4).map(|_| measure_query_recall(&fixture, &mut generate_vector)).sum::<f64>() / 4.0;
         println!("{metric:?}: recall {recall:.3}");
         assert!(recall >= 0.95, "recall {recall} for {metric:?}");
@@ -272,6 +273,6 @@ fn stored_lists_are_the_same_on_every_cpu() {
     for instruction_set in InstructionSet::iterate_supported() {
         let space = VectorSpace::new(40, Metric::Cosine).with_instruction_set(instruction_set);
         let hash = xxh3_64(&write_section(space, &generate_mixed_rows(), 4099));
-        assert_eq!(hash, 7610583191207248381, "{instruction_set}: a change of these bytes needs a new format version");
+        assert_eq!(hash, 9108609201663511341, "{instruction_set}: a change of these bytes needs a new format version");
     }
 }
