@@ -7,6 +7,7 @@ use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_runtime::{HashMap, Reservation, Tasks};
 use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
 
+use super::maintenance::JOB_COUNT;
 use super::{Batch, Part, SegmentSet, TenantCopy, find_part};
 use crate::IndexError;
 
@@ -36,13 +37,8 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// Plans the share of the tenants that belongs to job `job_index` of `job_count`.
-    pub fn new(
-        segments: SegmentSet,
-        space: VectorSpace,
-        job_index: usize,
-        job_count: usize,
-    ) -> Result<Self, Corruption> {
+    /// Plans the share of the tenants that belongs to job `job_index`.
+    pub fn new(segments: SegmentSet, space: VectorSpace, job_index: usize) -> Result<Self, Corruption> {
         let mut tenants = HashMap::<u64, PlannedTenant>::default();
         for (segment_index, segment) in (0..).zip(segments.iter()) {
             let Some(segment) = segment.upgrade() else { continue };
@@ -60,7 +56,7 @@ impl Plan {
         };
         let mut tenants: Vec<_> = tenants.into_values().filter(is_copied).collect();
         tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
-        Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(job_count).collect() })
+        Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(JOB_COUNT).collect() })
     }
 
     /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.

@@ -25,8 +25,8 @@ const MISSING_ROW_DIVISOR: u64 = 10;
 const ROWS_PER_INTERVAL: u64 = 16 << 10;
 /// The working memory of building a batch, relative to the batch.
 const BUILD_MEMORY_FACTOR: u64 = 2;
-/// A build has one job for each this many cores.
-const CORES_PER_JOB: usize = 4;
+/// The jobs of one build. More would end it sooner, but take cores from searches.
+pub(super) const JOB_COUNT: usize = 2;
 
 /// What one maintenance remembers for the next.
 #[derive(Default)]
@@ -75,12 +75,11 @@ impl VectorCopy {
             && views.iter().map(|view| view.merging_row_count).sum::<u64>() * MERGING_ROW_DIVISOR <= row_count;
         if missing_count * divisor >= row_count && is_stable && schedule.job_count == 0 {
             let runtime = &views[0].directory.runtime;
-            schedule.job_count = (runtime.tasks.get_parallelism() / CORES_PER_JOB).max(1);
+            schedule.job_count = JOB_COUNT;
             schedule.intervals_until_build = row_count / ROWS_PER_INTERVAL;
             schedule.built_segments = schedule.current_segments.clone();
             let create_job = |index| Job {
                 index,
-                count: schedule.job_count,
                 owner: Arc::downgrade(self),
                 discard_count: self.discard_count.load(Ordering::Relaxed),
                 runtime: runtime.clone(),
@@ -88,7 +87,7 @@ impl VectorCopy {
                 segments: schedule.built_segments.clone(),
                 plan: None,
             };
-            (0..schedule.job_count).map(create_job).for_each(Job::spawn);
+            (0..JOB_COUNT).map(create_job).for_each(Job::spawn);
         }
     }
 
@@ -133,10 +132,9 @@ enum Progress {
     Finish,
 }
 
-/// One of the `count` parts of a build. It keeps neither the copy nor a segment alive between its steps.
+/// One part of a build. It keeps neither the copy nor a segment alive between its steps.
 struct Job {
     index: usize,
-    count: usize,
     owner: Weak<VectorCopy>,
     /// The owner's count at the start.
     discard_count: u64,
@@ -179,7 +177,7 @@ impl Job {
     fn run_step(&mut self, owner: &VectorCopy) -> crate::Result<Progress> {
         let plan = match &mut self.plan {
             Some(plan) => plan,
-            None => self.plan.insert(Plan::new(self.segments.clone(), self.space, self.index, self.count)?),
+            None => self.plan.insert(Plan::new(self.segments.clone(), self.space, self.index)?),
         };
         let Some((tenant_count, byte_count)) = plan.measure_batch() else { return Ok(Progress::Finish) };
         let (budget, build_bytes) = (&self.runtime.memory, BUILD_MEMORY_FACTOR * byte_count);
