@@ -1,5 +1,7 @@
 # Vector lists: IVF with a stopping rule and audits
 
+[vector-calibration.md](vector-calibration.md) has since replaced the stopping rule and the audits.
+
 ## Problem and roofline
 
 The scan of a large tenant read 8 bytes of every row ([vector-planes.md](vector-planes.md)) and was bound by memory: one
@@ -103,6 +105,10 @@ Both versions alternated three times on a Zen 3 machine that ran up to 11 cases 
 Lists are 2.5 times faster at 780,000 rows per segment, within the noise at 83,000, and up to a fifth slower for small k or
 small segments. They also have 1 to 2 points less recall, and take 8 bytes more per row. They stay because full nodes
 matter most, and because they serve `dot`, `l2` and centered data, which planes did not.
+
+The budgets were missed: one tenant of 13.3M rows read 16 to 27 MB, which is 1.5 to 2.4 ms at 11 GB/s, and took 3.8 to 4.1 ms. A random read
+cost about 90 ns on 4 KiB pages and 13 ns on huge pages. Recall@10 was 0.975 to 0.997 on the synthetic workloads, 0.996 on MiniLM embeddings
+and 0.982 on hashed TF-IDF, counting the searches before the audits had raised the depth.
 
 ## Wrong guesses
 
