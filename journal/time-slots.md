@@ -102,6 +102,19 @@ searches/s, fell into a stall (46 frames against 103, at equal latency).
 | A zone killed, which left the others near their limit | 3,714 refused, 3 lost connections | 541 |
 | The zone restarted | 1,772 refused | 305 |
 
+A last run had the hedge budget and the [executor's second queue](executor.md): 3M documents, 25,000 searches/s, 85 s, on a third set of machines. Its
+undisturbed periods of 5 s had a p50 of 46 to 52 ms, a p99 of 78 to 129 ms, 13 to 15 frames and 4.1 to 4.6 ms of CPU per search.
+
+| Event | Refused requests | Worst one-second p99, ms |
+|---|---:|---:|
+| The first second, before slots were on | 21 | 274 |
+| A network stall of 3 s, in which at most 4% of the searches were hedged | 1,288 | 457 |
+| One node paused | 466 | 262 |
+| One node killed; restarted | 0 | 104; 157 |
+
+**The pause cost searches.** The two busiest machines refused calls, the hedges for the paused node had probably used up the budget for retrying them, and the
+failures lowered the admission limits. A search of 30 calls now retries two refusals without the budget. **That change has not run on a cluster.**
+
 No check found a wrong answer. Half of the simulator's seeds forward every search that has 200 ms left.
 
 ## The network stalls

@@ -22,6 +22,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_DOUBLINGS: u32 = 4;
 /// The retries after which a partial search leaves out a shard whose replicas all refuse.
 const PARTIAL_RETRY_COUNT: u32 = 2;
+/// See [`may_retry_refusal`].
+const CALLS_PER_FREE_REFUSAL: usize = 12;
 
 /// What one call searches.
 struct Assignment {
@@ -41,8 +43,8 @@ struct Gathering<'s, 'a> {
     retry_at: Option<Instant>,
     retry_count: u32,
     has_hedged: bool,
-    /// Whether a node has refused a request as overloaded.
-    was_refused: bool,
+    /// The requests that were refused as overloaded, except by nodes that are known to be slow.
+    refusal_count: usize,
     /// Whether a call to a live node has lasted until the deadline.
     was_interrupted: bool,
 }
@@ -63,7 +65,7 @@ impl Search<'_> {
             retry_at: None,
             retry_count: 0,
             has_hedged: false,
-            was_refused: false,
+            refusal_count: 0,
             was_interrupted: false,
         };
         if is_first_step {
@@ -259,16 +261,13 @@ impl Gathering<'_, '_> {
                 self.was_interrupted |= now >= self.search.deadline && coordinator.cluster.is_node_alive(node);
                 if !matches!(response, Ok(Response::Overloaded)) {
                     coordinator.health.penalize(node, now);
-                } else if now < self.search.deadline
-                    // Another replica may have capacity. Unless `node` is known to be the exception, a search asks
-                    // only once, and within the hedge budget.
-                    && !self.search.routes.shares.get_table().is_outlier(node)
-                    && (std::mem::replace(&mut self.was_refused, true) || !coordinator.health.try_acquire_hedge())
-                {
-                    return Err(Error::new(
-                        ErrorCode::Overloaded,
-                        format!("node {node} has too many waiting searches"),
-                    ));
+                } else if now < self.search.deadline && !self.search.routes.shares.get_table().is_outlier(node) {
+                    self.refusal_count += 1;
+                    let try_acquire_hedge = || coordinator.health.try_acquire_hedge();
+                    if !may_retry_refusal(self.refusal_count, self.calls.sent.len(), try_acquire_hedge) {
+                        let message = format!("node {node} has too many waiting searches");
+                        return Err(Error::new(ErrorCode::Overloaded, message));
+                    }
                 }
                 for &shard in work.shards.iter() {
                     self.search.record_failure(shard, node, Omission::Unavailable);
@@ -312,5 +311,26 @@ impl Gathering<'_, '_> {
         } else {
             self.has_unassigned_shards = true;
         }
+    }
+}
+
+/// Returns whether other replicas are asked after a search's `refusal_count`th refusal. Among many calls a few refusals
+/// are exceptions, and failing would waste the work of all the others. One more is retried within the hedge budget.
+fn may_retry_refusal(refusal_count: usize, call_count: usize, try_acquire_hedge: impl FnOnce() -> bool) -> bool {
+    let free_count = call_count / CALLS_PER_FREE_REFUSAL;
+    refusal_count <= free_count || (refusal_count == free_count + 1 && try_acquire_hedge())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_wide_search_retries_refusals_without_a_hedge_budget() {
+        let count_retries = |call_count, has_budget| {
+            (1..).take_while(|&refusal_count| may_retry_refusal(refusal_count, call_count, || has_budget)).count()
+        };
+        assert_eq!([count_retries(3, false), count_retries(3, true)], [0, 1]);
+        assert_eq!([count_retries(30, false), count_retries(30, true)], [2, 3]);
     }
 }
