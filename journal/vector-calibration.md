@@ -39,15 +39,15 @@ before them where they mattered. A cell for 30 nodes has an error of about 0.01.
 
 | Data | Rows × dimensions | `cosine` | `dot` | `l2` |
 |---|---|---|---|---|
-| MiniLM embeddings of sentences; half of the queries are two words | 50,000 × 384 | 0.991 | 0.994 | 0.973 |
-| MiniLM embeddings of single tokens | 363,000 × 384 | 0.995 | 0.985 | 0.986 |
-| Uniform directions | 150,000 × 384 | 0.990 | 0.989 | 0.962 |
-| Power-law spectrum; the queries have another mean and spectrum | 600,000 × 64 | 0.990 | 0.990 | 0.996 |
-| The same | 150,000 × 384 | 0.959 | 0.962 | 0.956 |
-| Non-negative, low rank, heavy tails | 400,000 × 128 | 0.960 → 0.985 | 0.984 → 1.000 | 0.989 → 0.991 |
+| MiniLM embeddings of sentences; half of the queries are two words | 50,000 × 384 | 0.991 | 0.994 | 0.996 |
+| MiniLM embeddings of single tokens | 363,000 × 384 | 0.991 | 0.989 | 1.000 |
+| Uniform directions | 150,000 × 384 | 0.990 | 0.990 | 0.976 |
+| Power-law spectrum; the queries have another mean and spectrum | 600,000 × 64 | 0.990 | 0.990 | 0.991 |
+| The same | 150,000 × 384 | 0.971 | 0.967 | 0.956 |
+| Non-negative, low rank, heavy tails | 400,000 × 128 | 0.960 → 0.992 | 0.984 → 1.000 | 0.989 → 0.990 |
 | Three levels of clusters | 200,000 × 256 | 0.996 | 1.000 | 1.000 |
-| 3,000 clusters of Zipf sizes and varied radius, log-normal norms | 400,000 × 96 | 0.990 | 0.954 → 0.963 | **0.916** → 0.958 |
-| The same | 100,000 × 768 | 0.976 → 0.992 | **0.781** → 0.989 | **0.848** → 0.986 |
+| 3,000 clusters of Zipf sizes and varied radius, log-normal norms | 400,000 × 96 | 0.990 | 0.954 → 0.974 | **0.916** → 0.976 |
+| The same | 100,000 × 768 | 0.976 → 0.990 | **0.781** → 0.989 | **0.848** → 1.000 |
 
 With log-normal norms, k-means put up to 44% of a segment's rows into one cluster near the origin. Excluding the query's own
 cluster then hid exactly the hard neighbors. For one segment under `dot`, the offsets asked for 6% of the blocks and the rows for 42%.
@@ -61,7 +61,7 @@ cluster then hid exactly the hard neighbors. For one segment under `dot`, the of
 | Rejected: the same without the root | The same | 0.958 | 0.958 |
 | Rejected: twice the margin of the signs; of the low bits; a check that is 4 times stricter | The same | 0.924 | 0.929; 0.924; 0.929 |
 
-A new draw of the hardest set, with 600 queries, then gave at least 0.955. The stricter rule left the scanned rows of `helpdesk` and MiniLM
+A new draw of the hardest set under `dot`, with 600 queries and one segment, then gave at least 0.955. The stricter rule left the scanned rows of `helpdesk` and MiniLM
 unchanged, because their offsets are the harder set.
 
 The first guess for the filter case was the quantization margin. Scanning every block gave 1.000, which ruled it out: the

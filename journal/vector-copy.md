@@ -44,7 +44,7 @@ of them by a third. The build is optimized, without LTO.
 | 63,000 | 4,020 → 3,491 | 2,102 | 6,501 → 5,942 |
 
 `helpdesk` is at its target of 200 µs until writes accumulate. One tenant misses its 2 ms by a factor of three, and its keywords alone
-take that long. Its vector ranking is bound by memory, and these runs shared the bandwidth with 12 busy cores: a quarter of it builds
+take that long. Its vector ranking is bound by memory, and these runs shared the bandwidth with other work: a quarter of it builds
 masks of 13.3M bits, a sixth ranks 430,000 blocks, and the scan and the refinement take a quarter each.
 
 The copy takes 94 B per document, and 1.9 to 3.5 µs per row to build; 3.8 to 4.0 µs for one tenant.
