@@ -115,7 +115,8 @@ undisturbed periods of 5 s had a p50 of 46 to 52 ms, a p99 of 78 to 129 ms, 13 t
 **The pause cost searches.** The two busiest machines refused calls, the hedges for the paused node had probably used up the budget for retrying them, and the
 failures lowered the admission limits. A search of 30 calls now retries two refusals without the budget. **That change has not run on a cluster.**
 
-No check found a wrong answer. Half of the simulator's seeds forward every search that has 200 ms left.
+No check found a wrong answer. Half of the simulator's seeds forward every search that has 200 ms left. 1,200 seeds passed with 50,982 forwards, and 200
+with an upgrade. A forward that dropped its tokens on purpose failed 12 of 100 seeds.
 
 ## The network stalls
 
