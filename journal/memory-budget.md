@@ -38,6 +38,9 @@ Nodes under `RLIMIT_DATA` of 2 GiB then aborted, because mimalloc never unmaps a
 
 The second row was a wrong guess: it lowered the resident size, but the limit counts address space. The last row applies up to a limit of 4 GiB. Its cost in page faults was not measured.
 
+A longer run aborted after 26 minutes, at seed 19, on a block of 4 MiB that grew. The peak resident size before that step was
+1,116 MiB. A refused allocation fell back to the arenas' free space, but a refused reallocation did not; now it does.
+
 ## Not covered
 
 Idempotency keys (15 minutes of them), and the bodies up to 64 KiB of open connections.

@@ -86,8 +86,21 @@ unsafe impl GlobalAlloc for LargeBlocks {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        let owner: &dyn GlobalAlloc = if is_mapped(block) { &System } else { &MiMalloc };
-        // SAFETY: `owner` returned `block` for `layout`, and the caller guarantees that `new_size` is valid.
-        unsafe { owner.realloc(block, layout, new_size) }
+        // SAFETY: each allocator gets its own block, and the caller guarantees that `new_size` is valid. A refused
+        // reallocation leaves `block` intact, and both blocks hold the copied bytes.
+        unsafe {
+            if !is_mapped(block) {
+                return MiMalloc.realloc(block, layout, new_size);
+            }
+            let mut new_block = System.realloc(block, layout, new_size);
+            if new_block.is_null() {
+                new_block = MiMalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !new_block.is_null() {
+                    new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                    System.dealloc(block, layout);
+                }
+            }
+            new_block
+        }
     }
 }
