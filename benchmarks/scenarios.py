@@ -227,7 +227,7 @@ def create_scenarios(capacity: float, arguments: argparse.Namespace) -> dict[str
         ),
         "replace": lose_node(25, f"{start}:replace:1,{start}:wait", [*invisible, rebalanced]),
         "dead": lose_node(40, f"{start}:kill:1,{start}:wait", invisible, **{"node-argument": "--replacement-delay=3"}),
-        "rolling-restart": lose_node(45, restarts, [*invisible, no_failovers, rebalanced]),
+        "rolling-restart": lose_node(65, restarts, [*invisible, no_failovers, rebalanced]),
         "drain": lose_node(40, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
         "join": keep_nodes(70, f"{start}:join:{JOINED_NODE_COUNT - 3},69:wait", [*invisible, no_failovers]),
         "write-burst": keep_nodes(
