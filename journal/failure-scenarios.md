@@ -1,0 +1,66 @@
+# Measuring failures on one machine
+
+## Method
+
+The first published runs had six nodes on 8 shared cores, at 70% of what a cluster of five sustained. Every membership change
+missed the p99 of 100 ms there, with 97 to 291 ms on a quiet machine (`4ae548c`) and up to 565 on a contended one. A node that
+started or received replicas took the healthy nodes' CPU time, which separate machines would not allow.
+
+| Change | Reason |
+|---|---|
+| Each node has its own core | With it, the first runs of a restart and a replacement had a worst second of 20 and 19 ms. They also had [the warm-up](cold-start.md), so this is not its gain alone |
+| The capacity is measured with the lost nodes killed | Their shards do not fall evenly on the survivors |
+| The data is on tmpfs | Other work on the shared disk caused write p99s of 200 to 300 ms before any fault. It also halved the "usual" fsyncs, so the slow disk missed that limit |
+| Runs last until the last move or restart has ended | Paced moves and warm-ups take longer. A rolling restart of 51 s in a run of 45 ended with leader counts 92 apart |
+
+## The pace of moves
+
+A drain had a worst second of 167 ms and a dead node's replacement 97 ms. In a profile of five nodes, about 50 moves per second
+added 20 points to each node's CPU use, 14 of them at the priority of searches. The profile was flat. Its largest avoidable part
+was the reconciler, which listed all 512 replicas again and dropped their cached views at every change of a leader or a configuration.
+
+With that removed and at most 20 moves per second, the two had 45 and 73 ms at the same rate, in one run each. The changes were
+not timed apart, and the data had moved to tmpfs meanwhile.
+
+## A simulated move that took too long
+
+With 3 s for each job of the WAL's thread, a move took 57 of the test's 60 s, and another timing made it miss. Each append waited
+behind a measurement of the free space and a save of the identity. A pause as long as the measurement's own wait brought five
+seeds to 48 s, and the sixth still missed. Four times that passes.
+
+## What still misses
+
+- **Write bursts.** At 10 and 30 times the usual writes, searches and writes share one limit of requests in progress. Searches get 429
+  too, and 1 and 20 of them reached their deadline in two runs. Refusing writes first was not built.
+- **Idle CPU.** Three nodes with 512 shards took 3.7% of a core each, and so did `67cc5ca` at the same time; a quiet machine had
+  shown 1.5% (`b251983`). Two thirds are the Raft thread, spread over ticks and heartbeats that find their groups out of the cache.
+  Reaching 1% needs idle groups that are not listed at all, and version 1 followers time out without a listing.
+- **Single seconds of a large replacement.** With 5M documents at 128 MiB/s, 4 of 50 seconds had a p99 of 31 to 91 ms, and the
+  others at most 25. The cause was not found.
+
+## Earlier runs that were not repeated
+
+**One hour at peak load** (`ea56325`). Six nodes with 512 shards on 6 cores served 5,000 searches/s and 1,200 writes/s, at a p99
+of 129 ms. There was no election and no wrong answer in 18M searches, and 0.03% got 429. Their resident memory rose from 6.9 to
+14.1 GiB while 650,000 documents were inserted. Bulk loads that saturate a slow network have caused up to 38 elections.
+
+**90 processes** on 32 quiet cores, at 500 searches/s and 500 writes/s (`b251983`). The longest write took 8 ms after a kill and
+428 ms after a pause. An idle node with 18 groups took 2.0 to 2.1% of a core.
+
+**Overload on shared cores** (`ea56325`, 12 shards, three runs). Goodput was 89.5 to 97% of the peak, a flood raised the others' p99
+2.9 to 3.5 times, and an import 1.8 to 2.9 times. A throttled tenant with 256 connections, beside two of other tenants, got a fifth of
+the rate that it had alone.
+
+**Shared heartbeats and a shared WAL** (`b251983`, two runs). Three nodes with 17 groups and a state machine that does nothing,
+on 8 quiet cores. `--separate` gives each group its own WAL, connections and heartbeats.
+
+```sh
+cargo run --release -p raftsearch-multiraft --example benchmark -- --groups 17 --concurrency 64 --separate
+```
+
+| Measure | Per group | Shared | Gain |
+|---|---|---|---|
+| Idle CPU per node, which is heartbeats alone | 6.3 to 6.6% | 0.6 to 0.7% | 10× |
+| Proposals/s on tmpfs, where only shared frames count | 61,200 to 63,200 | 120,700 to 148,000 | 2.2× |
+| Proposals/s on a disk, where the shared WAL counts too | 19,100 to 21,200 | 61,500 to 64,500 | 3.1× |
+| CPU per proposal that the disk adds | 174 to 211 µs | 11 to 21 µs | 12× |
