@@ -111,9 +111,11 @@ impl CombinedIndex {
         let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
         // With larger shards, the cost per shard is too small a part of a search to justify a copy.
         let max_row_count = views.len() as u64 * MAX_SMALL_SHARD_ROWS;
-        // The files are in the directory of one replica. If that has left the node, there is no space.
+        // The files are in the directory of one replica. If that has left the node, there is no space. Rebalancing moves
+        // the lowest shards first, so the highest one stays longest.
+        let host_view = &views[views.len() - 1].1;
         let directory = self.follower.lock().as_ref().map(|follower| follower.builder.directory.clone());
-        let has_directory = directory.as_ref().unwrap_or(&views[0].1.directory).get_space().is_ok();
+        let has_directory = directory.as_ref().unwrap_or(&host_view.directory).get_space().is_ok();
         let spare_bytes = if has_directory { self.options.disk_budget.get_status().get_spare_bytes() } else { 0 };
         // The merge of the first segments needs their space again.
         let fits = || {
@@ -132,7 +134,7 @@ impl CombinedIndex {
             Some(_) => self.follow_views(if pays_off { &views } else { &[] }),
             None if pays_off && may_build && fits() => {
                 self.schedule.lock().intervals_until_build = MIN_BUILD_INTERVALS;
-                self.create_follower(&views[0].1);
+                self.create_follower(host_view);
             }
             None => return,
         }
