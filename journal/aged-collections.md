@@ -96,3 +96,48 @@ with 400,000 documents, another seed than the training's, and 5,500 searches/s e
 | CPU µs per loaded document | 142 | 132 |
 
 The profile is not committed, because it fits one compiler version and one state of the code. Workloads outside the training were not timed.
+
+## Result
+
+**The target of 25,000 searches/s is missed, and no rate was held for ten minutes.** These runs had all changes of this entry except the
+profile-guided build, no LTO, and a machine with a load of 30 to 35, on which everything cost about a quarter more than on an idle one.
+
+| Run, one each | CPU µs per search | Cores | Search p99, ms |
+|---|---|---|---|
+| 12 shards, on disk, after 620,000 writes: 14,000/s for four minutes | 539, 529, 518, 529 | 7.3 | 246, 178, 130, 137; 0.3 to 2.5% refused |
+| 512 shards, in `tmpfs`, after 375,000 writes, with rounds of 2 ms: 10,000/s for 45 s | 585 | 5.9 | 18 in the median second, 67 in the worst |
+
+The p99 met 25 ms in nearly every second in which the nodes used less than 6.5 cores. The tail is therefore no longer that of merges but that
+of full cores, and the remaining gap is CPU time per search. It is flat: after the prefetch below, no instruction has more than 1.2% of it.
+
+| Stage (`benchmarks/stages.py`), 13,000 searches/s, after about 4M writes | µs | [Roofline](node-search-path.md#stages) |
+|---|---:|---:|
+| Index search | 212 | |
+| Socket writes; reads | 46; 5 | 8; 1.3 |
+| HTTP | 41 | 3 |
+| Coordinator | 40 | 4 |
+| Raft driver and WAL | 32 | 5 |
+| Fetch | 25 | 5 |
+| Apply | 22 | 8 |
+| JSON request; response | 11; 11 | 2.1; 1.5 |
+| Write request | 19 | 1.5 |
+| Node service; votes | 15; 15 | 1; 1.5 |
+| Executor; RPC | 14; 10 | 1; 1 |
+| Segment builds, without a large merge | 14 | |
+| **Total** | **533** | |
+
+That profile showed one more miss: the exact stage read the first component of each of the vector copy's candidates before prefetching it,
+which had 2.7% of the samples. The fix was not timed.
+
+Two clusters at the same time on 4 cores, with 600,000 fresh documents and about 2,000 searches/s each, resolve small differences. Equal
+binaries took 749, 753 and 763 µs against 746, 750 and 766.
+
+| Pair | CPU µs per search |
+|---|---|
+| With the vector copy; without it | 726, 743, 756; 743, 731, 759 |
+| The prototype of this entry's changes on `149716c`; `0ccfe3a` | 698, 714, 707; 721, 738, 738 |
+
+So the copy neither gains nor costs at this size, and other commits of that period cost 3 to 4%, which I did not trace.
+
+Single writes were not worked on. On 4 cores with 100,000 documents, alternating, `67cc5ca` wrote 14,300, 16,000 and 16,500 documents/s, and
+`149716c` 13,400, 14,800 and 14,400.
