@@ -98,7 +98,7 @@ impl Node {
     }
 
     fn count_temporary_files(&self) -> usize {
-        let names = self.host.runtime.disk.list_directory(Path::new("/0")).unwrap();
+        let names = self.host.runtime.disk.list_directory(Path::new(&format!("/{}", SHARD_COUNT - 1))).unwrap();
         names.iter().filter(|name| name.ends_with(".building")).count()
     }
 }
@@ -181,7 +181,7 @@ fn shards_arrive_and_depart_without_a_rebuild() {
 #[test]
 fn suspension_removes_the_files_and_prevents_builds() {
     let mut node = Node::new(8);
-    node.shards[0].0.begin_checkpoint().run().unwrap();
+    node.shards[SHARD_COUNT as usize - 1].0.begin_checkpoint().run().unwrap();
     assert!(node.combined.has_files() && node.count_temporary_files() > 0);
     let combined = node.combined.clone();
     let suspension = combined.suspend();
