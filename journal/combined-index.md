@@ -60,7 +60,7 @@ with writes, in one run. That run had a p99 of 276 ms and refused 3% of the sear
 
 ## Not done
 
-The index is not checkpointed, so a restarted node searches each shard directly until it is rebuilt.
+The index is not checkpointed, so a restarted node [leaves its searches to others](cold-start.md) until it is rebuilt.
 
 ## Merges of the small shards
 

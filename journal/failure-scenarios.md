@@ -22,6 +22,27 @@ was the reconciler, which listed all 512 replicas again and dropped their cached
 With that removed and at most 20 moves per second, the two had 45 and 73 ms at the same rate, in one run each. The changes were
 not timed apart, and the data had moved to tmpfs meanwhile.
 
+## A join lost the combined index
+
+From 3 to 9 nodes, a third of all searches were refused for a minute, and the old nodes' searches cost three times as much. The combined
+index keeps its files in one replica's directory, and is discarded when that replica leaves. It used the lowest shard, which the planner
+moves first, and so did each rebuild. In a small join, its counter of searches fell to 0 on all three old nodes within 4 s. With the highest shard
+it stayed, and the large join's refusals fell from 114,948 to 16,412. A directory of its own would be the full fix.
+
+## The same code at two rates
+
+The capacity of three nodes was measured as 3,937 searches/s and, 20 minutes later and a rebase apart, as 5,512. The second figure came
+from a quiet minute, so 70% of it took 80 to 90% of the cores. One run each:
+
+| | 2,756 searches/s | 3,858 searches/s, published |
+|---|---|---|
+| Flood: other tenants' p99 ratio, and failed requests | 1.1, 0 | 3.3, 248 |
+| Overload: worst p99 from 1 s afterward, ms | 16.5 | 24.6 |
+| Write burst: errors other than 429 | 20 | 7 |
+
+An import at 2,410 searches/s and an earlier commit had a ratio of 1.1 and no failure. Six nodes at 2,446 instead of 2,806 searches/s had a
+longest write of 404 ms in a partition, and no failure while a dead node was replaced.
+
 ## A simulated move that took too long
 
 With 3 s for each job of the WAL's thread, a move took 57 of the test's 60 s, and another timing made it miss. Each append waited
@@ -32,6 +53,9 @@ seeds to 48 s, and the sixth still missed. Four times that passes.
 
 - **Write bursts.** At 10 and 30 times the usual writes, searches and writes share one limit of requests in progress. Searches get 429
   too, and 1 and 20 of them reached their deadline in two runs. Refusing writes first was not built.
+- **A dead node's replacement** had 170 refusals within one second. One guess, not tested: the combined index's lock is held at nice 10,
+  searches that cannot take it search the changed shards directly, and that leaves its holder even less CPU time.
+- **A returning follower installed two snapshots**, 3 s apart, of about 53 and 30 MB. The cause was not found.
 - **Idle CPU.** Three nodes with 512 shards took 3.7% of a core each, and so did `67cc5ca` at the same time; a quiet machine had
   shown 1.5% (`b251983`). Two thirds are the Raft thread, spread over ticks and heartbeats that find their groups out of the cache.
   Reaching 1% needs idle groups that are not listed at all, and version 1 followers time out without a listing.
