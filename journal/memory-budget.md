@@ -41,6 +41,11 @@ The second row was a wrong guess: it lowered the resident size, but the limit co
 A longer run aborted after 26 minutes, at seed 19, on a block of 4 MiB that grew. The peak resident size before that step was
 1,116 MiB. A refused allocation fell back to the arenas' free space, but a refused reallocation did not; now it does.
 
+**Wrong guess:** that this was the only use of address space without a fallback. Two of three further runs aborted within 12 minutes,
+at resident peaks of 1,708 and 1,794 MiB, when the block cache made an extent writable. With the fallback, a process stays exactly at its limit
+while its arenas have room, and the cache cannot use them. It now holds 32 MiB of untouched address space, which a refused fill borrows.
+Shared anonymous mappings would have escaped the limit altogether, which is not what an operator who sets it expects.
+
 ## Not covered
 
 Idempotency keys (15 minutes of them), and the bodies up to 64 KiB of open connections.

@@ -10,6 +10,7 @@
 //! Numbers are little-endian.
 
 mod cache;
+mod data_reserve;
 mod file;
 mod format;
 mod pins;

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crate::data_reserve::{replenish_reserve, retry_with_reserve};
 use crate::format::EXTENT_BYTES;
 
 /// The size of the smallest page.
@@ -76,9 +77,11 @@ impl Region {
         let address = self.start.wrapping_add(range.start);
         // SAFETY: the caller guarantees exclusive access to these pages.
         unsafe {
-            check_allocation(libc::mprotect(address.cast(), range.len(), libc::PROT_READ | libc::PROT_WRITE) == 0);
+            let protect = |protection| libc::mprotect(address.cast(), range.len(), protection) == 0;
+            check_allocation(retry_with_reserve(|| protect(libc::PROT_READ | libc::PROT_WRITE)));
             let output = fill(std::slice::from_raw_parts_mut(address, range.len()));
-            check_allocation(libc::mprotect(address.cast(), range.len(), libc::PROT_READ) == 0);
+            check_allocation(protect(libc::PROT_READ));
+            replenish_reserve();
             output
         }
     }

@@ -1,0 +1,59 @@
+//! Keeps room below `RLIMIT_DATA` for the pages that a fill makes writable.
+//!
+//! The allocator's arenas count toward that limit even where they are free, so a process can be at the limit with much
+//! unused memory. The allocator then reuses its arenas, which a fill cannot. See `journal/memory-budget.md`.
+#![allow(unsafe_code)]
+
+use std::ffi::c_void;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::format::EXTENT_BYTES;
+
+const PLACEHOLDER_COUNT: usize = 16;
+/// How often and how long a fill waits for other fills to return their placeholders.
+const MAX_WAIT_COUNT: usize = 10_000;
+const WAIT_INTERVAL: Duration = Duration::from_millis(1);
+
+static PLACEHOLDERS: Mutex<Vec<Placeholder>> = Mutex::new(Vec::new());
+
+/// A writable mapping of one extent's size. It is never touched, so it takes no memory.
+struct Placeholder(*mut c_void);
+
+// SAFETY: the placeholder owns its mapping.
+unsafe impl Send for Placeholder {}
+
+impl Placeholder {
+    fn try_new() -> Option<Self> {
+        let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        // SAFETY: the kernel chooses unused addresses.
+        let mapping = unsafe { libc::mmap(std::ptr::null_mut(), EXTENT_BYTES, protection, flags, -1, 0) };
+        (mapping != libc::MAP_FAILED).then(|| Self(mapping))
+    }
+}
+
+impl Drop for Placeholder {
+    fn drop(&mut self) {
+        // SAFETY: nothing points into the mapping.
+        unsafe { libc::munmap(self.0, EXTENT_BYTES) };
+    }
+}
+
+/// Calls `attempt` until it succeeds, and releases a placeholder after each failure. Returns false if it never does.
+pub(crate) fn retry_with_reserve(attempt: impl Fn() -> bool) -> bool {
+    (0..MAX_WAIT_COUNT).any(|_| {
+        let has_succeeded = attempt();
+        if !has_succeeded && PLACEHOLDERS.lock().pop().is_none() {
+            std::thread::sleep(WAIT_INTERVAL);
+        }
+        has_succeeded
+    })
+}
+
+/// Maps the missing placeholders, as far as the limit allows.
+pub(crate) fn replenish_reserve() {
+    let mut placeholders = PLACEHOLDERS.lock();
+    let missing_count = PLACEHOLDER_COUNT - placeholders.len();
+    placeholders.extend(std::iter::from_fn(Placeholder::try_new).take(missing_count));
+}
