@@ -8,8 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
-/// Below the ephemeral range, so that no outgoing connection takes a port while its node is down.
-const CANDIDATE_PORTS: Range<u16> = 10_000..32_000;
+/// Below the ephemeral range, which starts at 16,384 on some systems, so that no outgoing connection takes a port while its
+/// node is down.
+const CANDIDATE_PORTS: Range<u16> = 10_000..16_384;
 const MAX_ATTEMPTS: usize = 1000;
 
 /// Ports that no other launcher on this machine chooses while this exists, even if nothing listens on them yet.
