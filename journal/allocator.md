@@ -81,4 +81,7 @@ nodes with 3 workers each on 8 cores, 13,000 searches/s with writes, a busy mach
 | Arrays, and `prefetchw` of the next block | 459 | 479 | 11.8 |
 | The same, and of the returned block's first 512 bytes | 461 | 475 | 11.4 |
 
+On an idle virtual machine, release builds of `46a869b` with and without the arrays then alternated, with 3 nodes on 6 cores, 300,000
+documents and 6,000 searches/s: 504, 517 and 495 µs per search against 528, 515 and 530. That is 5% in the median, with one tie, so they stay.
+
 The allocator now has about 2.5% of the profile. **Wrong guess:** that the misses would move to the callers unless the blocks were prefetched.
