@@ -41,14 +41,14 @@ fn get_bound(predicate: &mut Predicate) -> Option<(&mut String, bool)> {
     }
 }
 
-/// If the bound of `predicate` is `YYYY-MM` or `YYYY`, returns its condition on timestamps and that on other strings,
+/// If the bound of `predicate` is a month or a year, returns its condition on timestamps and that on other strings,
 /// because a stored month or year is a string. A month compares only with strings that begin like one.
 fn expand_period(key: &str, predicate: &Predicate) -> Option<[Filter; 2]> {
     let mut on_timestamps = (!matches!(predicate, Predicate::In(_))).then(|| predicate.clone())?;
     let (bound, uses_period_end) = get_bound(&mut on_timestamps)?;
     let (first_day, period, is_month) = match bound.len() {
         4 => (format!("{bound}-01-01"), "now/y", false),
-        7 => (format!("{bound}-01"), "now/M", true),
+        6 | 7 => (format!("{}-01", bound.replace('/', "-")), "now/M", true),
         _ => return None,
     };
     let first_instant = Timestamp::parse(&first_day).filter(|_| has_recent_year(bound))?.get_instant();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use raftsearch_analyzer::{Analyzer, Scratch, Token, TokenKind, normalize_spelling};
+use raftsearch_analyzer::{Analyzer, MAX_TERM_BYTES, Scratch, Token, TokenKind, normalize_spelling};
 use raftsearch_model::{Syntax, TextOptions};
 use raftsearch_runtime::should_stop;
 
@@ -18,6 +18,8 @@ pub(crate) struct Identifier {
     term: String,
     spelling: String,
     field: Option<String>,
+    /// The spelling of all of an unquoted `name:word`, such as `urn:isbn:0451450523`.
+    spelling_with_field: Option<String>,
     is_prefix: bool,
 }
 
@@ -31,6 +33,11 @@ impl Identifier {
             let before = text[..token.range.start].strip_suffix(':').unwrap_or_default();
             before.get(before.len().saturating_sub(label.len())..).is_some_and(|name| is_same_field(name, label))
         };
+        let is_whole_item =
+            |spelling: &str| token.term.contains(':') && is_match(&compute_spelling(token, text), spelling);
+        if self.spelling_with_field.as_deref().is_some_and(is_whole_item) {
+            return true;
+        }
         is_match(token.term, &self.term)
             && self.field.as_deref().is_none_or(|field| is_same_field(field, field_name) || follows_label(field))
             && is_match(&compute_spelling(token, text), &self.spelling)
@@ -42,6 +49,8 @@ pub(crate) fn list_required_identifiers(analyzer: Analyzer, text: &str, options:
     let (mut identifiers, mut scratch) = (BTreeSet::new(), Scratch::default());
     let mut add_item = |item: Item<'_>| {
         let (mut last_identifier, mut end) = (None, 0);
+        let text_with_field = item.text_with_field.filter(|text| text.len() <= MAX_TERM_BYTES);
+        let spelling_with_field = text_with_field.map(|text| normalize_spelling(text.trim_end_matches('*')));
         analyzer.tokenize(item.text, &mut scratch, |token| {
             if token.position < end {
                 return;
@@ -50,7 +59,13 @@ pub(crate) fn list_required_identifiers(analyzer: Analyzer, text: &str, options:
             if token.is_identifier || is_hyphenated_code(&token, item.text) {
                 end = token.position + token.word_count;
                 let (spelling, field) = (compute_spelling(&token, item.text), item.field.map(Into::into));
-                last_identifier = Some(Identifier { term: token.term.into(), spelling, field, is_prefix: false });
+                last_identifier = Some(Identifier {
+                    term: token.term.into(),
+                    spelling,
+                    field,
+                    spelling_with_field: spelling_with_field.clone(),
+                    is_prefix: false,
+                });
             }
         });
         let is_prefix = item.has_wildcard || (options.prefix && item.is_unfinished);

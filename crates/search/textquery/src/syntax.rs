@@ -40,6 +40,7 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     if let Some(rest) = input[name_length..].strip_prefix(':').filter(|rest| starts_operand(rest))
         && input.starts_with(|first: char| first.is_alphabetic() || first == '_')
         && name_length <= MAX_FIELD_NAME_BYTES
+        && !continues_resource_name(rest)
     {
         (item.field, *input) = (Some(&input[..name_length]), rest);
     }
@@ -57,6 +58,13 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
         item.is_unfinished = input.is_empty();
     }
     item
+}
+
+/// Returns whether `rest`, which follows `name:`, makes that the start of an ARN or an IPv6 address, as in
+/// `arn:aws:s3:::bucket`. No term covers such a text, so it could not match as both a field's word and a whole.
+fn continues_resource_name(rest: &str) -> bool {
+    let word = rest.split(|next: char| next.is_whitespace() || QUOTES.contains(&next)).next().unwrap_or_default();
+    word.split_once("::").is_some_and(|(start, _)| start.contains(':'))
 }
 
 /// Returns the end of a phone or card number with spaces at the start of `input`.

@@ -140,6 +140,11 @@ fn a_whole_selection_needs_identifiers_as_written() {
         ("text:müller@x.de", "müller@x.de", true),
         ("text:müller@x.de", "muller@x.de", false),
         ("Error:E1234", "An error:E1234", true),
+        ("urn:isbn:0451450523", "See urn:isbn:0451450523 now", true),
+        ("urn:isbn:0451450523", "See urn:isbn:0451450524 now", false),
+        ("aa:bb:cc:11:22:33", "At AA:BB:CC:11:22:33", true),
+        ("aa:bb:cc:11:22:33", "At aa:bb:cc:11:22:34", false),
+        ("arn:aws:s3:::bucket1", "In arn:aws:s3:::bucket1 today", true),
     ];
     let simple_cases = [&common_cases[..], &simple_cases].concat();
     for (syntax, cases) in [(Syntax::Plain, &common_cases[..]), (Syntax::Simple, &simple_cases)] {

@@ -44,6 +44,7 @@ fn timestamps_compare_and_sort_as_instants_and_are_returned_as_written() {
         [{"at": {"$ne": "2024-03-15"}}, "4 5"],
         [{"at": {"$in": ["2024-03-15 20:00", "2024-03-16", "unknown"]}}, "2 4 5"],
         [{"at": {"$gte": "2024-03", "$lte": "2024-03"}}, "1 2 3 4"],
+        [{"at": {"$gte": "2024-3", "$lte": "2024/03"}}, "1 2 3 4"],
         [{"at": {"$lt": "yesterday"}}, "5"],
         [{"at": {"$prefix": "2024-03-15"}}, "1 3 4"],
     ]);
