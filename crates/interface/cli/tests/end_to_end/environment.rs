@@ -20,7 +20,7 @@ fn failing_log_output_drops_lines_and_stops_nothing() {
         outputs.push(File::options().write(true).open("/dev/full").unwrap().into());
     }
     for output in outputs {
-        let (directory, port) = (tempfile::tempdir().unwrap(), find_free_ports(9400, 2));
+        let (directory, port) = (tempfile::tempdir().unwrap(), find_free_ports(6000, 2));
         let [http_address, peer_address] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
         let mut command = Command::new(BINARY);
         command.args(["node", "--id=1", "--cores=2", "--http-addr", &http_address, "--peer-addr", &peer_address]);
