@@ -114,6 +114,6 @@ fn sample_tuning(generator: &mut Generator) -> Tuning {
     // No block, a few blocks or all of them stay in memory.
     tuning.index.block_cache = BlockCache::new(16 * raft.entry_cache_bytes);
     // Half of the runs forward their searches.
-    tuning.slot_mode = if raft.max_append_bytes == 1 { SlotMode::Always } else { SlotMode::Automatic };
+    tuning.slot_mode = if generator.random() { SlotMode::Always } else { SlotMode::Automatic };
     tuning
 }
