@@ -13,6 +13,8 @@ const TERM_BYTES: u64 = 160;
 const ROW_BYTES: u64 = 128;
 /// A value's entries in the columns' writer.
 const VALUE_BYTES: u64 = 48;
+/// A token's entry and its term in the inverter's buffers, with their spare capacity, and its entry in the sorter.
+const TOKEN_BYTES: u64 = 96;
 const BUFFER_BYTES: u64 = 256 << 10;
 const SAMPLE_ROW_COUNT: u32 = 16;
 
@@ -40,8 +42,11 @@ impl Builder {
             Source::Memtable(memtable) => {
                 let rows = (0..input.counts.rows).map(|row| memtable.rows.get_row(row));
                 column_bytes += rows.map(|row| estimate_column_bytes(&row.metadata)).sum::<u64>();
+                // The inverter holds all tokens of a row at once, however few terms they have.
+                let max_row_length = (0..input.counts.rows).map(|row| memtable.rows.get_length(row)).max();
+                let token_bytes = u64::from(max_row_length.unwrap_or(0)) * TOKEN_BYTES;
                 // Every posting may have its own term, and every value its own column.
-                u64::from(memtable.rows.postings.get_posting_count()) * TERM_BYTES + 4 * column_bytes
+                u64::from(memtable.rows.postings.get_posting_count()) * TERM_BYTES + token_bytes + 4 * column_bytes
             }
             Source::Segment(segment) => {
                 let stride = input.counts.rows.div_ceil(SAMPLE_ROW_COUNT).max(1);

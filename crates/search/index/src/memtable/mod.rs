@@ -4,6 +4,7 @@
 //! ignores the rows from its view's row count on.
 
 mod postings;
+mod tenant_rows;
 mod vocabulary;
 
 use std::sync::OnceLock;
@@ -24,6 +25,7 @@ use crate::chunked_array::ChunkedArray;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, hash_term, probe_slots, tagged_slot};
 use crate::posting::get_length_class;
 use crate::text::TextLayout;
+use tenant_rows::TenantRows;
 use vocabulary::LazyVocabulary;
 
 /// The first memtable of a shard has tables for only this many rows, until it exceeds them or this many bytes.
@@ -68,8 +70,7 @@ pub(crate) struct InsertBuffers {
 pub(crate) struct Memtable {
     /// Tagged slots of tenant indexes.
     tenant_slots: Box<[AtomicU32]>,
-    /// For each tenant, a bitmap of its rows.
-    tenant_rows: Box<[AtomicU64]>,
+    tenant_rows: TenantRows,
     summaries: Box<[RowSummary]>,
     tenant_names: Box<[OnceLock<CompactString>]>,
     pub postings: PostingChains,
@@ -95,7 +96,7 @@ impl Memtable {
         let row_capacity = table_rows as usize;
         Self {
             tenant_slots: zeroed_slice_box(row_capacity * 2),
-            tenant_rows: zeroed_slice_box(row_capacity * row_capacity.div_ceil(64)),
+            tenant_rows: TenantRows::new(row_capacity),
             summaries: zeroed_slice_box(row_capacity),
             tenant_names: (0..table_rows).map(|_| OnceLock::new()).collect(),
             postings: PostingChains::new(table_rows),
@@ -134,7 +135,7 @@ impl Memtable {
     /// Returns about how many bytes the memtable holds on the heap.
     pub fn get_heap_bytes(&self) -> u64 {
         let table_bytes =
-            size_of_val(&*self.tenant_rows) + self.postings.get_heap_bytes() + self.vectors.get_heap_size();
+            self.tenant_rows.get_heap_bytes() + self.postings.get_heap_bytes() + self.vectors.get_heap_size();
         table_bytes as u64 + self.row_bytes.load(Relaxed)
     }
 
@@ -185,7 +186,7 @@ impl Memtable {
         let id = key.id.into();
         self.rows.set_value(row, MemtableRow { id, tenant, previous_row, version, layout, text, metadata, parsed });
         key_slot.store(tagged_slot::encode(key.hash, row), Release);
-        let word = &self.get_tenant_words(tenant)[row as usize / 64];
+        let word = &self.tenant_rows.get_words(tenant)[row as usize / 64];
         word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);
         self.postings.insert_row(row, &mut buffers.keys);
         if buffers.keys.len().max(byte_count / 8) > RETAINED_KEY_COUNT {
@@ -237,12 +238,12 @@ impl Memtable {
     /// Clears the rows of other tenants in `mask`.
     #[inline]
     pub fn retain_tenant_rows(&self, tenant: u32, mask: &mut [u64]) {
-        mask.iter_mut().zip(self.get_tenant_words(tenant)).for_each(|(word, rows)| *word &= rows.load(Relaxed));
+        mask.iter_mut().zip(self.tenant_rows.get_words(tenant)).for_each(|(word, rows)| *word &= rows.load(Relaxed));
     }
 
     /// Returns the rows of `tenant`, including deleted and unpublished ones.
     pub fn count_tenant_rows(&self, tenant: u32) -> u32 {
-        self.get_tenant_words(tenant).iter().map(|rows| rows.load(Relaxed).count_ones()).sum()
+        self.tenant_rows.get_words(tenant).iter().map(|rows| rows.load(Relaxed).count_ones()).sum()
     }
 
     /// Starts loading the fields that a search reads once it has found its tenant.
@@ -267,7 +268,7 @@ impl Memtable {
     pub fn prefetch_tenant(&self, tenant: HashedTenant<'_>) -> bool {
         let Some(index) = find_slot(&self.tenant_slots, tenant.hash, |_| true).1 else { return false };
         prefetch(&self.tenant_names[index as usize]);
-        self.get_tenant_words(index).iter().step_by(7).take(4).for_each(|word| prefetch(word));
+        self.tenant_rows.get_words(index).iter().step_by(7).take(4).for_each(|word| prefetch(word));
         true
     }
 
@@ -298,12 +299,6 @@ impl Memtable {
         let row = self.get_row(row);
         row.text.as_bytes().iter().step_by(64).take(16).for_each(|byte| prefetch(byte));
         prefetch(row.metadata.as_json());
-    }
-
-    #[inline]
-    fn get_tenant_words(&self, tenant: u32) -> &[AtomicU64] {
-        let word_count = self.summaries.len().div_ceil(64);
-        &self.tenant_rows[tenant as usize * word_count..][..word_count]
     }
 
     fn find_or_insert_tenant(&self, tenant: HashedTenant<'_>) -> u32 {
