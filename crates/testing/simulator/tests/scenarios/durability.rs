@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use raftsearch_model::{Consistency, ErrorCode, WriteOptions};
+use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, WriteOptions};
 use raftsearch_simulation::Exit;
 
 use crate::harness::*;
@@ -135,4 +135,20 @@ fn follower_recovers_from_a_crash_at_every_file_operation_of_a_snapshot_a_merge_
         operation_count += 1;
     }
     assert!(operation_count > 20, "only {operation_count} operations were tried");
+}
+
+#[test]
+fn isolated_leader_does_not_describe_a_dropped_collection() {
+    run_scenario(0..10, (1, 3), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        let timeout = Duration::from_secs(60);
+        harness.cluster.isolate_member(&leader);
+        let drop_result = follower.call(timeout, async |node| node.drop_collection("main").await).await;
+        assert_eq!(drop_result, Some(Ok(())));
+        let description = leader.call(timeout, async |node| node.get_collection("main").await).await;
+        assert_eq!(description.unwrap().unwrap_err().code, ErrorCode::ShardsUnreachable);
+        harness.cluster.simulation.get_network().heal();
+        let request = CollectionRequest::new(2);
+        follower.call(timeout, async |node| node.create_collection("main", request).await).await.unwrap().unwrap();
+    });
 }
