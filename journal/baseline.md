@@ -30,7 +30,7 @@ taskset -c 8-11 raftsearch bench --cpus 0-7 --documents 1000000 --step-duration 
 
 No run had a wrong answer, a lost write or unequal digests.
 
-**The sustained rates of run 3, of 512 shards and of `single-tenant` understate the version.** After a load, segment builds occupy all 8 cores for another 5 to 10 s. The driver of this version starts its rate search at once, takes the first failed trial as an upper bound, and never returns above it. Later drivers wait for the background work (see [benchmark-driver.md](benchmark-driver.md)). Under such a driver, this version held 12,000 searches/s with 12 shards and 4,500 with 512, in three runs of three; 16,000 with 12 shards had a p99 of 31 to 56 ms. My estimate from the CPU time above, at most 3,100 searches/s with 512 shards, was wrong too: the cost per search falls from 2,500 to 1,450 µs as the rate rises. Compare versions only at equal rates, as [docs/performance.md](../docs/performance.md#against-baseline) does. For the same reason the bulk rate varies: the faster the load, the more builds are left over.
+**The sustained rates of run 3, of 512 shards and of `single-tenant` understate the version.** After a load, segment builds occupy all 8 cores for another 5 to 10 s. The driver of this version starts its rate search at once, takes the first failed trial as an upper bound, and never returns above it. Later drivers wait for the background work (see [benchmark-driver.md](benchmark-driver.md)). Under such a driver, this version held 12,000 searches/s with 12 shards and 4,500 with 512, in three runs of three; 16,000 with 12 shards had a p99 of 31 to 56 ms. My estimate from the CPU time above, at most 3,100 searches/s with 512 shards, was wrong too: the cost per search falls from 2,500 to 1,450 µs as the rate rises. Compare versions only at equal rates, as [docs/performance.md](release-0.1.0-measurements.md#against-baseline) does. For the same reason the bulk rate varies: the faster the load, the more builds are left over.
 
 ## Correctness at this version
 

@@ -34,7 +34,7 @@ it stayed, and the large join's refusals fell from 114,948 to 16,412. A director
 The capacity of three nodes was measured as 3,937 searches/s and, 20 minutes later and a rebase apart, as 5,512. The second figure came
 from a quiet minute, so 70% of it took 80 to 90% of the cores. One run each:
 
-| | 2,756 searches/s | 3,858 searches/s, published |
+| | 2,756 searches/s | 3,858 searches/s |
 |---|---|---|
 | Flood: other tenants' p99 ratio, and failed requests | 1.1, 0 | 3.3, 248 |
 | Overload: worst p99 from 1 s afterward, ms | 16.5 | 24.6 |
@@ -88,3 +88,68 @@ cargo run --release -p raftsearch-multiraft --example benchmark -- --groups 17 -
 | Proposals/s on tmpfs, where only shared frames count | 61,200 to 63,200 | 120,700 to 148,000 | 2.2× |
 | Proposals/s on a disk, where the shared WAL counts too | 19,100 to 21,200 | 61,500 to 64,500 | 3.1× |
 | CPU per proposal that the disk adds | 174 to 211 µs | 11 to 21 µs | 12× |
+
+## A pass on a busy machine
+
+One run each of `54de664`, without link-time optimization, beside other work. It is the only pass with `join` and `large`, which need more
+than 8 cores. A model that wrote none of these changes judged the new method plausible but less strict: the longer runs no longer bound
+the time of a recovery, so the manual reports that time.
+
+### Faults and membership changes
+
+Six nodes at 2,806 searches/s, or 2,756 for the zone. The usual p99 is 4 to 17 ms. Clients leave a node before it is paused, isolated,
+starved, stopped or drained, but not before it is killed or gets a slow disk.
+
+| Scenario | Failed requests (target 0) | Worst one-second search p99, ms (100) | Longest write, ms | Seconds until all replicas serve |
+|---|---:|---:|---:|---:|
+| `kill -9` and restart | 0 | 13 | 13 (100) | 7.2; `/ready` after 4.4 (5) |
+| Pause | 0 | 35 | 410 (500) | |
+| Silent partition | 0 | 20 | **508** (500) | |
+| A tenth of the CPU time | 0 | 15 | 100 (500) | |
+| 400 ms per sync | 0 | 17 | 24 (500) | |
+| A zone is killed and returns | 0 | 22 | | 8.9 |
+| A node returns with an empty disk | 0 | 24 | | 8.0 |
+| Rolling restart | 0 | 50 | | 47 for all six |
+| Drain | 0 | 94 | | 15 |
+| A dead node is replaced after 3 s | **170** | **334** | | 25 |
+| [From 3 to 9 nodes](../docs/plots/join.png), at 3,858 searches/s | **114,948** | **819** | | 71 |
+
+After the kill, the pause, the partition and the slow disk, the busiest node's syncs and Raft frames rose by at most 1.2 times (target 1.5). The
+node with the slow disk led no group from the fourth second on. Leader counts ended within 2 of each other.
+
+In that commit, a join costs the old nodes their combined index. With the fix of `e111a93` alone, it had **16,412** refusals and a worst
+second of **528 ms**. The old nodes start at over 80% of their core, and have too little left for the moves.
+
+### Overload
+
+Three nodes at 3,858 searches/s, which took 80 to 90% of their cores.
+
+| Scenario | Figure | Measured | Target |
+|---|---|---:|---:|
+| Three times the capacity for 10 s | Searches served, % of the capacity | 111 | 90 |
+| | Errors other than 429 | 0 | 0 |
+| | Growth of the nodes' memory, MiB | 218 | |
+| | Worst one-second p99 from 1 s afterward, ms | 24.6 | 25 |
+| One tenant offers twice the capacity | Other tenants' median one-second p99, times the usual | **3.3** | 2 |
+| | Their failed requests, all in the first second | **248** | 0 |
+| Import of 30,000 documents, in 16 s | Median one-second search p99, times the usual | **3.0** | 2 |
+| | Failed requests | **1,107** | 0 |
+| 10 and then 30 times the usual writes | Worst one-second write p99, which is the lag until searchable, ms | 827 | 1,000 |
+| | Errors other than 429 | **7** | 0 |
+
+A write burst also gets more than half of the searches refused with 429.
+
+### Large and idle nodes
+
+| Scenario on three nodes | Figure | Measured | Target |
+|---|---|---:|---:|
+| [5M documents in 17 shards](../docs/plots/large.png), 3 cores each, 4,000 searches/s. A node restarts, and later loses its disk | Search p99 of the first second after the load's merges, ms | 9 | 25 |
+| | Restart: seconds until ready; worst one-second search p99, ms | 3.3; 18 | 5; 25 |
+| | Empty disk: seconds until ready | 34 | 300 for 13.3M |
+| | Worst one-second search p99 meanwhile, ms. One second exceeded 25 | **33** | 25 |
+| | Failed requests | 0 | 0 |
+| One shard of 700,000 documents with 768 dimensions. A follower is dead for 55 s, and later loses its disk | Largest WAL, MiB | 323 | 384 |
+| | Installed snapshots. The return took two | **4** | 3 |
+| | Seconds until the empty node was ready | 43 | |
+| | Failed requests; worst one-second search p99, ms | 0; 79 | 0; 100 |
+| 512 idle shards | CPU time per node, % of a core | **4.1** | 1 |

@@ -147,3 +147,59 @@ and compares with an exact model, and never rewrites a document that an unresolv
 | A quarter of the linearizable reads reuse the previous round of read indexes | 6 |
 | `delete_by_query` omits `if_version` | 49 |
 | Counts, scrolls and facets skip the read index | 27 |
+
+## A port that was taken
+
+Two of 20 rounds at `46a869b` failed because a restarted node could not listen on its port. Those machines' ephemeral ports start at 16,384, inside
+the range from which the launcher chose, so a connection could take the port of a node that was down. The launcher now stays below that. Nothing
+else of the test changed, and the same two seeds then passed.
+
+## A dropped collection that was described
+
+One round at `2e13cf7` saw `GET C` succeed on two nodes after the drop had returned. Both had been cut off a second before. They could not refresh the metadata,
+and the count accepted a replica's claim to lead. Such a node now makes a linearizable read first. `isolated_leader_does_not_describe_a_dropped_collection` fails without it.
+
+## The results of the first release
+
+A model that wrote none of the product's code chose the seeds and ran these checks at commit 2cb67df. They ran side by side
+on 8 cores of an x86-64 virtual machine, so the nodes were also short of CPU time. The data was on tmpfs.
+
+```sh
+raftsearch verify --seed 8101 --rounds 4
+raftsearch verify --seed 8202 --rounds 4
+raftsearch verify --seed 8303 --rounds 3
+raftsearch verify --seed 8404 --shards 128
+raftsearch verify --seed 8505 --shards 512
+```
+
+**532 faults, no violation.** 157 events were undecided, 154 of them in the round with 512 shards.
+
+| Checked | Count |
+|---|---|
+| Requests of the recorded clients | 449,256 |
+| Acknowledged single writes; answered bulk requests | 122,182; 33,007 |
+| Searches compared with the brute-force answer | 126,315 |
+| Comparisons of the data clients | 59,615 |
+| Answers about created and dropped collections | 11,298 |
+| Keys read back | 44,078 |
+| Pairs of equal digests | 49,277 |
+
+| Faults | Count |
+|---|---|
+| Kills of one node, during a start, of all nodes | 63, 38, 31 |
+| SIGTERM, pauses | 39, 33 |
+| Isolations, splits, one-way and partial partitions | 34, 32, 35, 59 |
+| Resets, delays | 28, 33 |
+| Wipes, restored copies, restored snapshots | 10, 11, 9 |
+| Torn logs; corrupt logs, segments, segments of a running node, identity files | 10; 11, 11, 11, 9 |
+| Joins, drains | 15, 10 |
+
+At d9e91fb, which changes only a node's start, three rounds with `--faults 20` (seeds 9101, 9202, and 9303 with
+`--shards 512 --resolve-writes`) had 66 faults, 93,112 requests, no violation and no undecided event.
+
+Large tenants, the combined index, split bulk requests, purges and revoked keys were checked under faults at 2cb67df,
+by `raftsearch bench --events` and by scripts, with no violation. The
+section above has the method and the counts.
+
+On three separate machines, at commit 56b2139, a run with `--urls` had no violation in 168,548 acknowledged writes, across
+8 power losses of one node, 4 of all nodes, and 13 partitions.

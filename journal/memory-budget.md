@@ -46,6 +46,21 @@ at resident peaks of 1,708 and 1,794 MiB, when the block cache made an extent wr
 while its arenas have room, and the cache cannot use them. It now holds 32 MiB of untouched address space, which a refused fill borrows.
 Shared anonymous mappings would have escaped the limit altogether, which is not what an operator who sets it expects.
 
+Two of three runs still aborted, now with a heap that was really full. Counting live blocks by size showed 1.4 GB at seed 2008:
+
+| Owner | MiB | Change |
+|---|---:|---|
+| The parsed metadata of 215 documents, at 5.5 times their JSON | 430 | None |
+| The tenant bitmaps of 47 bulk memtables, 8 MiB each for a few rows | 376 | Allocated for 1,024 tenants at a time |
+
+The budget counts both, but only once an entry is applied, and admission comes before that. Seed 1005 aborted in a build, on a buffer of
+tokens that the estimate left out. It now counts the longest row's tokens.
+
+**That was not enough.** At `2e13cf7`, 7 of 8 runs on idle machines of 4 cores aborted within 19 minutes, at seeds 1004, 2008, 3011, 4016, 5022, 6005 and 7008,
+each counted from its thousand plus 1. Five failed in the inversion of a build, on blocks of 8 to 128 MiB, one while planning a bulk request, and one on a block
+of 2 MiB. Resident peaks before were 1,585 to 1,833 MiB where they were read. Untried: reserving an entry's parsed size before it is proposed, inverting a long row in pieces, and arenas
+that can be unmapped.
+
 ## Not covered
 
 Idempotency keys (15 minutes of them), and the bodies up to 64 KiB of open connections.

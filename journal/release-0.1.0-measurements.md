@@ -114,6 +114,55 @@ idle machine, directly afterward. OpenSearch without routing is from an earlier 
 A phrase is two adjacent words of a document, a prefix has 3 characters, the facets are a total and two keys, and the sort is
 by time. OpenSearch has positions, `index_prefixes` and eager global ordinals. raftsearch's facets are linearizable.
 
+## Each feature through each client
+
+```sh
+.venv/bin/pip install ./python
+taskset -c 8-11 .venv/bin/python benchmarks/features.py --directory /tmp/features --documents 4000000
+```
+
+Milliseconds as p50 / p99, with one request in flight and the client's own time included: 1,000 requests, or 50 commands,
+each of which starts a process. Deletions and the purge ran once. The nodes' data was on tmpfs. The 10,000 documents had 4
+cores and commit `f413558`; the 4M had 8 cores and commit `617a35f`, at which Python listed tenants in nine requests.
+
+| Feature | 10,000: HTTP | Python | Command | 4M: HTTP | Python | Command |
+|---|---:|---:|---:|---:|---:|---:|
+| Hybrid | 0.6 / 1.0 | 1.5 / 2.6 | 9.0 / 10.2 | 1.0 / 3.3 | 2.1 / 3.8 | 8.1 / 9.4 |
+| Hybrid, fused by score | 0.6 / 1.2 | 1.4 / 2.4 | 9.1 / 10.5 | 1.0 / 2.7 | 1.9 / 3.6 | 8.6 / 42.8 |
+| Keyword | 0.5 / 1.0 | 1.1 / 1.8 | 7.9 / 8.7 | 0.6 / 1.2 | 1.4 / 2.4 | 7.4 / 24.9 |
+| `operator: and` | 0.5 / 0.8 | 1.1 / 1.8 | 8.4 / 9.2 | 0.8 / 2.6 | 1.8 / 5.0 | 7.6 / 11.1 |
+| Phrase | 0.5 / 0.8 | 1.1 / 2.1 | 8.3 / 40.1 | 0.9 / 12.5 | 1.6 / 13.3 | 8.3 / 14.3 |
+| `prefix` | 0.8 / 1.5 | 1.6 / 2.6 | 8.3 / 44.5 | 1.7 / 6.7 | 2.4 / 7.0 | 9.0 / 14.6 |
+| `fuzziness: auto` | 1.0 / 3.2 | 1.4 / 2.8 | 7.7 / 38.5 | 3.8 / 17.7 | 4.7 / 13.3 | 10.5 / 43.3 |
+| `field_weights` | 0.4 / 0.7 | 1.0 / 2.0 | 8.3 / 43.3 | 1.1 / 12.6 | 1.8 / 12.4 | 8.1 / 19.8 |
+| `highlight` | 0.6 / 1.0 | 1.1 / 1.9 | 8.0 / 41.3 | 0.8 / 1.2 | 1.4 / 2.1 | 7.4 / 8.3 |
+| Total and two facets | 0.8 / 1.2 | 1.5 / 2.6 | 8.5 / 41.7 | 1.2 / 4.3 | 2.3 / 5.7 | 7.9 / 11.8 |
+| `sort` | 0.5 / 0.8 | 1.0 / 1.9 | 8.3 / 9.4 | 1.1 / 3.9 | 1.7 / 4.3 | 8.0 / 12.2 |
+| Filter only, sorted | 0.5 / 0.9 | 1.2 / 2.2 | 8.3 / 19.2 | 1.1 / 3.1 | 1.6 / 3.8 | 9.0 / 10.4 |
+| `similar_to` | 0.8 / 1.3 | 1.6 / 2.5 | 7.8 / 9.6 | 1.5 / 3.1 | 2.3 / 4.3 | 8.8 / 20.9 |
+| Keyword, through an alias | 0.9 / 1.3 | 1.6 / 2.4 | 8.7 / 9.6 | 1.1 / 1.6 | 1.9 / 2.8 | 8.2 / 39.7 |
+| `count` | 0.8 / 1.2 | 1.2 / 1.9 |  | 0.9 / 2.2 | 1.5 / 3.3 |  |
+| `scroll`, 100 documents | 0.8 / 1.5 | 1.2 / 2.3 |  | 2.3 / 23.1 | 3.7 / 24.5 |  |
+| `mget` of those | 0.7 / 2.2 | 1.4 / 4.2 |  | 3.2 / 4.4 | 5.5 / 7.3 |  |
+| All tenants | 4.3 / 4.9 | 5.1 / 6.3 |  | 47.0 / 53.7 | 181.1 / 193.1 |  |
+| `delete_by_query` of 10,000 documents | 22 | 26 |  | 37 | 33 |  |
+| Deletion of such a tenant | 19 | 21 |  | 32 | 34 |  |
+| `purge` after it | 306 | 292 |  | 450 | 289 |  |
+
+## Loading and exporting
+
+Documents per second, with the data on tmpfs. HTTP has 8 bulk requests in flight, and Python's `write_bulk` has one.
+
+| Job | Cores, commit | HTTP | Python | `import` or `export` |
+|---|---|---:|---:|---:|
+| 200,000 documents into an empty collection, alternately, after a warm-up | 4, `f413558` | 79,200; 79,300; 82,800 | | 69,600; 71,800; 68,300 |
+| Into the collection of 10,000, which grows with each load | 4, `f413558` | 47,400; 106,700 | 25,800; 22,500 | 99,100; 63,500 |
+| Into the collection of 4M | 8, `617a35f` | 74,300 | 20,900 | 66,600 |
+| Export of a tenant of 400,000 documents with vectors | 4, `f413558` | 41,700 | 31,900 | 36,200 |
+
+On an empty collection `import` reaches 83 to 90% of the bulk endpoint's rate. In a growing one, a load's rate varies by a
+factor of two.
+
 ## Full-size nodes
 
 Each node has 8 cores and holds 17 shards and 13.3M documents, as in the reference deployment, and gets the same writes

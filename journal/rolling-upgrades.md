@@ -92,7 +92,10 @@ The failures were mostly 429s and timeouts in the seconds after a new node becam
 rewrites. Their cause is not established. One suspect is the block cache: a preload holds an extent's lock while it reads, and
 a search that misses the cache waits for it.
 
-The timeline of one of the last three runs:
+On idle machines, a commit soon after had 0, 159 and 0 failed requests in three runs. Then [cold replicas](cold-start.md) stopped taking searches. With
+`46a869b` on an idle machine of 8 cores, four runs at 5,000 searches/s had **no failed request**, and worst one-second p99s of 56, 50, 35 and 48 ms.
+
+The timeline of one of the three runs at a load average of 43:
 
 | Second | Event |
 |---|---|
