@@ -46,6 +46,8 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// The write was refused because a disk is full. It was not applied.
     DiskFull,
+    /// The change feed cannot continue from a cursor without omitting a change.
+    CursorExpired,
 }
 
 impl ErrorCode {
@@ -57,6 +59,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound | Self::CollectionNotFound => 404,
             Self::VersionConflict | Self::AlreadyExists | Self::IdempotencyConflict => 409,
+            Self::CursorExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,
             Self::NoQuorum | Self::ShardsUnreachable => 503,

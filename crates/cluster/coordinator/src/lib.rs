@@ -9,6 +9,7 @@
 
 mod attempts;
 mod bulk;
+mod changes;
 mod cover;
 mod deletion;
 mod export;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Error, ErrorCode, NodeId, Result};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::Command;
 
@@ -19,19 +19,26 @@ impl Coordinator {
     pub async fn purge(&self, routes: &CollectionRoutes, nodes: &[NodeId], deadline: Instant) -> Result<()> {
         // A checkpoint that is taken before the rewrites finish still names the old files. The entries of the second
         // round follow the rewrites, so the checkpoints that cover them do not.
-        self.run_purge_round(routes, nodes, false, deadline).await?;
-        self.run_purge_round(routes, nodes, true, deadline).await
+        let indexes = self.run_purge_round(routes, nodes, |_| Command::Purge, false, deadline).await?;
+        // Readers of the change feed have had the first round to read the deletions that precede it.
+        let create_command = |shard: usize| match self.get_cluster_version() {
+            FormatVersion::V1 => Command::Purge,
+            _ => Command::EraseKeys { last_version: indexes[shard] },
+        };
+        self.run_purge_round(routes, nodes, create_command, true, deadline).await.map(drop)
     }
 
+    /// Returns the log index of each shard's entry.
     async fn run_purge_round(
         &self,
         routes: &CollectionRoutes,
         nodes: &[NodeId],
+        create_command: impl Fn(usize) -> Command,
         is_final: bool,
         deadline: Instant,
-    ) -> Result<()> {
-        let entry = Command::Purge.encode();
-        let proposals = routes.shards.iter().map(async |route| {
+    ) -> Result<Vec<LogIndex>> {
+        let proposals = routes.shards.iter().enumerate().map(async |(shard, route)| {
+            let entry = create_command(shard).encode();
             loop {
                 match self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline).await {
                     Err(LeaderFailure::Overloaded) if self.runtime.now() + OVERLOAD_BACKOFF < deadline => {
@@ -52,7 +59,7 @@ impl Coordinator {
         if !open_shards.is_empty() {
             return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, open_shards));
         }
-        let request = Request::Purge { collection: routes.first_group, indexes, is_final };
+        let request = Request::Purge { collection: routes.first_group, indexes: indexes.clone(), is_final };
         let calls = nodes.iter().map(|&node| self.supervise_call(node, request.clone(), deadline, || false));
         for (node, response) in nodes.iter().zip(join_all(calls).await) {
             let cause = match response {
@@ -64,6 +71,6 @@ impl Coordinator {
             let message = format!("node {node} may still hold deleted documents, so repeat the purge: {cause}");
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }
-        Ok(())
+        Ok(indexes)
     }
 }

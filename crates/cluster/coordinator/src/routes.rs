@@ -1,7 +1,9 @@
 //! Where a collection's replicas are.
 
+use parking_lot::Mutex;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{CollectionId, CollectionSettings, Error, ErrorCode, NodeId, Result, ShardId};
+use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use crate::attempts::PendingWrites;
@@ -41,6 +43,7 @@ pub struct CollectionRoutes {
     pub(crate) cover: CoverCache,
     pub(crate) shares: Shares,
     pub(crate) read_index_rounds: ReadIndexRounds,
+    pub(crate) last_feed_read: Mutex<Option<Instant>>,
 }
 
 impl CollectionRoutes {
@@ -60,6 +63,7 @@ impl CollectionRoutes {
             cover: CoverCache::default(),
             shares: Shares::default(),
             read_index_rounds: ReadIndexRounds::default(),
+            last_feed_read: Mutex::default(),
         })
     }
 

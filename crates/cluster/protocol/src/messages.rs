@@ -8,7 +8,8 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress};
 use raftsearch_model::{
-    Document, DocumentKey, ExportedDocuments, LogIndex, NodeId, SearchRequest, SearchResponse, ShardId,
+    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, FeedExpiry, LogIndex, NodeId, SearchRequest,
+    SearchResponse, ShardChanges, ShardId,
 };
 use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,8 @@ pub enum Request {
     },
     /// Has the owner of a time slot coordinate a search. Version 1 lacks it.
     Forward(Box<ForwardCall>),
+    /// Reads a page of one replica's changes. Version 1 lacks it.
+    Changes(ChangesCall),
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
@@ -75,6 +78,8 @@ pub enum Response {
     TooLarge,
     /// The response to [`Request::Forward`]. Version 1 lacks it.
     Forward(Box<ForwardReply>),
+    /// The response to [`Request::Changes`], or `None` if the node has no view to read. Version 1 lacks it.
+    Changes(Option<Result<ShardChanges, FeedExpiry>>),
 }
 
 impl Response {
@@ -91,6 +96,7 @@ impl Response {
                     hits.clone().flat_map(|hit| hit.highlights.iter().flatten()).flat_map(|(_, texts)| texts);
                 hits.map(|hit| count_bytes(&hit.document)).chain(fragments.map(String::len)).sum()
             }
+            Self::Changes(Some(Ok(reply))) => reply.changes.iter().map(DocumentChange::estimate_byte_count).sum(),
             _ => 0,
         }
     }
@@ -295,6 +301,19 @@ pub struct ExportReply {
     pub documents: ExportedDocuments,
     /// The export's id and the first row of its next page, if there is one.
     pub next: Option<(u64, RowAddress)>,
+}
+
+/// Asks for one page of a shard's changes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChangesCall {
+    /// The collection's first group.
+    pub collection: u64,
+    /// The shard.
+    pub shard: ShardId,
+    /// The log index that the replica must have applied.
+    pub minimum_index: LogIndex,
+    /// The changes to read.
+    pub query: ChangeQuery,
 }
 
 /// What only a group's leader can do.

@@ -7,7 +7,7 @@
 //! The header has fixed offsets, so the leader stamps an entry and hit validation tests it without decoding documents.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use raftsearch_model::{FormatVersion, NodeId, Operation};
+use raftsearch_model::{FormatVersion, LogIndex, NodeId, Operation};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +20,7 @@ const COMPACT_KIND: u8 = 2;
 const PURGE_KIND: u8 = 3;
 const SWITCH_FORMAT_KIND: u8 = 4;
 const REWRITE_SEGMENT_KIND: u8 = 5;
+const ERASE_KEYS_KIND: u8 = 6;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +88,11 @@ pub enum Command {
     SwitchFormat,
     /// Rewrites one segment of an earlier format version. It changes no document.
     RewriteSegment,
+    /// A [`Command::Purge`] that also erases the keys which the change feed retains of deleted documents.
+    EraseKeys {
+        /// The log index of the last deletion whose key is erased.
+        last_version: LogIndex,
+    },
 }
 
 impl Command {
@@ -101,6 +107,11 @@ impl Command {
             Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
             Self::SwitchFormat => encode_header(FormatVersion::V2, SWITCH_FORMAT_KIND, &[], 0).into(),
             Self::RewriteSegment => encode_header(FormatVersion::V2, REWRITE_SEGMENT_KIND, &[], 0).into(),
+            Self::EraseKeys { last_version } => {
+                let mut entry = encode_header(FormatVersion::V2, ERASE_KEYS_KIND, &[], size_of::<LogIndex>());
+                entry.put_u64_le(*last_version);
+                entry.into()
+            }
         }
     }
 }
@@ -177,7 +188,9 @@ pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
         Some(Entry::Write(write)) => {
             write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
         }
-        Some(Entry::Compact | Entry::Purge | Entry::SwitchFormat | Entry::RewriteSegment) => false,
+        Some(Entry::Compact | Entry::Purge | Entry::SwitchFormat | Entry::RewriteSegment | Entry::EraseKeys(_)) => {
+            false
+        }
         Some(Entry::Drop) | None => true,
     }
 }
@@ -190,6 +203,7 @@ pub(crate) enum Entry<'a> {
     Purge,
     SwitchFormat,
     RewriteSegment,
+    EraseKeys(LogIndex),
 }
 
 pub(crate) struct EncodedWrite<'a> {
@@ -223,6 +237,7 @@ impl<'a> Entry<'a> {
             _ if version == FormatVersion::V1 => return None,
             SWITCH_FORMAT_KIND => Self::SwitchFormat,
             REWRITE_SEGMENT_KIND => Self::RewriteSegment,
+            ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),
             _ => return None,
         };
         Some((version, entry))

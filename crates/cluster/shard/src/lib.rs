@@ -11,10 +11,13 @@
 //! The crate knows nothing of the network.
 
 mod attempts;
+mod chunk;
 mod command;
+mod deletions;
 mod descriptor;
 mod draft;
 mod entry_class;
+mod feed;
 mod idempotency;
 mod operation;
 mod output;

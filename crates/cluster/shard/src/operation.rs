@@ -39,6 +39,14 @@ pub(crate) struct EntryWriter<'a> {
     content_hash: &'a mut u64,
     /// The documents that may be patched again.
     drafts: BTreeMap<DocumentKey, Draft>,
+    deleted_keys: Vec<DocumentKey>,
+}
+
+/// What applying an entry's operations has done.
+pub(crate) struct AppliedOperations {
+    pub(crate) outcomes: Vec<Outcome>,
+    pub(crate) work_bytes: usize,
+    pub(crate) deleted_keys: Vec<DocumentKey>,
 }
 
 impl<'a> EntryWriter<'a> {
@@ -48,15 +56,11 @@ impl<'a> EntryWriter<'a> {
         log_index: LogIndex,
         content_hash: &'a mut u64,
     ) -> Self {
-        Self { index, entry, log_index, work_bytes: 0, content_hash, drafts: BTreeMap::new() }
+        Self { index, entry, log_index, work_bytes: 0, content_hash, drafts: BTreeMap::new(), deleted_keys: Vec::new() }
     }
 
-    /// Applies a prefix of `operations`, which is not empty unless they are. Returns its outcomes and its work.
-    pub(crate) fn apply_operations(
-        mut self,
-        operations: Vec<Operation>,
-        dimensions: u32,
-    ) -> Result<(Vec<Outcome>, usize)> {
+    /// Applies a prefix of `operations`, which is not empty unless they are.
+    pub(crate) fn apply_operations(mut self, operations: Vec<Operation>, dimensions: u32) -> Result<AppliedOperations> {
         let mut outcomes = Vec::with_capacity(operations.len());
         for operation in operations {
             if self.work_bytes >= MAX_ENTRY_WORK_BYTES && self.entry.version > FormatVersion::V1 {
@@ -68,7 +72,7 @@ impl<'a> EntryWriter<'a> {
         for (key, draft) in self.drafts {
             *self.content_hash = draft.store(self.index, &key, self.log_index, *self.content_hash)?;
         }
-        Ok((outcomes, self.work_bytes))
+        Ok(AppliedOperations { outcomes, work_bytes: self.work_bytes, deleted_keys: self.deleted_keys })
     }
 
     /// Unless the outcome is [`Outcome::Written`], the document is unchanged.
@@ -89,6 +93,7 @@ impl<'a> EntryWriter<'a> {
             }
             Change::Delete => {
                 let is_deleted = self.index.delete(&key)?;
+                self.deleted_keys.extend(is_deleted.then_some(key));
                 return Ok(Outcome::Written(if is_deleted { WriteEffect::Deleted } else { WriteEffect::NotFound }));
             }
             Change::Patch(patch) => (patch, Vec::new()),

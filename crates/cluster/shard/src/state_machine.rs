@@ -10,20 +10,23 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Evidence, Index, IndexOptions, IndexReader, View};
 use raftsearch_model::{
-    CollectionSettings, FormatVersion, LogIndex, Operation, Token, decode_extended, encode_extended,
+    ChangeQuery, CollectionSettings, DocumentKey, FeedExpiry, FormatVersion, LogIndex, Operation, ShardChanges, Token,
+    decode_extended, encode_extended,
 };
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Serialize};
 
-use crate::ShardDescriptor;
 use crate::attempts::{AttemptState, AttemptTable};
+use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
-use crate::idempotency::{Chunk, FILE_PREFIX, IdempotencyTable, TableManifest, compute_scoped_key};
-use crate::operation::{EntryWriter, MAX_ENTRY_WORK_BYTES};
+use crate::deletions::{self, DeletionLog, DeletionManifest};
+use crate::idempotency::{self, IdempotencyTable, TableManifest, compute_scoped_key};
+use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
 use crate::running_hash::RunningHash;
+use crate::{ShardDescriptor, feed};
 
 /// A replica whose memtables and patches are smaller than this is neither sealed nor refused writes for lack of memory.
 pub const MIN_RECLAIMED_BYTES: u64 = 128 << 10;
@@ -41,6 +44,8 @@ pub struct ShardReader {
     recent_writes: Mutex<RecentWrites>,
     /// It covers the entries since the switch to version 2.
     running_hash: Mutex<RunningHash>,
+    /// It also covers only those entries, and may be ahead of the published view.
+    deletions: Mutex<DeletionLog>,
 }
 
 impl ShardReader {
@@ -58,6 +63,20 @@ impl ShardReader {
     /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
     pub fn may_have_written(&self, position: LogIndex, key_hashes: &[u64]) -> bool {
         self.recent_writes.lock().may_have_write(position, |hash| key_hashes.contains(&hash))
+    }
+
+    /// Returns the next changes of the published view, or `None` if that precedes `query.after` or the shard's switch to
+    /// version 2. It may block.
+    pub fn read_changes(
+        &self,
+        query: &ChangeQuery,
+    ) -> raftsearch_index::Result<Option<Result<ShardChanges, FeedExpiry>>> {
+        let view = self.get_view();
+        if view.get_format_version() < FormatVersion::V2 || view.get_log_index() < query.after.get_minimum_index() {
+            return Ok(None);
+        }
+        let deletions = self.deletions.lock().copy_suffix(feed::get_deletion_start(query.after, &view).0);
+        feed::read_changes(&view, &deletions, query).map(Some)
     }
 
     /// Returns the evidence of the applied entries and of the current segments. It may block.
@@ -102,6 +121,7 @@ struct Manifest {
 #[derive(Default, Serialize, Deserialize)]
 struct ManifestExtension {
     running_hash: RunningHash,
+    deletions: DeletionManifest,
 }
 
 /// The state of one replica of a shard.
@@ -117,6 +137,7 @@ pub struct ShardStateMachine {
     reader: Arc<ShardReader>,
     unpublished_work_bytes: usize,
     _memory: Reservation,
+    deletion_memory: Reservation,
     /// The hash of what the current entry has stored.
     content_hash: u64,
     applied_operations: Counter,
@@ -134,19 +155,22 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, ManifestExtension { running_hash }) = match checkpoint {
+        let (format_version, manifest, ManifestExtension { running_hash, deletions }) = match checkpoint {
             Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
             None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
         };
         let options = IndexOptions { initial_version: format_version, ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
         let _memory = runtime.memory.charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings));
+        let deletions = DeletionLog::load(runtime, directory, descriptor.settings.shards, deletions)?;
+        let deletion_memory = runtime.memory.charge(MemoryUse::Replicas, deletions.get_byte_count() as u64);
         let reader = ShardReader {
             descriptor,
             index: index.get_reader(),
             is_dropped: manifest.is_dropped.into(),
             recent_writes: Mutex::default(),
             running_hash: Mutex::new(running_hash),
+            deletions: Mutex::new(deletions),
         };
         Ok(Self {
             format_version,
@@ -159,6 +183,7 @@ impl ShardStateMachine {
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
             _memory,
+            deletion_memory,
             content_hash: 0,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
@@ -166,7 +191,8 @@ impl ShardStateMachine {
     }
 
     /// Runs at the same log index on every replica.
-    fn switch_format(&mut self, version: FormatVersion) {
+    fn switch_format(&mut self, version: FormatVersion, log_index: LogIndex) {
+        self.reader.deletions.lock().set_floor(log_index - 1);
         self.format_version = version;
         self.index.raise_format_version(version);
     }
@@ -229,20 +255,48 @@ impl ShardStateMachine {
             return Ok(Output::Malformed.encode());
         }
         let writer = EntryWriter::new(&mut self.index, entry, log_index, &mut self.content_hash);
-        let (outcomes, work_bytes) = writer.apply_operations(operations, descriptor.settings.dimensions)?;
+        let AppliedOperations { outcomes, work_bytes, deleted_keys } =
+            writer.apply_operations(operations, descriptor.settings.dimensions)?;
         self.unpublished_work_bytes += work_bytes;
         self.applied_operations.increment(outcomes.len() as u64);
         let token = Token { collection: descriptor.collection, shard: descriptor.shard, index: log_index };
+        self.record_deletions(log_index, &deleted_keys);
         Ok(Output::Applied { token, outcomes }.encode())
     }
 
+    fn record_deletions(&mut self, log_index: LogIndex, keys: &[DocumentKey]) {
+        if self.format_version < FormatVersion::V2 {
+            return;
+        }
+        let (mut deletions, time_ms) = (self.reader.deletions.lock(), self.idempotency.get_time_ms());
+        let old_byte_count = deletions.get_byte_count();
+        keys.iter().for_each(|key| deletions.record_deletion(key, log_index, time_ms));
+        deletions.remove_expired_chunks(time_ms);
+        if deletions.get_byte_count() != old_byte_count {
+            self.deletion_memory.resize(deletions.get_byte_count() as u64);
+        }
+    }
+
+    /// Returns the chunks that a checkpoint stores as files.
+    fn list_chunks(&self) -> Vec<Arc<Chunk>> {
+        self.idempotency
+            .get_full_chunks()
+            .iter()
+            .chain(self.reader.deletions.lock().iterate_chunks())
+            .cloned()
+            .collect()
+    }
+
     fn try_remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
-        let chunk_files = self.idempotency.get_full_chunks().iter().map(|chunk| chunk.get_file_name().to_owned());
+        let chunk_files = self.list_chunks().into_iter().map(|chunk| chunk.get_file_name().to_owned());
         let mut retained_files: Vec<_> = chunk_files.chain(retained_files.iter().cloned()).collect();
         retained_files.sort_unstable();
         let disk = &self.runtime.disk;
         let mut unused_files = disk.list_directory(&self.directory)?;
-        unused_files.retain(|name| name.starts_with(FILE_PREFIX) && retained_files.binary_search(name).is_err());
+        let is_chunk = |name: &str| {
+            [idempotency::FILE_PREFIX, deletions::FILE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+        };
+        unused_files.retain(|name| is_chunk(name) && retained_files.binary_search(name).is_err());
         if !unused_files.is_empty() {
             unused_files.iter().try_for_each(|name| disk.remove_file(&self.directory.join(name)))?;
             disk.sync_directory(&self.directory)?;
@@ -262,7 +316,7 @@ impl StateMachine for ShardStateMachine {
             format!("entry {log_index} has an unknown format (version and kind {:?})", data.get(..2))
         })?;
         if version > self.format_version {
-            self.switch_format(version);
+            self.switch_format(version, log_index);
         }
         let output = match entry {
             Entry::Write(write) => self.apply_write(log_index, &write)?,
@@ -270,7 +324,9 @@ impl StateMachine for ShardStateMachine {
                 self.is_dropped = true;
                 Output::Done.encode()
             }
-            Entry::Compact | Entry::Purge | Entry::RewriteSegment if self.is_dropped => Output::Dropped.encode(),
+            Entry::Compact | Entry::Purge | Entry::RewriteSegment | Entry::EraseKeys(_) if self.is_dropped => {
+                Output::Dropped.encode()
+            }
             Entry::SwitchFormat => Output::Done.encode(),
             Entry::RewriteSegment => {
                 self.index.rewrite_outdated_segment();
@@ -278,6 +334,11 @@ impl StateMachine for ShardStateMachine {
             }
             Entry::Compact => {
                 self.index.compact();
+                Output::Done.encode()
+            }
+            Entry::EraseKeys(last_version) => {
+                self.reader.deletions.lock().erase_keys(last_version);
+                self.index.purge();
                 Output::Done.encode()
             }
             Entry::Purge => {
@@ -313,9 +374,12 @@ impl StateMachine for ShardStateMachine {
     fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>> {
         let (runtime, directory) = (self.runtime.clone(), self.directory.clone());
         let index_job = self.index.begin_checkpoint();
-        let chunks = self.idempotency.get_full_chunks().clone();
+        let chunks = self.list_chunks();
         let format_version = self.format_version;
-        let extension = ManifestExtension { running_hash: self.reader.running_hash.lock().clone() };
+        let extension = ManifestExtension {
+            running_hash: self.reader.running_hash.lock().clone(),
+            deletions: self.reader.deletions.lock().create_manifest(),
+        };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
             attempts: self.attempts.clone(),

@@ -25,6 +25,7 @@ mod combined;
 mod digest;
 mod error;
 mod export;
+mod feed;
 mod fetch;
 mod files;
 mod hashing;

@@ -1,5 +1,6 @@
 //! Answers the requests of coordinators from the local replicas.
 
+mod changes;
 mod confirm;
 mod describe;
 mod export;
@@ -78,6 +79,7 @@ impl Service {
                 Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
             }
             Request::Export(call) => self.export_page(call).await,
+            Request::Changes(call) => self.read_changes(call, deadline).await,
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
             // The coordinator answers this request.
             Request::Forward(_) => Ok(Response::Overloaded),

@@ -13,6 +13,10 @@ use super::Service;
 use crate::catalog::LocalReplica;
 
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// While the change feed has had a reader within [`FEED_ACTIVITY_WINDOW`], a purge leaves it this long to read the
+/// deletions whose keys it then erases, but at most a third of its time.
+const FEED_GRACE_PERIOD: Duration = Duration::from_secs(10);
+const FEED_ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
 
 impl Service {
     /// `indexes` has the log index of each shard's purge entry.
@@ -24,6 +28,12 @@ impl Service {
         deadline: Instant,
     ) -> Response {
         let mut awaited = String::new();
+        let start = self.runtime.now();
+        let entry = self.catalog.snapshot.load().entries.get(&first_group).cloned();
+        let last_feed_read = entry.and_then(|entry| entry.routes.get_last_feed_read());
+        if !is_final && last_feed_read.is_some_and(|time| time + FEED_ACTIVITY_WINDOW > start) {
+            self.runtime.sleep(FEED_GRACE_PERIOD.min((deadline - start) / 3)).await;
+        }
         let purge = async {
             for (shard, &index) in (0..).zip(indexes) {
                 let group = GroupId(first_group + u64::from(shard));

@@ -51,6 +51,7 @@ pub(crate) struct Segment {
     keys: Section,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
+    version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
     evidence: OnceLock<Result<Evidence, Corruption>>,
     pub format_version: FormatVersion,
     pub blocks: BlockFile,
@@ -91,6 +92,7 @@ impl Segment {
             keys: blocks.get_section(section::KEYS)?,
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
+            version_order: OnceLock::new(),
             evidence: OnceLock::new(),
             format_version,
             blocks,
@@ -100,6 +102,11 @@ impl Segment {
 
     pub fn get_row_count(&self) -> u32 {
         self.row_count
+    }
+
+    /// Returns the rows by their stored versions. The first call sorts them, and may block.
+    pub fn load_version_order(&self) -> Result<&[u32], Corruption> {
+        self.version_order.get_or_init(|| crate::feed::compute_version_order(self)).as_deref().map_err(Clone::clone)
     }
 
     pub fn get_partition_count(&self) -> u32 {

@@ -1,4 +1,4 @@
-//! Full chunks of idempotency records, and their files.
+//! Full chunks of the records of a queue, and their files.
 
 use std::io;
 use std::path::Path;
@@ -9,11 +9,9 @@ use raftsearch_blockfile::{BlockFileWriter, BlockReader};
 use raftsearch_runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// The start of the name of every file of this module, including temporary ones.
-pub(crate) const FILE_PREFIX: &str = "idempotency-";
 const SECTION_NAME: &str = "records";
 
-/// Encoded records that never change. The file's name is their hash.
+/// Encoded records that never change. The file's name is the prefix of their queue and their hash.
 pub(crate) struct Chunk {
     records: Box<[u8]>,
     file_name: String,
@@ -21,15 +19,20 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    pub(crate) fn new(records: Vec<u8>) -> Self {
-        let file_name = format!("{FILE_PREFIX}{:032x}", xxh3_128(&records));
+    pub(crate) fn new(file_prefix: &str, records: Vec<u8>) -> Self {
+        let file_name = format!("{file_prefix}{:032x}", xxh3_128(&records));
         Self { records: records.into(), file_name, is_durable: AtomicBool::new(false) }
     }
 
-    pub(crate) fn load(runtime: &Runtime, directory: &Path, file_name: String) -> anyhow::Result<Self> {
+    pub(crate) fn load(
+        runtime: &Runtime,
+        directory: &Path,
+        file_prefix: &str,
+        file_name: String,
+    ) -> anyhow::Result<Self> {
         let path = directory.join(&file_name);
         let file = runtime.disk.open_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let chunk = Self::new(BlockReader::open(&file_name, file)?.read_section(SECTION_NAME)?);
+        let chunk = Self::new(file_prefix, BlockReader::open(&file_name, file)?.read_section(SECTION_NAME)?);
         anyhow::ensure!(chunk.file_name == file_name, "{file_name} has the content of {}", chunk.file_name);
         Ok(Self { is_durable: AtomicBool::new(true), ..chunk })
     }
@@ -54,7 +57,8 @@ impl Chunk {
         }
         for chunk in &new_chunks {
             // A failure leaves the temporary file to the next removal of unused files.
-            let temporary_path = directory.join(format!("{FILE_PREFIX}{:016x}.tmp", runtime.random.generate_u64()));
+            let temporary_path =
+                directory.join(format!("{}-{:016x}.tmp", chunk.file_name, runtime.random.generate_u64()));
             let mut writer = BlockFileWriter::new(runtime.disk.create_file(&temporary_path)?);
             writer.write_section(SECTION_NAME, &chunk.records)?;
             writer.finish()?.0.sync()?;

@@ -1,5 +1,7 @@
 //! The semantics of writes, and their survival through checkpoints.
 
+mod feed;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,8 +3,6 @@
 //! Records form a queue in log order, cut into chunks. A full chunk never changes, so a checkpoint writes it once, as a
 //! file, and the cost of a checkpoint does not grow with the number of remembered keys.
 
-mod chunk;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
@@ -15,10 +13,11 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::chunk::Chunk;
 use crate::command::Stamp;
 use crate::{Idempotency, IdempotencyScope};
-pub(crate) use chunk::{Chunk, FILE_PREFIX};
 
+pub(crate) const FILE_PREFIX: &str = "idempotency-";
 /// How long a key is remembered. The promise is 10 minutes.
 const RETENTION_MS: u64 = 15 * 60 * 1000;
 /// The most that one entry advances the table's time, so that one wrong stamp cannot expire a key early.
@@ -90,7 +89,7 @@ impl IdempotencyTable {
         let TableManifest { clock, chunk_files, open_chunk } = manifest;
         let full_chunks: VecDeque<_> = chunk_files
             .into_iter()
-            .map(|name| Chunk::load(runtime, directory, name).map(Arc::new))
+            .map(|name| Chunk::load(runtime, directory, FILE_PREFIX, name).map(Arc::new))
             .collect::<anyhow::Result<_>>()?;
         let mut locations = BTreeMap::new();
         for (chunk, records) in (0..).zip(full_chunks.iter().map(|chunk| chunk.get_records()).chain([&open_chunk[..]]))
@@ -129,6 +128,11 @@ impl IdempotencyTable {
         self.remove_expired_records();
     }
 
+    /// Returns the time as the log shows it.
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        self.clock.time_ms
+    }
+
     pub(crate) fn find_record(&self, key: &ScopedKey) -> Option<Record<'_>> {
         Some(decode_record(self.get_records_from(*self.locations.get(key)?))?.0)
     }
@@ -140,7 +144,7 @@ impl IdempotencyTable {
         let record = Record { key, time_ms: self.clock.time_ms, fingerprint, output };
         postcard::to_io(&record, &mut self.open_chunk).expect("writing to a Vec succeeds");
         if self.open_chunk.len() >= CHUNK_BYTES {
-            self.full_chunks.push_back(Arc::new(Chunk::new(std::mem::take(&mut self.open_chunk))));
+            self.full_chunks.push_back(Arc::new(Chunk::new(FILE_PREFIX, std::mem::take(&mut self.open_chunk))));
         }
     }
 

@@ -1,0 +1,220 @@
+//! The change feed: its positions, changes and cursor.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_SHARDS;
+use crate::{CollectionId, Document, DocumentKey, Error, LogIndex, ShardId};
+
+const CURSOR_FORMAT: u8 = 1;
+
+/// The sort key of a change within its shard: its version, and the hash of its document's key.
+pub type ChangeOrder = (LogIndex, u64);
+
+/// How much of one shard's changes a reader has received. It is valid on every replica. The default value precedes all
+/// documents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPosition {
+    /// The reader has all changes of earlier versions.
+    pub version: LogIndex,
+    /// If it has only some changes of `version`, the highest key hash among them.
+    pub key_hash: Option<u64>,
+    /// The log index at which the reader began, or 0 once `version` has passed it. It needs no earlier deletion.
+    pub start: LogIndex,
+}
+
+impl FeedPosition {
+    /// Returns the position that follows all changes through `version`.
+    pub fn after_version(version: LogIndex) -> Self {
+        Self { version, ..Self::default() }
+    }
+
+    /// Returns the order of the last change that the reader has.
+    pub fn get_order(&self) -> ChangeOrder {
+        (self.version, self.key_hash.unwrap_or(u64::MAX))
+    }
+
+    /// Returns the log index that a replica must have applied to continue from this position.
+    pub fn get_minimum_index(&self) -> LogIndex {
+        self.version.max(self.start)
+    }
+}
+
+/// The latest change of one document.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DocumentChange {
+    /// A put or a patch left this document.
+    Written(Document),
+    /// The document was deleted.
+    Deleted {
+        /// The document.
+        key: DocumentKey,
+        /// The log index of the deletion.
+        version: LogIndex,
+    },
+}
+
+impl DocumentChange {
+    /// Returns the document's key.
+    pub fn get_key(&self) -> &DocumentKey {
+        match self {
+            Self::Written(Document { key, .. }) | Self::Deleted { key, .. } => key,
+        }
+    }
+
+    /// Returns the log index of the change.
+    pub fn get_version(&self) -> LogIndex {
+        match self {
+            Self::Written(Document { version, .. }) | Self::Deleted { version, .. } => *version,
+        }
+    }
+
+    /// Returns about how much memory the change takes.
+    pub fn estimate_byte_count(&self) -> usize {
+        let content_bytes = if let Self::Written(document) = self { document.content.get_byte_count() } else { 0 };
+        size_of::<Self>() + self.get_key().tenant.len() + self.get_key().id.len() + content_bytes
+    }
+}
+
+/// Selects the next changes of one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChangeQuery {
+    /// The reader's position.
+    pub after: FeedPosition,
+    /// The tenant, or `None` for all.
+    pub tenant: Option<String>,
+    /// The most changes to return, from 1.
+    pub limit: usize,
+    /// The most bytes of changes to return, as [`DocumentChange::estimate_byte_count`] counts them.
+    pub max_bytes: usize,
+    /// Whether the first change is returned even if it exceeds `max_bytes`.
+    pub requires_progress: bool,
+    /// Whether documents carry their vectors.
+    pub include_vector: bool,
+    /// Whether deletions are returned. Without them a position expires only by a forced recovery.
+    pub include_deletions: bool,
+}
+
+/// The result of a [`ChangeQuery`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardChanges {
+    /// The changes, by ascending [`ChangeOrder`].
+    pub changes: Vec<DocumentChange>,
+    /// The position after them.
+    pub next: FeedPosition,
+    /// Whether the replica has no further change. `next.version` is then its applied index.
+    pub is_complete: bool,
+}
+
+/// Why a [`FeedPosition`] cannot be continued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FeedExpiry {
+    /// A deletion that the reader lacks has left the retention.
+    #[error("deletions that it has not returned are no longer retained")]
+    Retention,
+    /// A purge has erased the key of a deletion that the reader lacks.
+    #[error("a purge has erased the ids of deletions that it has not returned")]
+    Purge,
+    /// A forced recovery may have lost changes that the reader has.
+    #[error("a forced recovery may have lost changes that it has returned")]
+    Recovery,
+}
+
+/// A reader's position in all shards of a collection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCursor {
+    /// The collection's unique id.
+    pub collection: CollectionId,
+    /// The Raft group of its shard 0.
+    pub first_group: u64,
+    /// The tenant that the positions are valid for, or `None` for all.
+    pub tenant: Option<String>,
+    /// The shard that the next page asks first, so that none is starved.
+    pub next_shard: ShardId,
+    /// The position in each shard.
+    pub positions: Vec<FeedPosition>,
+}
+
+impl fmt::Display for FeedCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = postcard::to_stdvec(&(CURSOR_FORMAT, self)).map_err(|_| fmt::Error)?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for FeedCursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        decode_cursor(text).ok_or_else(|| {
+            Error::invalid_request(format!("`cursor` is \"{text:.64}\", which no page of changes returned"))
+        })
+    }
+}
+
+fn decode_cursor(text: &str) -> Option<FeedCursor> {
+    const MAX_CURSOR_BYTES: usize = 1024 + 48 * MAX_SHARDS;
+    let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
+    let (body, checksum) = bytes.split_last_chunk()?;
+    let (format, cursor) = postcard::from_bytes::<(u8, FeedCursor)>(body).ok()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum && format == CURSOR_FORMAT).then_some(cursor)
+}
+
+/// Where a page of changes begins.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum FeedStart {
+    /// Before all documents that exist.
+    #[default]
+    Beginning,
+    /// After all writes that are acknowledged.
+    Now,
+    /// After an earlier page.
+    Cursor(FeedCursor),
+}
+
+/// Asks for a page of a collection's changes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ChangesRequest {
+    /// Where the page begins.
+    pub start: FeedStart,
+    /// The tenant, or `None` for all.
+    pub tenant: Option<String>,
+    /// The most changes of the page.
+    pub limit: usize,
+    /// Whether documents carry their vectors.
+    pub include_vector: bool,
+    /// Whether deletions are returned.
+    pub include_deletions: bool,
+    /// The deadline.
+    pub timeout: Duration,
+}
+
+impl Default for ChangesRequest {
+    fn default() -> Self {
+        Self {
+            start: FeedStart::Beginning,
+            tenant: None,
+            limit: 1000,
+            include_vector: false,
+            include_deletions: true,
+            timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// A page of a collection's changes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ChangesPage {
+    /// The changes. Those of one document have ascending versions, within and across pages.
+    pub changes: Vec<DocumentChange>,
+    /// The start of the next page.
+    pub cursor: FeedCursor,
+    /// If false, the reader has every write that was acknowledged before the request.
+    pub has_more: bool,
+}

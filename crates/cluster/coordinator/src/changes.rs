@@ -1,0 +1,148 @@
+//! The change feed. A page takes turns among the shards whose logs are ahead of the reader's cursor.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::{
+    ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedPosition, FeedStart,
+    FormatVersion, LogIndex, Result, ShardChanges, ShardId,
+};
+use raftsearch_runtime::Instant;
+
+use crate::protocol::{ChangesCall, Request, Response};
+use crate::{CollectionRoutes, Coordinator};
+
+/// A page ends at about this size. It always has room for one document.
+const MAX_PAGE_BYTES: usize = 8 << 20;
+const MAX_CONCURRENT_CALLS: usize = 64;
+/// A call asks for at least this many changes if the page has room, because each call scans the shard's memtable.
+const MIN_CALL_CHANGES: usize = 16;
+/// The wait before the replicas of a shard are asked again.
+const RETRY_BACKOFF: Duration = Duration::from_millis(50);
+
+impl Coordinator {
+    /// Returns the next page of a collection's changes.
+    pub async fn read_changes(
+        &self,
+        routes: &CollectionRoutes,
+        request: &ChangesRequest,
+        deadline: Instant,
+    ) -> Result<ChangesPage> {
+        self.get_cluster_version().check_feature(FormatVersion::V2, "the change feed")?;
+        let start_time = self.runtime.now();
+        *routes.last_feed_read.lock() = Some(start_time);
+        let mut cursor = open_cursor(routes, request)?;
+        let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
+        if request.start == FeedStart::Now {
+            cursor.positions = read_indexes.iter().copied().map(FeedPosition::after_version).collect();
+        }
+        let is_behind = |position: &FeedPosition, shard: ShardId| {
+            position.get_order() < FeedPosition::after_version(read_indexes[shard as usize]).get_order()
+        };
+        let shards = (cursor.next_shard..routes.settings.shards).chain(0..cursor.next_shard);
+        let mut queue: VecDeque<_> =
+            shards.filter(|&shard| is_behind(&cursor.positions[shard as usize], shard)).collect();
+        let (mut changes, mut byte_count) = (Vec::new(), 0);
+        while !queue.is_empty() && changes.len() < request.limit && byte_count < MAX_PAGE_BYTES / 2 {
+            let remaining_count = request.limit - changes.len();
+            let call_count = queue.len().min(remaining_count.div_ceil(MIN_CALL_CHANGES)).min(MAX_CONCURRENT_CALLS);
+            let shards: Vec<_> = queue.drain(..call_count).collect();
+            let calls = shards.iter().map(|&shard| {
+                let query = ChangeQuery {
+                    after: cursor.positions[shard as usize],
+                    tenant: request.tenant.clone(),
+                    limit: remaining_count / call_count,
+                    max_bytes: (MAX_PAGE_BYTES - byte_count) / call_count,
+                    requires_progress: shard == shards[0],
+                    include_vector: request.include_vector,
+                    include_deletions: request.include_deletions,
+                };
+                self.read_shard_changes(routes, shard, query, read_indexes[shard as usize], deadline)
+            });
+            for (&shard, reply) in shards.iter().zip(join_all(calls).await) {
+                let reply = reply?;
+                cursor.positions[shard as usize] = reply.next;
+                // A position past the read index is not enough: an earlier write may be superseded by a later one.
+                queue.extend((!reply.is_complete).then_some(shard));
+                byte_count += reply.changes.iter().map(DocumentChange::estimate_byte_count).sum::<usize>();
+                changes.extend(reply.changes);
+            }
+            if self.runtime.now() > start_time + (deadline - start_time) / 2 {
+                break;
+            }
+        }
+        cursor.next_shard = queue.front().copied().unwrap_or(cursor.next_shard);
+        Ok(ChangesPage { changes, cursor, has_more: !queue.is_empty() })
+    }
+
+    /// Returns the next changes of `shard` from a replica that has applied `minimum_index`. It needs cluster version 2.
+    pub async fn read_shard_changes(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        query: ChangeQuery,
+        minimum_index: LogIndex,
+        deadline: Instant,
+    ) -> Result<ShardChanges> {
+        *routes.last_feed_read.lock() = Some(self.runtime.now());
+        let minimum_index = minimum_index.max(query.after.get_minimum_index());
+        let request = Request::Changes(ChangesCall { collection: routes.first_group, shard, minimum_index, query });
+        loop {
+            let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
+            nodes.sort_by_key(|&node| node != self.node_id);
+            for node in nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)) {
+                match self.supervise_call(node, request.clone(), deadline, || false).await {
+                    Ok(Response::Changes(Some(result))) => return result.map_err(create_expiry_error),
+                    Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
+                    _ => {}
+                }
+            }
+            if self.runtime.now() + RETRY_BACKOFF >= deadline {
+                return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard]));
+            }
+            self.runtime.sleep(RETRY_BACKOFF).await;
+        }
+    }
+
+    async fn get_all_read_indexes(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<Vec<LogIndex>> {
+        let mut shards: Vec<_> = (0..routes.settings.shards).collect();
+        let indexes = self.get_read_indexes(routes, &shards, deadline).await?;
+        shards.retain(|&shard| indexes[shard as usize].is_none());
+        let indexes = indexes.into_iter().collect::<Option<_>>();
+        indexes.ok_or_else(|| routes.create_shard_error(ErrorCode::ShardsUnreachable, shards))
+    }
+}
+
+impl CollectionRoutes {
+    /// Returns when this node last coordinated a read of the collection's changes.
+    pub fn get_last_feed_read(&self) -> Option<Instant> {
+        *self.last_feed_read.lock()
+    }
+}
+
+fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {
+    let (collection, first_group, shard_count) = (routes.id, routes.first_group, routes.settings.shards);
+    let FeedStart::Cursor(cursor) = &request.start else {
+        let positions = vec![FeedPosition::default(); shard_count as usize];
+        return Ok(FeedCursor { collection, first_group, tenant: request.tenant.clone(), next_shard: 0, positions });
+    };
+    if cursor.tenant != request.tenant {
+        let describe =
+            |tenant: &Option<String>| tenant.as_ref().map_or("absent".into(), |name| format!("\"{name:.64}\""));
+        let (actual, expected) = (describe(&request.tenant), describe(&cursor.tenant));
+        return Err(Error::invalid_request(format!("`tenant` is {actual}, but it was {expected} for `cursor`")));
+    }
+    if (cursor.collection, cursor.first_group, cursor.positions.len())
+        != (collection, first_group, shard_count as usize)
+        || cursor.next_shard >= shard_count
+    {
+        return Err(create_expiry_error("it belongs to another collection, or to this one before a reindex"));
+    }
+    Ok(cursor.clone())
+}
+
+fn create_expiry_error(cause: impl std::fmt::Display) -> Error {
+    let message = format!("`cursor` has expired, because {cause}; discard the copy and read again without a cursor");
+    Error::new(ErrorCode::CursorExpired, message)
+}

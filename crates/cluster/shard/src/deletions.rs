@@ -1,0 +1,194 @@
+//! The recent deletions of a shard, which the change feed returns beside the live documents.
+//!
+//! Records form a queue in log order, cut into chunks that expire whole. The log is replicated state.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+
+use raftsearch_model::{DocumentKey, LogIndex};
+use raftsearch_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Chunk;
+
+pub(crate) const FILE_PREFIX: &str = "deletions-";
+/// How long a deletion is retained while the log is within its capacity.
+const RETENTION_MS: u64 = 24 * 60 * 60 * 1000;
+/// The capacity of all shards of a collection together, and the least of each.
+const COLLECTION_BYTES: usize = 64 << 20;
+const MIN_SHARD_BYTES: usize = 256 << 10;
+/// The size at which a chunk is full.
+const CHUNK_BYTES: usize = 32 << 10;
+
+/// The key of a deleted document.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum DeletedKey<'a> {
+    Known {
+        tenant: &'a str,
+        id: &'a str,
+    },
+    /// A purge has erased the key. The hash lets the readers of other tenants continue.
+    Erased {
+        tenant_hash: u64,
+    },
+}
+
+/// Describes the last record of a chunk.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ChunkEnd {
+    version: LogIndex,
+    time_ms: u64,
+}
+
+/// The part of a log that a checkpoint holds inline.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DeletionManifest {
+    floor: LogIndex,
+    erased_through: LogIndex,
+    chunk_files: Vec<(ChunkEnd, String)>,
+    open_end: ChunkEnd,
+    open_chunk: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct DeletionLog {
+    capacity_bytes: usize,
+    /// The log has every deletion after this version.
+    floor: LogIndex,
+    /// The keys of all deletions through this version are erased.
+    erased_through: LogIndex,
+    full_chunks: VecDeque<(ChunkEnd, Arc<Chunk>)>,
+    full_bytes: usize,
+    open_end: ChunkEnd,
+    open_chunk: Vec<u8>,
+}
+
+impl DeletionLog {
+    /// Restores the log of one of `shard_count` shards from `manifest` and the files in `directory`.
+    pub(crate) fn load(
+        runtime: &Runtime,
+        directory: &Path,
+        shard_count: u32,
+        manifest: DeletionManifest,
+    ) -> anyhow::Result<Self> {
+        let DeletionManifest { floor, erased_through, chunk_files, open_end, open_chunk } = manifest;
+        let capacity_bytes = (COLLECTION_BYTES / shard_count.max(1) as usize).max(MIN_SHARD_BYTES);
+        let mut log = Self { capacity_bytes, floor, erased_through, open_end, open_chunk, ..Self::default() };
+        for (end, name) in chunk_files {
+            log.push_chunk(end, Arc::new(Chunk::load(runtime, directory, FILE_PREFIX, name)?));
+        }
+        Ok(log)
+    }
+
+    /// Returns what [`DeletionLog::load`] needs once the chunks of [`DeletionLog::iterate_chunks`] are stored.
+    pub(crate) fn create_manifest(&self) -> DeletionManifest {
+        DeletionManifest {
+            floor: self.floor,
+            erased_through: self.erased_through,
+            chunk_files: self.full_chunks.iter().map(|(end, chunk)| (*end, chunk.get_file_name().to_owned())).collect(),
+            open_end: self.open_end,
+            open_chunk: self.open_chunk.clone(),
+        }
+    }
+
+    pub(crate) fn iterate_chunks(&self) -> impl Iterator<Item = &Arc<Chunk>> {
+        self.full_chunks.iter().map(|(_, chunk)| chunk)
+    }
+
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.full_bytes + self.open_chunk.len()
+    }
+
+    pub(crate) fn get_floor(&self) -> LogIndex {
+        self.floor
+    }
+
+    /// Declares that deletions through `version` were not recorded.
+    pub(crate) fn set_floor(&mut self, version: LogIndex) {
+        self.floor = version;
+    }
+
+    pub(crate) fn record_deletion(&mut self, key: &DocumentKey, version: LogIndex, time_ms: u64) {
+        append_record(&mut self.open_chunk, version, DeletedKey::Known { tenant: &key.tenant, id: &key.id });
+        self.open_end = ChunkEnd { version, time_ms };
+        if self.open_chunk.len() >= CHUNK_BYTES {
+            let records = std::mem::take(&mut self.open_chunk);
+            self.push_chunk(self.open_end, Arc::new(Chunk::new(FILE_PREFIX, records)));
+        }
+    }
+
+    /// Removes the chunks that exceed the capacity, or the retention at `time_ms`.
+    pub(crate) fn remove_expired_chunks(&mut self, time_ms: u64) {
+        let has_expired = |end: &ChunkEnd| time_ms.saturating_sub(end.time_ms) > RETENTION_MS;
+        while let Some((end, chunk)) =
+            self.full_chunks.pop_front_if(|(end, _)| self.full_bytes > self.capacity_bytes || has_expired(end))
+        {
+            self.full_bytes -= chunk.get_records().len();
+            self.floor = end.version;
+        }
+        if !self.open_chunk.is_empty() && has_expired(&self.open_end) {
+            (self.floor, self.open_chunk) = (self.open_end.version, Vec::new());
+        }
+    }
+
+    /// Erases the keys of the deletions through `last_version`.
+    pub(crate) fn erase_keys(&mut self, last_version: LogIndex) {
+        let erase_records = |records: &[u8]| {
+            let mut erased = Vec::new();
+            for (version, key) in iterate_records(records) {
+                let key = match key {
+                    DeletedKey::Known { tenant, .. } if version <= last_version => {
+                        DeletedKey::Erased { tenant_hash: DocumentKey::hash_tenant(tenant) }
+                    }
+                    key => key,
+                };
+                append_record(&mut erased, version, key);
+            }
+            erased
+        };
+        self.full_bytes = 0;
+        for (end, mut chunk) in std::mem::take(&mut self.full_chunks) {
+            if end.version > self.erased_through {
+                chunk = Arc::new(Chunk::new(FILE_PREFIX, erase_records(chunk.get_records())));
+            }
+            self.push_chunk(end, chunk);
+        }
+        self.open_chunk = erase_records(&self.open_chunk);
+        self.erased_through = self.erased_through.max(last_version);
+    }
+
+    /// Returns a copy that has at least the deletions from `first_version` on, to be read without a lock.
+    pub(crate) fn copy_suffix(&self, first_version: LogIndex) -> Self {
+        let first_chunk = self.full_chunks.partition_point(|(end, _)| end.version < first_version);
+        Self {
+            floor: self.floor,
+            full_chunks: self.full_chunks.range(first_chunk..).cloned().collect(),
+            open_chunk: if self.open_end.version < first_version { Vec::new() } else { self.open_chunk.clone() },
+            ..Self::default()
+        }
+    }
+
+    /// Returns the version and the key of each deletion, by ascending version.
+    pub(crate) fn iterate_deletions(&self) -> impl Iterator<Item = (LogIndex, DeletedKey<'_>)> {
+        self.iterate_chunks().map(|chunk| chunk.get_records()).chain([&self.open_chunk[..]]).flat_map(iterate_records)
+    }
+
+    fn push_chunk(&mut self, end: ChunkEnd, chunk: Arc<Chunk>) {
+        self.full_bytes += chunk.get_records().len();
+        self.full_chunks.push_back((end, chunk));
+    }
+}
+
+fn append_record(records: &mut Vec<u8>, version: LogIndex, key: DeletedKey<'_>) {
+    postcard::to_io(&(version, key), records).expect("writing to a Vec succeeds");
+}
+
+/// The checksums of checkpoints and chunks have verified `records`.
+fn iterate_records(mut records: &[u8]) -> impl Iterator<Item = (LogIndex, DeletedKey<'_>)> {
+    std::iter::from_fn(move || {
+        let record;
+        (record, records) = postcard::take_from_bytes(records).ok()?;
+        Some(record)
+    })
+}
