@@ -64,10 +64,11 @@ impl Entries<'_> {
             }
         };
         match self.rows {
-            None => iterate_set_bits(mask).for_each(visit_entry),
+            None => iterate_set_bits(mask).take_while(|_| !should_stop(2)).for_each(visit_entry),
             Some(rows) => {
                 let is_selected = |bit: u32| mask[bit as usize / 64] >> (bit % 64) & 1 != 0;
-                (0..rows.len()).filter(|&index| is_selected(rows[index] - first_row)).for_each(visit_entry);
+                let indexes = (0..rows.len()).take_while(|_| !should_stop(2));
+                indexes.filter(|&index| is_selected(rows[index] - first_row)).for_each(visit_entry);
             }
         }
     }

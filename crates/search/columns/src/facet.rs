@@ -1,6 +1,6 @@
 //! Counts the rows that have each value of a key.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
@@ -11,13 +11,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::value::{ColumnKey, Tag, decode_scalar};
+use crate::value_counts::ValueCounts;
 use crate::{ColumnsReader, ParsedRow};
 
 /// The time to count one value.
 const VALUE_COST_NS: usize = 200;
-
-/// An encoded value. Short ones are inline, because an interrupted search must free a million of them in time.
-type FacetValue = SmallVec<[u8; 24]>;
 
 /// A metadata key whose values are counted.
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +32,7 @@ impl FacetKey {
 /// It stops growing once it exceeds [`MAX_FACET_VALUES`] or [`MAX_FACET_BYTES`], and so does any sum that includes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FacetCounts {
-    counts: BTreeMap<FacetValue, u64>,
+    counts: ValueCounts,
     /// The bytes of the distinct values.
     byte_count: usize,
 }
@@ -89,7 +87,7 @@ impl FacetCounts {
             .counts
             .iter()
             .take_while(|_| !should_stop(VALUE_COST_NS))
-            .for_each(|(value, &count)| self.add_value(value, count));
+            .for_each(|(value, count)| self.add_value(value, count));
     }
 
     /// Returns the `limit` most frequent values, with ties in ascending order of value, or `None` if the values
@@ -98,16 +96,18 @@ impl FacetCounts {
         if self.exceeds_limits() || should_stop(self.counts.len() * 20) {
             return None;
         }
-        let mut counts: Vec<_> = self.counts.iter().collect();
-        counts.sort_by(|left, right| right.1.cmp(left.1));
-        Some(
-            counts.into_iter().filter_map(|(value, &count)| Some((decode_scalar(value)?, count))).take(limit).collect(),
-        )
+        let mut counts: Vec<_> = self.counts.iter().map(|(value, count)| (Reverse(count), value)).collect();
+        if limit < counts.len() {
+            counts.select_nth_unstable(limit);
+            counts.truncate(limit);
+        }
+        counts.sort_unstable();
+        Some(counts.into_iter().filter_map(|(Reverse(count), value)| Some((decode_scalar(value)?, count))).collect())
     }
 
     /// Returns about how much memory the counts take.
     pub fn estimate_byte_count(&self) -> usize {
-        self.byte_count + self.counts.len() * 2 * size_of::<(FacetValue, u64)>()
+        size_of::<Self>() + self.counts.get_heap_bytes()
     }
 
     fn exceeds_limits(&self) -> bool {
@@ -115,11 +115,11 @@ impl FacetCounts {
     }
 
     fn add_value(&mut self, value: &[u8], count: u64) {
-        if let Some(total) = self.counts.get_mut(value) {
+        if let Some(total) = self.counts.find_count(value) {
             *total += count;
         } else if value != [Tag::Container as u8] && !self.exceeds_limits() {
             self.byte_count += value.len();
-            self.counts.insert(FacetValue::from_slice(value), count);
+            self.counts.push(value, count);
         }
     }
 }

@@ -24,6 +24,7 @@ mod scan;
 mod sort;
 mod timestamps;
 mod value;
+mod value_counts;
 mod version1;
 mod writer;
 

@@ -198,7 +198,7 @@ impl MetadataReader {
         facets: &mut [FacetCounts],
     ) -> Result<(), Corruption> {
         let mut stored_rows = mask.to_vec();
-        for bit in iterate_bits(&find_parsed_rows(scope, rows.start, mask)) {
+        for bit in iterate_bits(&find_parsed_rows(scope, rows.start, mask)).take_while(|_| !should_stop(10)) {
             if let Some(parsed) = scope.snapshot.get_parsed_metadata(rows.start + bit) {
                 stored_rows[bit as usize / 64] ^= 1 << (bit % 64);
                 facets.iter_mut().zip(&self.facet_keys).for_each(|(counts, &key)| counts.add_parsed_row(key, parsed));
