@@ -1,6 +1,7 @@
 //! The state of a collection's replicas.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{ErrorCode, NodeId, ReplicaState, ReplicaStatus, Result, ShardId, ShardStatus};
@@ -8,6 +9,8 @@ use raftsearch_runtime::Instant;
 
 use crate::protocol::{ReplicaReport, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
+
+const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Coordinator {
     /// Returns each shard's leader and replicas. The replicas of a node that does not answer by `deadline` are down.
@@ -38,23 +41,30 @@ impl Coordinator {
         Ok(shards.collect())
     }
 
-    /// Counts the documents of each shard's most advanced replica, among a majority.
+    /// Counts the documents of each shard in a replica that has applied every write, or drop, that was acknowledged
+    /// before this call. Neither a replica's role nor a majority of reports proves that, so it takes read indexes.
     pub async fn count_documents(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<u64> {
-        let (_, reports) = self.collect_reports(routes, false, deadline).await?;
-        let mut document_count = 0;
-        let mut unreachable_shards: Vec<ShardId> = Vec::new();
-        for (shard, reports) in (0..).zip(&reports) {
-            let has_majority = reports.len() * 2 > routes.settings.replicas as usize
-                || reports.iter().any(|(_, report)| report.is_leader);
-            match reports.iter().map(|(_, report)| report).max_by_key(|report| report.applied_index) {
-                Some(report) if has_majority => document_count += report.document_count,
-                _ => unreachable_shards.push(shard),
+        let shards: Vec<ShardId> = (0..routes.settings.shards).collect();
+        let read_indexes = self.get_read_indexes(routes, &shards, deadline).await?;
+        loop {
+            let (_, reports) = self.collect_reports(routes, false, deadline).await?;
+            let mut document_count = 0;
+            let mut unreachable_shards = Vec::new();
+            for ((shard, reports), read_index) in (0..).zip(&reports).zip(&read_indexes) {
+                match (reports.iter().map(|(_, report)| report).max_by_key(|report| report.applied_index), read_index) {
+                    (Some(report), Some(index)) if report.applied_index >= *index => {
+                        document_count += report.document_count;
+                    }
+                    _ => unreachable_shards.push(shard),
+                }
             }
-        }
-        if unreachable_shards.is_empty() {
-            Ok(document_count)
-        } else {
-            Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, unreachable_shards))
+            if unreachable_shards.is_empty() {
+                return Ok(document_count);
+            }
+            if read_indexes.contains(&None) || self.runtime.now() + APPLY_POLL_INTERVAL >= deadline {
+                return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, unreachable_shards));
+            }
+            self.runtime.sleep(APPLY_POLL_INTERVAL).await;
         }
     }
 

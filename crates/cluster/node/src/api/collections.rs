@@ -6,8 +6,8 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_metadata::{Command, Outcome, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionInfo, CollectionRequest, CollectionSettings, DocumentKey, Error, ErrorCode, FormatVersion, ReplicaState,
-    Result, ShardStatus, check_collection_name,
+    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
+    ShardStatus, check_collection_name,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
@@ -37,12 +37,7 @@ impl Node {
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
-        let is_catalog_current = context.try_sync_catalog().await;
         let count = |entry: Arc<CollectionEntry>| async move {
-            if !is_catalog_current {
-                // A deposed leader still reports its count after a drop, but fails a linearizable read.
-                member.coordinator.get_documents(&entry.routes, &[DocumentKey::new("", "")], deadline).await?;
-            }
             let document_count = member.coordinator.count_documents(&entry.routes, deadline).await?;
             Ok(CollectionInfo { settings: entry.routes.settings.clone(), document_count })
         };
@@ -82,7 +77,9 @@ impl Node {
         let describe = |entry: Arc<CollectionEntry>| async move {
             member.coordinator.get_shards(&entry.routes, with_digest, deadline).await
         };
-        context.run_on_collection(name, |_| false, describe).await
+        // Only a confirmed leader shows that the collection still exists.
+        let lacks_leader = |shards: &Vec<ShardStatus>| shards.iter().any(|shard| shard.leader.is_none());
+        context.run_on_collection(name, lacks_leader, describe).await
     }
 }
 

@@ -152,3 +152,27 @@ fn isolated_leader_does_not_describe_a_dropped_collection() {
         follower.call(timeout, async |node| node.create_collection("main", request).await).await.unwrap().unwrap();
     });
 }
+
+#[test]
+fn isolated_leader_reports_neither_an_old_count_nor_its_leadership() {
+    for is_count in [true, false] {
+        run_scenario(0..10, (4, 3), async |harness| {
+            let [leader, follower, _] = harness.list_roles().await;
+            let timeout = Duration::from_secs(60);
+            harness.cluster.isolate_member(&leader);
+            harness.commit(&follower, (0..8).map(|id| create_put(id, "open"))).await;
+            if is_count {
+                let description = leader.call(timeout, async |node| node.get_collection("main").await).await;
+                let error = description.unwrap().unwrap_err();
+                assert_eq!(error.unreachable_shards, [0, 1, 2, 3]);
+            } else {
+                let shards = leader.call(timeout, async |node| node.get_shards("main", false).await).await;
+                assert!(shards.unwrap().unwrap().iter().all(|shard| shard.leader.is_none()));
+            }
+            harness.cluster.simulation.get_network().heal();
+            harness.converge().await;
+            let description = leader.call(timeout, async |node| node.get_collection("main").await).await;
+            assert_eq!(description.unwrap().unwrap().document_count, 8);
+        });
+    }
+}
