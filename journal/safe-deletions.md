@@ -31,5 +31,14 @@ Wrong guesses: HTTP/1.0 was to identify nginx, but its newer versions speak HTTP
 for `id` made `utoipa` mark it optional, and the generator then skipped the routes; only running the generator showed it.
 Checking bodies in the middleware answered 400 before 403, so the handlers do that.
 
-One case remains: a client that sends neither the header nor a parameter, for an id that could never be stored, with a
-path that it or an invisible proxy resolves.
+That left a client that sends neither the header nor a parameter, with a path that it or an invisible proxy resolves. Its
+request equals a plain `DELETE C`, so one of the two must be refused.
+
+| Option | Verdict |
+|---|---|
+| Always require the header | It breaks the plain drop of the interface's specification, and every script that uses it on a local cluster |
+| Require it for a collection above some age or size | A script would pass its tests and fail in production, at an arbitrary threshold |
+| Keep a dropped collection for a while | The outage remains, and a drop must free a full disk |
+| **Require it on every node with credentials** | Chosen. A node without them lets anyone who reaches it drop anything, and is meant for development |
+
+On a node without credentials, a direct plain `DELETE C` still drops the collection, whatever produced it.

@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use reqwest::blocking::Client;
+use reqwest::blocking::{Client, RequestBuilder};
 use reqwest::{Certificate, Method};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -51,13 +51,21 @@ impl SecureCluster {
     /// Sends a request to the last node.
     fn send(&self, key: &str, method: Method, path: &str, body: impl ToString) -> Reply {
         let url = self.get_url(self.cluster.list_nodes().len() as u64) + path;
-        send(self.https.request(method, url).bearer_auth(key).header("Idempotency-Key", "key").body(body.to_string()))
+        send(self.build_request(method, url).bearer_auth(key).header("Idempotency-Key", "key").body(body.to_string()))
+    }
+
+    /// Adds the header that a `DELETE` needs.
+    fn build_request(&self, method: Method, url: String) -> RequestBuilder {
+        let plural = url.rsplit('/').nth(1).unwrap();
+        let kind = if plural == "aliases" { "alias" } else { plural.trim_end_matches('s') };
+        let request = self.https.request(method.clone(), &url);
+        if method == Method::DELETE { request.header("Raftsearch-Resource", kind) } else { request }
     }
 
     /// Sends a request that must succeed to the first node.
     #[track_caller]
     fn send_as_admin(&self, method: Method, path: &str, body: impl ToString) -> Value {
-        let request = self.https.request(method, self.get_url(1) + path);
+        let request = self.build_request(method, self.get_url(1) + path);
         send(request.bearer_auth(&self.admin_key).body(body.to_string())).expect_success()
     }
 
@@ -276,4 +284,19 @@ fn keys_beyond_32_mib_need_version_2_and_survive_checkpoints_and_snapshots() {
         };
         assert_eq!(get_ids(&wait_for_success(search)), ["1", "2"]);
     }
+}
+
+#[test]
+fn a_resolved_path_without_any_header_deletes_nothing_on_a_node_with_credentials() {
+    let cluster = SecureCluster::start(1);
+    cluster.load_tickets();
+    let key = cluster.send_as_admin(Method::POST, "/v1/keys", json!({"actions": ["monitor"]}));
+    let key_id = format!("../../../keys/{}", key["id"].as_str().unwrap());
+    // The URL library resolves the dot segments.
+    for id in ["../../tickets", "../tenants/acme", "../../../aliases/a", "../../../cluster/nodes/1", &key_id] {
+        let request = cluster.https.delete(format!("{}{TICKETS}/documents/{id}", cluster.get_url(1)));
+        send(request.bearer_auth(&cluster.admin_key)).expect_invalid("lacks the header `Raftsearch-Resource");
+    }
+    assert_eq!(cluster.send_as_admin(Method::GET, TICKETS, "")["document_count"], 3);
+    cluster.send_as_admin(Method::DELETE, TICKETS, "");
 }

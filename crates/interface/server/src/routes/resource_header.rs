@@ -9,6 +9,8 @@ use raftsearch_model::{Error, Result};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ObjectBuilder, Required, Type};
 
+use crate::config::Security;
+
 const HEADER_NAME: &str = "Raftsearch-Resource";
 /// Most proxies add one of these, or speak HTTP/1.0.
 const PROXY_HEADERS: [&str; 6] =
@@ -25,8 +27,8 @@ fn get_resource_kind(template: &str) -> &str {
 /// Describes the header of the `DELETE` of `template`. It is required, so that generated clients always send it.
 pub(super) fn describe_header(template: &str) -> Parameter {
     let kind = get_resource_kind(template);
-    let description = "Keeps a `..` in the path from deleting another kind of resource. A node insists on it only for a \
-                       request through a proxy that deletes more than a document.";
+    let description = "Keeps a `..` in the path from deleting another kind of resource. It is optional for a document, \
+                       and in a direct request to a node without credentials.";
     ParameterBuilder::new()
         .name(HEADER_NAME)
         .parameter_in(ParameterIn::Header)
@@ -38,7 +40,8 @@ pub(super) fn describe_header(template: &str) -> Parameter {
         .build()
 }
 
-pub(super) fn check_header(template: &str, parts: &Parts) -> Result<()> {
+/// A plain `DELETE C` equals a resolved path byte for byte. Only a node without credentials accepts it, from a direct client.
+pub(super) fn check_header(template: &str, parts: &Parts, security: &Security) -> Result<()> {
     if parts.method != Method::DELETE {
         return Ok(());
     }
@@ -49,8 +52,8 @@ pub(super) fn check_header(template: &str, parts: &Parts) -> Result<()> {
         Some(value) if value != kind => {
             format!("`{HEADER_NAME}` is \"{:.64}\"", String::from_utf8_lossy(value.as_bytes()))
         }
-        None if kind != "document" && is_proxied() => {
-            format!("it came through a proxy without the header `{HEADER_NAME}: {kind}`")
+        None if kind != "document" && (matches!(security, Security::Credentials { .. }) || is_proxied()) => {
+            format!("it lacks the header `{HEADER_NAME}: {kind}`")
         }
         _ => return Ok(()),
     };
