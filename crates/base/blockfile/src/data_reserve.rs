@@ -5,6 +5,8 @@
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +19,8 @@ const MAX_WAIT_COUNT: usize = 10_000;
 const WAIT_INTERVAL: Duration = Duration::from_millis(1);
 
 static PLACEHOLDERS: Mutex<Vec<Placeholder>> = Mutex::new(Vec::new());
+/// It changes only under the lock of `PLACEHOLDERS`, and saves most fills that lock.
+static IS_COMPLETE: AtomicBool = AtomicBool::new(false);
 
 /// A writable mapping of one extent's size. It is never touched, so it takes no memory.
 struct Placeholder(*mut c_void);
@@ -44,16 +48,26 @@ impl Drop for Placeholder {
 pub(crate) fn retry_with_reserve(attempt: impl Fn() -> bool) -> bool {
     (0..MAX_WAIT_COUNT).any(|_| {
         let has_succeeded = attempt();
-        if !has_succeeded && PLACEHOLDERS.lock().pop().is_none() {
+        if !has_succeeded && take_placeholder().is_none() {
             std::thread::sleep(WAIT_INTERVAL);
         }
         has_succeeded
     })
 }
 
+fn take_placeholder() -> Option<Placeholder> {
+    let mut placeholders = PLACEHOLDERS.lock();
+    IS_COMPLETE.store(false, Relaxed);
+    placeholders.pop()
+}
+
 /// Maps the missing placeholders, as far as the limit allows.
 pub(crate) fn replenish_reserve() {
+    if IS_COMPLETE.load(Relaxed) {
+        return;
+    }
     let mut placeholders = PLACEHOLDERS.lock();
     let missing_count = PLACEHOLDER_COUNT - placeholders.len();
     placeholders.extend(std::iter::from_fn(Placeholder::try_new).take(missing_count));
+    IS_COMPLETE.store(placeholders.len() == PLACEHOLDER_COUNT, Relaxed);
 }

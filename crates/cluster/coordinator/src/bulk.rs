@@ -19,6 +19,8 @@ const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
 /// These two decide where the parts begin. Changing them would make a retry across an upgrade apply lines twice.
 const MIN_PART_OPERATIONS: usize = 32;
 const MAX_PART_COUNT: usize = 32;
+/// Deletions count as no work, but each replica decodes all of an entry's operations at once.
+const MAX_ENTRY_OPERATIONS: usize = 32 << 10;
 /// A request with less time may not have enough for one commit after another.
 const MIN_SPLITTING_TIME: Duration = Duration::from_secs(2);
 
@@ -33,12 +35,13 @@ struct BulkWrite<'a> {
 }
 
 impl Coordinator {
-    /// Commits `operations`, those of each shard in order, and returns their results in order. An operation that is
-    /// already an error keeps it.
+    /// Commits `operations`, those of each shard in order, and returns their results in order. An operation that
+    /// `check_operation` rejects gets that error.
     pub async fn write_bulk(
         &self,
         routes: &CollectionRoutes,
-        operations: Vec<Result<Operation>>,
+        operations: &[Operation],
+        check_operation: impl Fn(&Operation) -> Result<()>,
         idempotency_key: Option<&str>,
         deadline: Instant,
     ) -> Vec<Result<WriteResult>> {
@@ -46,10 +49,10 @@ impl Coordinator {
         let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
         let version = self.get_cluster_version();
         let mut results = Vec::with_capacity(operations.len());
-        let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<Operation>)>::new();
-        for (line, operation) in operations.into_iter().enumerate() {
-            match operation.and_then(|operation| operation.change.check_version(version).map(|()| operation)) {
-                Ok(operation) => {
+        let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
+        for (line, operation) in operations.iter().enumerate() {
+            match check_operation(operation).and_then(|()| operation.change.check_version(version)) {
+                Ok(()) => {
                     let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
                     batch.0.push(line);
                     batch.1.push(operation);
@@ -57,9 +60,8 @@ impl Coordinator {
                 Err(error) => results.push((line, Err(error))),
             }
         }
-        batches.values_mut().for_each(|(_, operations)| operations.shrink_to_fit());
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            let mut shard_results = Vec::new();
+            let mut shard_results = Vec::with_capacity(lines.len());
             if let Err(error) = write.commit_batch(shard, operations, &mut shard_results).await {
                 shard_results.resize(lines.len(), Err(error));
             }
@@ -72,7 +74,8 @@ impl Coordinator {
 }
 
 /// Returns how many of `operations` one entry can apply at most.
-fn count_fitting_operations(operations: &[Operation], dimensions: u32) -> usize {
+fn count_fitting_operations(operations: &[&Operation], dimensions: u32) -> usize {
+    let operations = &operations[..operations.len().min(MAX_ENTRY_OPERATIONS)];
     let mut work_bytes = 0;
     let last_index = operations.iter().position(|operation| {
         work_bytes += count_work_bytes(operation, dimensions);
@@ -89,7 +92,7 @@ impl BulkWrite<'_> {
     async fn commit_batch(
         &self,
         shard: ShardId,
-        operations: Vec<Operation>,
+        operations: Vec<&Operation>,
         results: &mut Vec<Result<WriteResult>>,
     ) -> Result<()> {
         let Self { coordinator, routes, deadline, .. } = *self;

@@ -26,7 +26,7 @@ impl Coordinator {
         let shard = operation.key.compute_shard(routes.settings.shards);
         let idempotency =
             idempotency_key.map(|key| Idempotency { key: key.to_owned(), scope: IdempotencyScope::Document });
-        let mut results = self.write_shard(routes, shard, &[operation], idempotency, false, deadline).await?;
+        let mut results = self.write_shard(routes, shard, &[&operation], idempotency, false, deadline).await?;
         results.pop().unwrap_or_else(|| Err(routes.describe_write_failure(shard, LeaderFailure::Unknown)))
     }
 
@@ -66,7 +66,7 @@ impl Coordinator {
         &self,
         routes: &CollectionRoutes,
         shard: ShardId,
-        operations: &[Operation],
+        operations: &[&Operation],
         idempotency: Option<Idempotency>,
         is_bulk: bool,
         deadline: Instant,

@@ -6,6 +6,8 @@
 //!
 //! The header has fixed offsets, so the leader stamps an entry and hit validation tests it without decoding documents.
 
+use std::borrow::Borrow;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use raftsearch_model::{FormatVersion, LogIndex, NodeId, Operation};
 use raftsearch_runtime::Runtime;
@@ -121,9 +123,9 @@ pub fn encode_write(
     version: FormatVersion,
     attempt: AttemptId,
     idempotency: Option<&Idempotency>,
-    operations: &[Operation],
+    operations: &[impl Borrow<Operation> + Serialize],
 ) -> Bytes {
-    let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.key.compute_hash()).collect();
+    let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
     key_hashes.sort_unstable();
     let body = (attempt, idempotency, operations);
     let body_bytes = postcard::experimental::serialized_size(&body).expect("a write has a known length");
@@ -135,7 +137,7 @@ pub fn encode_write(
 }
 
 /// Returns the hash by which a shard tells a retry of `operations` from another write with the same key.
-pub fn compute_fingerprint(operations: &[Operation]) -> u64 {
+pub fn compute_fingerprint(operations: &[impl Borrow<Operation> + Serialize]) -> u64 {
     xxh3_64(&postcard::to_stdvec(operations).expect("operations have a known length"))
 }
 

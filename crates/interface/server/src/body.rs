@@ -26,7 +26,7 @@ const SMALL_BODY_BYTES: usize = 64 << 10;
 /// The copies of a body's content that a request holds: as parsed, as checked, and as encoded for the log or for peers.
 const BODY_COPY_COUNT: usize = 4;
 /// A bulk line costs about as much memory for its operation and its result as this many bytes of a body do.
-const BULK_LINE_BYTES: usize = 256;
+const BULK_LINE_BYTES: usize = 96;
 /// The decompressed bytes that are reserved at a time.
 const GZIP_STEP_BYTES: usize = SMALL_BODY_BYTES;
 

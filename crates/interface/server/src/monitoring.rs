@@ -8,8 +8,7 @@ use metrics::{Counter, Histogram, counter, gauge, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use nix::unistd::{SysconfVar, sysconf};
-use raftsearch_runtime::system::LogOutput;
+use raftsearch_runtime::system::{LogOutput, read_resident_bytes};
 use raftsearch_runtime::{MemoryBudget, MemoryUse};
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
@@ -47,7 +46,7 @@ impl MetricsRecorder {
         let mut text = self.0.render();
         let process_metrics = [
             ("process_cpu_seconds_total", "counter", read_cpu_seconds()),
-            ("process_resident_memory_bytes", "gauge", read_resident_bytes()),
+            ("process_resident_memory_bytes", "gauge", read_resident_bytes().map(|byte_count| byte_count as f64)),
             ("raftsearch_log_dropped_lines_total", "counter", Some(LogOutput::count_dropped_lines() as f64)),
         ];
         for (name, kind, value) in process_metrics {
@@ -72,11 +71,6 @@ fn record_memory(memory: &MemoryBudget) {
 fn read_cpu_seconds() -> Option<f64> {
     let usage = getrusage(UsageWho::RUSAGE_SELF).ok()?;
     Some((usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6)
-}
-
-fn read_resident_bytes() -> Option<f64> {
-    let page_count: f64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(page_count * sysconf(SysconfVar::PAGE_SIZE).ok()?? as f64)
 }
 
 /// The handles of one `operation` label.

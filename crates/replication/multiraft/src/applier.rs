@@ -25,7 +25,7 @@ const MAX_INLINE_STATE_BYTES: u64 = 128 << 10;
 /// A longer backlog is published in several batches.
 const MAX_BATCH_BYTES: u64 = 2 << 20;
 /// What applying a batch that leaves the shared workers is expected to allocate.
-const BATCH_MEMORY_BYTES: u64 = 32 << 20;
+const BATCH_MEMORY_BYTES: u64 = 64 << 20;
 const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint's data must fit into one WAL record.

@@ -13,7 +13,7 @@ pub(crate) struct NormalizedText {
     text: String,
     /// `(normalized offset, source offset)` of each independently normalized piece, then of the end. Empty if the
     /// source was already normalized.
-    pieces: Vec<(usize, usize)>,
+    pieces: Vec<(u32, u32)>,
 }
 
 impl NormalizedText {
@@ -28,14 +28,14 @@ impl NormalizedText {
         let piece_ends = source.char_indices().skip(1).filter(|&(_, character)| starts_piece(character));
         let mut start = 0;
         for end in piece_ends.map(|(offset, _)| offset).chain(once(source.len())) {
-            self.pieces.push((self.text.len(), start));
+            self.pieces.push((self.text.len() as u32, start as u32));
             self.text.extend(source[start..end].chars().take_while(|_| !should_stop(100)).nfkc());
             if should_stop(0) {
                 return self.normalize("");
             }
             start = end;
         }
-        self.pieces.push((self.text.len(), source.len()));
+        self.pieces.push((self.text.len() as u32, source.len() as u32));
     }
 
     /// Returns the normalized text.
@@ -48,9 +48,9 @@ impl NormalizedText {
         if self.pieces.is_empty() {
             return range;
         }
-        let first = self.pieces.partition_point(|&(offset, _)| offset <= range.start) - 1;
-        let end = self.pieces.partition_point(|&(offset, _)| offset < range.end);
-        self.pieces[first].1..self.pieces[end].1
+        let first = self.pieces.partition_point(|&(offset, _)| offset as usize <= range.start) - 1;
+        let end = self.pieces.partition_point(|&(offset, _)| (offset as usize) < range.end);
+        self.pieces[first].1 as usize..self.pieces[end].1 as usize
     }
 }
 

@@ -1,13 +1,40 @@
 //! The heap memory of memtables and patches, which is what the budget counts of an index.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
 use raftsearch_blockfile::ReadScope;
+use raftsearch_runtime::{MemoryBudget, MemoryUse, Reservation};
 
 use crate::View;
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::memtable::Memtable;
 use crate::source::{Snapshot, Source};
 
+/// A charge grows in steps of this size, so that most writes do not touch the node's budget.
+const CHARGE_STEP_BYTES: u64 = 8 << 10;
+
+/// What the budget counts of one source. It lives as long as the memory does, so a replaced source still counts while a
+/// build, a checkpoint or a view holds it.
+#[derive(Default)]
+pub(crate) struct MemoryCharge {
+    byte_count: AtomicU64,
+    reservation: Mutex<Option<Reservation>>,
+}
+
 impl Snapshot {
+    /// Charges the growth of the source to `budget`, and returns its heap bytes.
+    pub fn charge_memory(&self, budget: &MemoryBudget) -> u64 {
+        let (charge, heap_bytes) = (self.get_charge(), self.count_heap_bytes());
+        if heap_bytes > charge.byte_count.load(Relaxed) {
+            let byte_count = heap_bytes.next_multiple_of(CHARGE_STEP_BYTES);
+            charge.byte_count.store(byte_count, Relaxed);
+            charge.reservation.lock().get_or_insert_with(|| budget.charge(MemoryUse::Memtables, 0)).resize(byte_count);
+        }
+        heap_bytes
+    }
+
     /// Returns the bytes of a memtable's rows and of any source's patches, later ones included.
     pub fn count_heap_bytes(&self) -> u64 {
         self.as_memtable().map_or(0, Memtable::get_heap_bytes) + self.get_changes().get_patch_bytes()

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::{Changes, Patch};
 use crate::hashing::HashedKey;
+use crate::memory::MemoryCharge;
 use crate::memtable::{InsertBuffers, Memtable};
 use crate::segment::Segment;
 use crate::text::TextLayout;
@@ -24,6 +25,13 @@ pub(crate) struct Shared<T> {
     pub changes: Changes,
     /// Whether a checkpoint holds the rows on disk.
     is_checkpointed: AtomicBool,
+    charge: MemoryCharge,
+}
+
+impl<T> Shared<T> {
+    fn new(rows: T, changes: Changes) -> Arc<Self> {
+        Arc::new(Self { rows, changes, is_checkpointed: false.into(), charge: MemoryCharge::default() })
+    }
 }
 
 /// A memtable or a segment.
@@ -71,18 +79,19 @@ pub(crate) struct StoredRow<'a> {
 impl Snapshot {
     pub fn from_memtable(memtable: Memtable) -> Self {
         let changes = Changes::new(memtable.get_table_rows(), 1);
-        Self {
-            source: Source::Memtable(Arc::new(Shared { rows: memtable, changes, is_checkpointed: false.into() })),
-            counts: Counts::default(),
-        }
+        Self { source: Source::Memtable(Shared::new(memtable, changes)), counts: Counts::default() }
     }
 
     pub fn from_segment(segment: Segment) -> Self {
         let changes = Changes::new(segment.get_row_count(), segment.get_partition_count());
         let counts = Counts { rows: segment.get_row_count(), ..Counts::default() };
-        Self {
-            source: Source::Segment(Arc::new(Shared { rows: segment, changes, is_checkpointed: false.into() })),
-            counts,
+        Self { source: Source::Segment(Shared::new(segment, changes)), counts }
+    }
+
+    pub fn get_charge(&self) -> &MemoryCharge {
+        match &self.source {
+            Source::Memtable(memtable) => &memtable.charge,
+            Source::Segment(segment) => &segment.charge,
         }
     }
 

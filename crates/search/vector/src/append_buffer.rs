@@ -94,9 +94,13 @@ impl<T: Pod> AppendBuffer<T> {
         })
     }
 
-    /// Returns the size of the appended rows in bytes.
+    /// Returns the allocated bytes, without the unused part of the first chunk.
     pub fn get_byte_count(&self) -> usize {
-        self.row_count.load(Ordering::Relaxed) * self.row_length * size_of::<T>()
+        let row_count = match self.row_count.load(Ordering::Relaxed) {
+            row_count @ ..=FIRST_CHUNK_ROWS => row_count,
+            row_count => (row_count + FIRST_CHUNK_ROWS).next_power_of_two() - FIRST_CHUNK_ROWS,
+        };
+        row_count * self.row_length * size_of::<T>()
     }
 }
 

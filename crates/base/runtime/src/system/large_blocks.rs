@@ -41,7 +41,13 @@ pub(super) fn configure_retention(limit_bytes: u64) {
         return set_option(ARENA_SIZE_OPTION, 1 << 20);
     }
     set_option(PURGE_DELAY_OPTION, 10);
-    MAPPING_THRESHOLD.store(MIN_MAPPED_BYTES, Relaxed);
+    if MAPPING_THRESHOLD.swap(MIN_MAPPED_BYTES, Relaxed) == MIN_MAPPED_BYTES {
+        return;
+    }
+    #[cfg(target_os = "linux")]
+    if super::arena::add_arena(limit_bytes as usize) {
+        set_option(ARENA_SIZE_OPTION, 0);
+    }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: the function has no precondition.
     unsafe {

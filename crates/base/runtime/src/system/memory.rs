@@ -20,13 +20,21 @@ fn read_physical_limit() -> Option<u64> {
     Some(cgroup_limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
-/// Returns how much a cache that holds `used_bytes` may hold without taking the last sixteenth of the machine's memory.
-/// A process's limit does not show what other processes use.
-pub fn read_spare_memory(used_bytes: u64) -> u64 {
+/// Returns how much a cache that holds `used_bytes` may hold without taking the last sixteenth of the machine's memory,
+/// or the last eighth of the process's `limit_bytes`. The budget shows neither other processes nor the allocator's waste.
+pub fn read_spare_memory(used_bytes: u64, limit_bytes: u64) -> u64 {
     let Ok(mut system) = System::new() else { return u64::MAX };
     system.refresh_memory();
-    match system.total_memory() {
+    let machine_bytes = match system.total_memory() {
         0 => u64::MAX,
         total_bytes => (used_bytes + system.available_memory()).saturating_sub(total_bytes / 16),
-    }
+    };
+    let other_bytes = read_resident_bytes().unwrap_or(0).saturating_sub(used_bytes);
+    machine_bytes.min((limit_bytes / 8 * 7).saturating_sub(other_bytes))
+}
+
+/// Returns the resident size of the process, where the system shows it.
+pub fn read_resident_bytes() -> Option<u64> {
+    let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
 }

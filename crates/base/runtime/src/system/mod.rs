@@ -1,6 +1,8 @@
 //! The production implementation: the operating system's clocks, files, TCP sockets and threads.
 
 mod allocator;
+#[cfg(target_os = "linux")]
+mod arena;
 mod clock;
 mod core_share;
 mod disk;
@@ -22,7 +24,7 @@ pub use allocator::Allocator;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
 pub use log_output::LogOutput;
-pub use memory::read_spare_memory;
+pub use memory::{read_resident_bytes, read_spare_memory};
 pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 

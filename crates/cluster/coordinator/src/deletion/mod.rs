@@ -72,11 +72,13 @@ impl Coordinator {
                 request.search_after = last_cursor;
                 continue;
             }
-            let deletes = response.hits.into_iter().map(|hit| {
-                Ok(Operation { key: hit.document.key, change: Change::Delete, if_version: Some(hit.document.version) })
+            let deletes = response.hits.into_iter().map(|hit| Operation {
+                key: hit.document.key,
+                change: Change::Delete,
+                if_version: Some(hit.document.version),
             });
             has_written = true;
-            let results = self.write_bulk(routes, deletes.collect(), None, deadline).await;
+            let results = self.write_bulk(routes, &Vec::from_iter(deletes), |_| Ok(()), None, deadline).await;
             deleted_count +=
                 results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count() as u64;
             let mut errors = results.iter().filter_map(|result| result.as_ref().err()).peekable();

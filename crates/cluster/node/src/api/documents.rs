@@ -43,11 +43,8 @@ impl Node {
         let _permit = member.admission.admit_bulk_request()?;
         let (operations, key) = (&operations, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
-            let check = |operation: &Operation| context.check_operation(&entry, operation).map(|()| operation.clone());
-            Ok(member
-                .coordinator
-                .write_bulk(&entry.routes, operations.iter().map(check).collect(), key, deadline)
-                .await)
+            let check = |operation: &Operation| context.check_operation(&entry, operation);
+            Ok(member.coordinator.write_bulk(&entry.routes, operations, check, key, deadline).await)
         };
         let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
             results.iter().all(|result| result.as_ref().is_err_and(depends_on_collection))

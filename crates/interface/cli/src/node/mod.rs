@@ -56,7 +56,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let listener = raftsearch_server::bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
     permissions::restrict_access(&node_config.data_directory);
-    tokio::spawn(limit_block_cache(node_config.tuning.index.block_cache.clone(), arguments.max_cache_mib));
+    let cache = node_config.tuning.index.block_cache.clone();
+    tokio::spawn(limit_block_cache(cache, arguments.max_cache_mib, runtime.memory.get_limit_bytes()));
     let node = Node::start(runtime, node_config).await?;
     tracing::info!(id, %http_address, "the node has started");
 
@@ -79,13 +80,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Keeps `cache` within `max_mib`, and shrinks it when other processes need the machine's memory.
-async fn limit_block_cache(cache: BlockCache, max_mib: Option<u32>) {
+/// Keeps `cache` within `max_mib`, and shrinks it when the machine's memory or the process's `limit_bytes` is nearly used.
+async fn limit_block_cache(cache: BlockCache, max_mib: Option<u32>, limit_bytes: u64) {
     let max_bytes = max_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
     loop {
-        cache.set_max_capacity(
-            raftsearch_runtime::system::read_spare_memory(cache.get_statistics().used_bytes).min(max_bytes),
-        );
+        let statistics = cache.get_statistics();
+        let used_bytes = statistics.used_bytes + statistics.spare_bytes;
+        cache.set_max_capacity(raftsearch_runtime::system::read_spare_memory(used_bytes, limit_bytes).min(max_bytes));
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
 }

@@ -190,15 +190,23 @@ pub(super) async fn write_bulk(
     caller.authorize_collection(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(parse_write_options(query.timeout_ms, &headers)?);
     let lines = body.parse_lines(&state.bodies).await?;
-    let mut operations = Vec::with_capacity(lines.len());
-    let mut accept_operation = |operation: Operation| {
+    let accept_operation = |operation: Operation| {
         if query.allow_dot_segments != Some(true) {
             check_dot_segments(&operation)?;
         }
-        caller.authorize_tenant(&operation.key.tenant).map(|()| operations.push(operation))
+        caller.authorize_tenant(&operation.key.tenant).map(|()| operation)
     };
-    let line_errors: Vec<Option<Error>> =
-        lines.into_iter().map(|line| line.and_then(&mut accept_operation).err()).collect();
+    let mut line_errors: Vec<Option<Box<Error>>> = Vec::with_capacity(lines.len());
+    let take_operation = |line: Result<Operation>| {
+        let (operation, error) = match line.and_then(accept_operation) {
+            Ok(operation) => (Some(operation), None),
+            Err(error) => (None, Some(Box::new(error))),
+        };
+        line_errors.push(error);
+        operation
+    };
+    // The operations reuse the memory of the lines.
+    let operations = lines.into_iter().filter_map(take_operation).collect();
     let outcomes = state.node.write_bulk(&collection, operations, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
@@ -206,7 +214,8 @@ pub(super) async fn write_bulk(
     let byte_count = line_errors.len() * BULK_ITEM_BYTES;
     let encode_response = move || {
         let mut outcomes = outcomes.into_iter();
-        let items = line_errors.into_iter().filter_map(|error| error.map(Err).or_else(|| outcomes.next()));
+        let items =
+            line_errors.into_iter().filter_map(|error| error.map(|error| Err(*error)).or_else(|| outcomes.next()));
         json::encode_bulk_response(items.collect())
     };
     Ok(body.into_response(state.bodies.run_job(Pool::Bulk, byte_count, encode_response).await))

@@ -14,12 +14,18 @@ use crate::segment::format::Partition;
 use crate::segment::list::Occurrence;
 use crate::segment::list_encoder::ListEncoder;
 
+/// Beyond this many bytes of a piece's terms, which only a long row has, each further term is stored once.
+const MAX_TERM_TEXT_BYTES: usize = 2 << 20;
+/// More tokens than these are sorted in place, which is slower.
+const MAX_COPIED_TOKENS: usize = 1 << 19;
+
 /// One occurrence of a term in the current piece.
 #[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
 struct Token {
     hash: u64,
     position: u32,
-    /// The offset of the term's length byte and bytes in the piece's text of terms.
+    /// The offset of the term's length byte and bytes in the piece's text of terms, unless the vocabulary has the term.
     term_offset: u32,
     /// It counts from the piece's first row.
     row: u16,
@@ -94,21 +100,34 @@ impl Inverter {
             let (snapshot, input_row) = order.get_origin(new_row);
             let memtable = snapshot.as_memtable().expect("a piece without a partition is in a memtable");
             let (stored, length_class) = (memtable.get_row(input_row), memtable.get_length_class(input_row) as u8);
+            self.tokens.reserve(memtable.get_length(input_row) as usize);
             stored.layout.clone().analyze(analyzer, &stored.text, &mut self.scratch, |term, position| {
                 let (hash, term_offset) = (hash_term(term), self.term_text.len() as u32);
                 self.vocabulary.prefetch_slot(hash);
                 self.tokens.push(Token { hash, position, term_offset, row, length_class });
-                self.term_text.push(term.len() as u8);
-                self.term_text.extend_from_slice(term.as_bytes());
+                if self.term_text.len() < MAX_TERM_TEXT_BYTES {
+                    self.term_text.push(term.len() as u8);
+                    self.term_text.extend_from_slice(term.as_bytes());
+                } else {
+                    self.vocabulary.find_or_insert(hash, || term.as_bytes());
+                }
             });
         }
     }
 
     fn encode_lists(&mut self, row_count: u32) -> InvertedPiece {
         let (lists_start, first_entry) = (self.lists.len(), self.entries.len());
-        let terms = self.sorter.sort(&self.tokens, |token| token.hash).chunk_by(|left, right| left.hash == right.hash);
+        let token_count = self.tokens.len();
+        let tokens = if token_count <= MAX_COPIED_TOKENS {
+            self.sorter.sort(&self.tokens, |token| token.hash)
+        } else {
+            self.scratch = Scratch::default();
+            self.tokens.sort_unstable_by_key(|token| (token.hash, token.row, token.position));
+            &self.tokens
+        };
+        let terms = tokens.chunk_by(|left, right| { left.hash } == { right.hash });
         // Terms arrive in the order of their slots. In a table that is too small for all, they would form one cluster.
-        if !self.vocabulary.has_capacity(self.tokens.len()) {
+        if !self.vocabulary.has_capacity(token_count) {
             self.vocabulary.reserve(terms.clone().count());
         }
         for tokens in terms {

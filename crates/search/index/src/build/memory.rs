@@ -13,8 +13,8 @@ const TERM_BYTES: u64 = 160;
 const ROW_BYTES: u64 = 128;
 /// A value's entries in the columns' writer.
 const VALUE_BYTES: u64 = 48;
-/// A token's entry and its term in the inverter's buffers, with their spare capacity, and its entry in the sorter.
-const TOKEN_BYTES: u64 = 96;
+/// A token's entry in the inverter, with its spare capacity or its copy in the sorter, and its normalized text.
+const TOKEN_BYTES: u64 = 56;
 const BUFFER_BYTES: u64 = 256 << 10;
 const SAMPLE_ROW_COUNT: u32 = 16;
 

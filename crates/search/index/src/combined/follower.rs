@@ -1,9 +1,11 @@
 //! The writer of a combined index, which repeats the shards' changes on it.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_model::{CollectionSettings, DocumentKey, LogIndex, ShardId};
+use raftsearch_runtime::MemoryUse;
 
 use super::CombinedView;
 use super::maintenance::ShardViews;
@@ -103,7 +105,14 @@ impl Follower {
         }
         let Some(changes) = self.read_changes(shard, view, u64::MAX) else { return Ok(0) };
         let change_count = changes.len() as u64;
-        changes.into_iter().try_for_each(|change| self.copy_document(view, change))?;
+        // A shard's history may refer to gigabytes. The index is disposable, so it fails before it crowds out the shards.
+        let max_heap_bytes = self.builder.directory.runtime.memory.get_share_bytes(MemoryUse::Memtables) / 2;
+        for change in changes {
+            self.copy_document(view, change)?;
+            if self.index.charge_memory() > max_heap_bytes {
+                return Err(io::Error::from(io::ErrorKind::OutOfMemory).into());
+            }
+        }
         self.entry_count += 1;
         self.index.finish_entry(self.entry_count);
         self.revisions[shard as usize] = Some(view.revision);

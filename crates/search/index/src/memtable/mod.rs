@@ -31,6 +31,8 @@ use vocabulary::LazyVocabulary;
 /// The first memtable of a shard has tables for only this many rows, until it exceeds them or this many bytes.
 pub(crate) const SMALL_TABLE_ROWS: u32 = 16;
 pub(crate) const SMALL_TABLE_BYTES: u64 = 32 << 10;
+/// A row's slots, summary and tenant name, and its part of the tables of changes.
+const TABLE_ROW_BYTES: usize = 80;
 const MAX_POSTING_COUNT: u32 = 1 << 20;
 const MAX_PARSED_BYTES: u64 = 8 << 20;
 /// The tokens for which a shard keeps a buffer between rows.
@@ -134,8 +136,10 @@ impl Memtable {
 
     /// Returns about how many bytes the memtable holds on the heap.
     pub fn get_heap_bytes(&self) -> u64 {
-        let table_bytes =
-            self.tenant_rows.get_heap_bytes() + self.postings.get_heap_bytes() + self.vectors.get_heap_size();
+        let table_bytes = self.tenant_rows.get_heap_bytes()
+            + self.postings.get_heap_bytes()
+            + self.vectors.get_heap_size()
+            + self.summaries.len() * TABLE_ROW_BYTES;
         table_bytes as u64 + self.row_bytes.load(Relaxed)
     }
 
@@ -168,7 +172,7 @@ impl Memtable {
         });
         let row = self.vectors.push_row(content.vector.as_deref());
         let parsed = ParsedRow::new(&content.metadata);
-        let row_bytes = size_of::<MemtableRow>()
+        let row_bytes = size_of::<MemtableRow>() * 3 / 2
             + key.id.len()
             + text.len()
             + content.metadata.as_json().len()

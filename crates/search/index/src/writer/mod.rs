@@ -100,14 +100,14 @@ impl Index {
             Mutex::new(State {
                 this: this.clone(),
                 reader: IndexReader::new(builder.space, builder.analyzer, builder.directory.clone()),
-                memory: builder.directory.runtime.memory.charge(MemoryUse::Memtables, 0),
+                history: has_history
+                    .then(|| Arc::new(History::new(revision, settings.shards, &builder.directory.runtime.memory))),
                 builder,
                 policy: Policy::new(settings, &options),
                 layout: Default::default(),
                 snapshots: Vec::new(),
                 log_index: 0,
                 revision,
-                history: has_history.then(|| Arc::new(History::new(revision, settings.shards))),
                 buffers: Default::default(),
                 is_entry_changed: false,
                 entry_put_count: 0,
@@ -236,6 +236,11 @@ impl Index {
         let mut state = self.state.lock();
         state.log_index = log_index;
         state.publish();
+    }
+
+    /// Charges the unpublished changes to the node's budget, and returns the heap bytes of the memtables and patches.
+    pub(crate) fn charge_memory(&self) -> u64 {
+        self.state.lock().charge_memory()
     }
 
     /// Returns the read side.

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata};
-use raftsearch_runtime::{Reservation, SpaceAccount};
+use raftsearch_runtime::SpaceAccount;
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
@@ -85,8 +85,6 @@ pub(super) struct State {
     pub revision: Revision,
     pub history: Option<Arc<History>>,
     pub buffers: InsertBuffers,
-    /// The heap bytes of the published snapshots.
-    pub memory: Reservation,
     /// Whether the current entry has changed a document.
     pub is_entry_changed: bool,
     /// The documents that the current entry has put.
@@ -238,11 +236,16 @@ impl State {
         segment.format_version < self.builder.format_version
     }
 
+    /// Charges the growth of all snapshots to the node's budget, and returns their heap bytes.
+    pub fn charge_memory(&self) -> u64 {
+        self.snapshots.iter().map(|snapshot| snapshot.charge_memory(&self.builder.directory.runtime.memory)).sum()
+    }
+
     pub fn publish(&mut self) {
         let Layout { memtable, previous_memtable, .. } = &self.layout;
         let needs_compaction = previous_memtable.is_some_and(|usage| usage.is_bulk())
             || memtable.is_some_and(|usage| self.policy.needs_compaction(&usage));
-        self.memory.resize(self.snapshots.iter().map(Snapshot::count_heap_bytes).sum());
+        self.charge_memory();
         let snapshots = self.snapshots.iter().cloned().collect();
         let view = View {
             log_index: self.log_index,

@@ -8,7 +8,11 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{
     Candidates, CombinedIndex, Extension, Index, IndexOptions, Query, RowAddress, SearchPlan, SortQuery, View,
 };
-use raftsearch_model::{CollectionSettings, Direction, LogIndex, ShardId, SortField, Syntax, TextOptions};
+use raftsearch_model::{
+    Change, CollectionSettings, Content, Direction, DocumentKey, LogIndex, Metadata, ShardId, SortField, Syntax,
+    TextOptions,
+};
+use raftsearch_runtime::MemoryBudget;
 use raftsearch_textquery::TextQuery;
 use rand::Rng;
 
@@ -32,6 +36,10 @@ struct Node {
 impl Node {
     /// Creates a node whose combined index has every shard.
     fn new(seed: u64) -> Self {
+        Self::with_memory_limit(seed, 32 << 30)
+    }
+
+    fn with_memory_limit(seed: u64, limit_bytes: u64) -> Self {
         let options = IndexOptions { max_memtable_rows: 16, min_combined_shards: 8, ..IndexOptions::default() };
         let settings = CollectionSettings { shards: SHARD_COUNT, ..create_settings() };
         let mut node = Self {
@@ -42,6 +50,7 @@ impl Node {
             generator: Generator::new(seed, 300),
             log_index: 0,
         };
+        node.host.runtime.memory = MemoryBudget::new(limit_bytes);
         node.shards = (0..SHARD_COUNT).map(|shard| (node.open_shard(shard, None), Model::default())).collect();
         node.apply_writes(1500);
         node.run_maintenance(5);
@@ -190,4 +199,20 @@ fn suspension_removes_the_files_and_prevents_builds() {
     drop(suspension);
     node.run_maintenance(15);
     assert_eq!(combined.count_shards(), SHARD_COUNT as usize);
+}
+
+#[test]
+fn the_index_is_discarded_before_its_changes_crowd_out_the_shards() {
+    let mut node = Node::with_memory_limit(1, 256 << 20);
+    let metadata = Metadata::from_stored_json(format!(r#"{{"k":"{}"}}"#, "x".repeat(500_000)));
+    let keys = (0..).map(|id: u32| DocumentKey::new("tenant", id.to_string()));
+    let index = &mut node.shards[0].0;
+    for key in keys.filter(|key| key.compute_shard(SHARD_COUNT) == 0).take(40) {
+        node.log_index += 1;
+        let content = Content { metadata: metadata.clone(), ..Content::default() };
+        apply_entry(index, node.log_index, &Entry::Write(vec![(key, Change::Put(content))]));
+        index.publish(node.log_index);
+    }
+    node.run_maintenance(1);
+    assert_eq!(node.combined.count_shards(), 0);
 }

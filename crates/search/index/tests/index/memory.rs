@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use raftsearch_index::{Backlog, Index};
-use raftsearch_model::{Change, Content, DocumentKey, Metadata};
+use raftsearch_model::{Change, Content, DocumentKey, Metadata, Text};
 use raftsearch_runtime::{MemoryBudget, MemoryUse};
 use rand::Rng;
 
@@ -88,4 +88,37 @@ fn patches_that_outrun_their_builds_stop_the_apply() {
     assert_eq!(subject.replica.index.get_backlog(), Backlog::Full);
     subject.replica.finish_builds();
     assert_eq!(subject.replica.runtime.memory.get_used_bytes(MemoryUse::Memtables), 0);
+}
+
+#[test]
+fn a_replaced_memtable_counts_for_as_long_as_a_view_holds_it() {
+    let mut subject = Subject::new(1, 64);
+    subject.apply_entry(&create_metadata_write("1", Change::Put, format!(r#"{{"k":"{}"}}"#, "x".repeat(100_000))));
+    let (view, memory) = (subject.replica.get_view(), subject.replica.runtime.memory.clone());
+    subject.apply_entry(&Entry::Compact);
+    subject.replica.finish_builds();
+    assert!(memory.get_used_bytes(MemoryUse::Memtables) > 100_000);
+    drop(view);
+    assert_eq!(memory.get_used_bytes(MemoryUse::Memtables), 0);
+}
+
+#[test]
+fn a_row_that_is_inverted_in_place_keeps_its_terms() {
+    let mut subject = Subject::new(1, 64);
+    // The generator's words follow those that fill the inverter's buffer of terms.
+    let mut text = "xyz ".repeat(600_000);
+    for _ in 0..200 {
+        let operation = subject.generator.draw_operation();
+        if let Some(Text::Plain(words)) = operation.1.get_content().and_then(|content| content.text.as_ref()) {
+            text.extend([words, " "]);
+        }
+        subject.apply_entry(&Entry::Write(vec![operation]));
+    }
+    for tenant in TENANTS {
+        let content = Content { text: Some(Text::Plain(text.clone())), ..Content::default() };
+        subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(tenant, "long"), Change::Put(content))]));
+    }
+    subject.apply_entry(&Entry::Compact);
+    subject.replica.finish_builds();
+    subject.check_view();
 }
