@@ -44,6 +44,29 @@ A stemmer needs accents: `sécurité` becomes `secur`, and `securite` becomes `s
 Six of 21 XQuAD configurations and TweetSumm with `english` fall, by 0.0001 to 0.0011. The largest is Greek with `standard`, where
 πότε ("when") and ποτέ ("never") become one term.
 
+## Ranking as well as version 1
+
+Changes against version 1 in units of 0.0001, keyword / hybrid, from a BM25 and fusion model on the analyzer's real tokens. It reproduces
+the server's figures to 0.0002, except hybrid ones that identifiers change.
+
+| Option | Banking77 `standard` | `english` | TweetSumm `english` | XQuAD Greek `standard` |
+|---|---|---|---|---|
+| Version 2 as above | +3 / −6 | +3 / −3 | −1 / +7 | −11 / +14 |
+| The form with its accents and apostrophes is a further term | −180 / −69 | −208 / −78 | −25 / +1 | −121 / −37 |
+| The same at a quarter of the weight | −39 / −11 | −44 / −14 | 0 / +5 | −14 / +11 |
+| The same as a tie-break | +3 / −6 | +3 / −2 | −1 / +7 | −11 / +14 |
+| Every written form of a stemmed word, at a quarter | −39 / −11 | +17 / +3 | +26 / +35 | −14 / +11 |
+| Documents index `has` and `not` for "hasn't" | +52 / +4 | +28 / 0 | −3 / +8 | |
+| Queries look for them too | −16 / −18 | −13 / −17 | −17 / +4 | |
+| **Documents index only `not`** | +27 / 0 | +3 / −3 | −1 / +7 | |
+
+The wrong guess was that ranking the written form first must help: the words that have one are mostly function words, which then count twice.
+For stemmed words it raises all 12 keyword figures of the language analyzers above version 1, but it changes the scores of plain words and doubles a query's terms, so it is not used.
+Indexing the verb is the best row, but the phrase `"has arrived"` would match "hasn't arrived".
+
+Two sets still fall with `english`: Banking77 by 0.0003 in hybrid search, and TweetSumm by 0.0001 in keyword search. Single XQuAD
+languages move both ways, by up to −0.004 in hybrid search, and their means rise.
+
 ## HTML
 
 An HTML tokenizer takes `<dana@x.example>` and `a<b and c>d` for tags. `html5gum` reports each tag's byte range, so only known

@@ -33,8 +33,12 @@ a duration, and no longer count; most others are flight, version and reference n
 counts. That took the last column to 96.8–98.8%, and SciFact from 0.6949 to 0.6930.
 In each row, the misses now equal the count of searches whose other ticket has an identifier.
 
+Of the other tickets' identifiers, more than half name a class: versions, flights, host names and account names. Many tickets share such a
+value by its nature, so it now weighs half as much as an address, a key or a long number. Alone it still beats every fused score.
+That took the last column to 98.8–99.5%. Preferring the text's last identifier would have given 100%, but only because the benchmark appends it.
+
 Banking77's −0.0006 (standard error 0.0004) is not from identifiers. It disappears if `can't` and `cant` stay different
-terms, which users report as a fault, so it stays. TweetSumm's −0.0001 has a standard error of 0.0012.
+terms, which users report as a fault, so it stays. [Analyzer version 2](analyzer-version-2.md#ranking-as-well-as-version-1) has the attempts to win it back.
 
 ## Pages
 
@@ -68,4 +72,14 @@ vectors in one tenant and 100 searches of 12 pages each:
 | Keep a search's ranking on its coordinator | State that a failure loses, and a write for every first page |
 | **A cursor that lists the hashes of the returned ids** | Chosen. It needs no stable order at all, so it also holds under writes |
 
-`offset` cannot know what an earlier page returned, so it keeps this limit.
+`offset` cannot know what an earlier page returned, but it can repeat that page's requests.
+
+| Option for `offset` | Result |
+|---|---|
+| Later pages use the exact vector ranking | Not built. They would agree with each other but not with page 1, even through one node |
+| Record the hits of page 1, and treat them as a cursor | Not built. After a write, an old record would make a direct request for page 2 wrong |
+| **Record which nodes searched which shards; a later page asks all nodes for the record** | Chosen. Any grouping is a right answer, so a lost or stale record costs only this property |
+
+A first page pays one hash of its query, one of its shard lists and one 8-byte store. A later page pays one more round trip.
+In the test above on 6 busy nodes, searches with a repeated hit went from 28 directly after the load and 67 later to 0 and 0.
+A node without a replica of the collection is not asked for its records.

@@ -15,6 +15,7 @@ mod deletion;
 mod export;
 mod forward;
 mod leader;
+mod page_groupings;
 mod purge;
 mod quantile;
 mod read;
@@ -98,6 +99,7 @@ pub struct Coordinator {
     health: NodeHealth,
     slots: slots::TimeSlots,
     forwarding: forward::Forwarding,
+    page_groupings: page_groupings::PageGroupings,
     /// Delays the entries of bulk writes. The caller records the searches that it protects.
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
@@ -116,6 +118,7 @@ impl Coordinator {
             health: NodeHealth::default(),
             slots: slots::TimeSlots::new(slot_mode),
             forwarding: forward::Forwarding::new(),
+            page_groupings: page_groupings::PageGroupings::new(),
             search_metrics: search::SearchMetrics::new(),
         }
     }

@@ -182,6 +182,7 @@ fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
             let handle_request = async {
                 match request {
                     Request::Forward(call) => Box::pin(serve_forwarded_search(&member, &call, deadline)).await,
+                    Request::FindGrouping(hash) => Response::FindGrouping(member.coordinator.find_page_grouping(hash)),
                     request => member.service.handle_request(request, Origin::Remote, deadline).await,
                 }
             };

@@ -53,6 +53,8 @@ pub enum Request {
     Forward(Box<ForwardCall>),
     /// Reads a page of one replica's changes. Version 1 lacks it.
     Changes(ChangesCall),
+    /// Asks how the node last grouped the shards of the search with this hash. Version 1 lacks it.
+    FindGrouping(u64),
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
@@ -80,6 +82,8 @@ pub enum Response {
     Forward(Box<ForwardReply>),
     /// The response to [`Request::Changes`], or `None` if the node has no view to read. Version 1 lacks it.
     Changes(Option<Result<ShardChanges, FeedExpiry>>),
+    /// The response to [`Request::FindGrouping`]. Version 1 lacks it.
+    FindGrouping(Option<PageGrouping>),
 }
 
 impl Response {
@@ -122,6 +126,15 @@ pub struct ForwardReply {
     pub clock: u64,
     /// The result of the search.
     pub result: raftsearch_model::Result<SearchResponse>,
+}
+
+/// The replicas that answered an earlier page of a search.
+#[derive(Serialize, Deserialize)]
+pub struct PageGrouping {
+    /// The time since that page.
+    pub age_ns: u64,
+    /// Each node and the ascending shards that it searched together.
+    pub assignments: Vec<(NodeId, Arc<[ShardId]>)>,
 }
 
 /// The views that one search uses on one node.

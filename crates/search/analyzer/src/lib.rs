@@ -131,18 +131,23 @@ impl Analyzer {
     /// Returns those terms of [`Analyzer::analyze_query`] that stand for whole identifiers: order ids, error codes, long
     /// numbers, phone numbers, e-mail addresses, host names, URLs and paths. It leaves out an identifier inside
     /// another, such as the host of an address. Version 1 has none.
-    pub fn list_identifiers(&self, text: &str) -> Vec<String> {
+    ///
+    /// Each has a weight: 2 if its form names one case, person or resource, and 1 if it names a class of them, as a
+    /// version, a host, a model or a flight does.
+    pub fn list_identifiers(&self, text: &str) -> Vec<(String, usize)> {
         if self.version == 1 || version2::find_complex_byte(text, 0).is_none() {
             return Vec::new();
         }
-        let mut end = 0;
-        self.collect_terms(text, |token| {
+        let (mut end, mut specific_terms) = (0, BTreeSet::new());
+        let terms = self.collect_terms(text, |token| {
             let is_outermost = token.is_identifier && token.position >= end;
             if is_outermost {
                 end = token.position + token.word_count;
+                specific_terms.extend(version2::is_specific_identifier(token, text).then(|| token.term.to_owned()));
             }
             is_outermost
-        })
+        });
+        terms.into_iter().map(|term| (term.clone(), 1 + usize::from(specific_terms.contains(&term)))).collect()
     }
 
     fn collect_terms(&self, text: &str, mut is_selected: impl FnMut(&Token<'_>) -> bool) -> Vec<String> {

@@ -86,5 +86,5 @@ fn version_2_is_unchanged_for_mixed_text_and_every_character() {
     Analyzer::list_names().for_each(|name| hash_text(name, MIXED_TEXT));
     let texts = ('\0'..=char::MAX).map(|character| format!("a{character}b 1{character}2\n"));
     hash_text("standard", &texts.collect::<String>());
-    assert_eq!(hasher.digest(), 4_700_680_250_971_699_095);
+    assert_eq!(hasher.digest(), 17_774_897_600_541_411_793);
 }

@@ -24,7 +24,9 @@ fn list_tokens(name: &str, version: u32, text: &str) -> (Vec<(String, u32)>, u32
 }
 
 fn has_identifier(document: &str, query: &str) -> bool {
-    let [identifier] = &create_standard().list_identifiers(query)[..] else { panic!("{query} is not one identifier") };
+    let [(identifier, _)] = &create_standard().list_identifiers(query)[..] else {
+        panic!("{query} is not one identifier")
+    };
     list_tokens("standard", 2, document).0.iter().any(|(term, _)| term == identifier)
 }
 
@@ -80,7 +82,7 @@ fn identifiers_are_recognized_alone_and_among_words() {
 fn ordinary_words_and_small_numbers_are_no_identifiers() {
     let text = "refund REFUND Wi-Fi follow-up can't and/or e.g. U.S. AT&T 2024 or 42, $1,299.99 10:30 2024-03-15, \
                 3/15/2024 24/7 mp3 2fa iphone15 256gb 30-day top-10 1hr20min arrived.Please Error:timeout 2023 2024";
-    assert_eq!(create_standard().list_identifiers(text), [""; 0]);
+    assert_eq!(create_standard().list_identifiers(text), []);
 }
 
 #[test]
@@ -121,7 +123,7 @@ proptest! {
                 last_position = token.position;
             });
             let terms = analyzer.analyze_query(&text);
-            prop_assert!(analyzer.list_identifiers(&text).iter().all(|identifier| terms.contains(identifier)));
+            prop_assert!(analyzer.list_identifiers(&text).iter().all(|(identifier, _)| terms.contains(identifier)));
         }
     }
 
@@ -134,5 +136,25 @@ proptest! {
             let [old_terms, new_terms] = [1, 2].map(|version| Analyzer::new(name, version).unwrap().analyze_query(&text));
             prop_assert_eq!(old_terms, new_terms);
         }
+    }
+}
+
+#[test]
+fn identifiers_of_one_case_weigh_more_than_those_of_a_class() {
+    for (texts, expected) in [
+        ("ORD-2024-00250 SUP-7 1234567 dana@northwind.example 0x8007ABCD 202-555-0143 https://northwind.example/a", 2),
+        ("11.0.3 AK6044 E1234 northwind.example British_Airways", 1),
+    ] {
+        for text in texts.split(' ') {
+            assert_eq!(create_standard().list_identifiers(text)[0].1, expected, "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_negative_contraction_is_also_indexed_as_not() {
+    for (name, expected) in [("standard", "not"), ("english", "not\t")] {
+        let (tokens, length) = list_tokens(name, 2, "hasn't");
+        assert_eq!((tokens, length), (vec![("hasnt".into(), 0), (expected.into(), 0)], 1));
     }
 }

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::{CollectionSettings, Document, Hit, Metric, Result, SearchRequest, Text};
 
-use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument};
+use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument, is_in_cursor};
 use crate::matches_filter;
 use crate::scoring::{Statistics, compute_vector_score};
 
@@ -89,8 +89,8 @@ struct Batch<'a, 'b> {
     term_numbers: HashMap<String, usize>,
     /// For each case, the numbers of its terms.
     case_terms: Vec<Vec<usize>>,
-    /// For each case, the numbers of the identifiers among its terms, if it is hybrid.
-    case_identifiers: Vec<Vec<usize>>,
+    /// For each case, the number and the weight of each identifier among its terms, if it is hybrid.
+    case_identifiers: Vec<Vec<(usize, usize)>>,
 }
 
 /// The frequencies of the batch's query terms in one document.
@@ -140,7 +140,8 @@ impl<'a, 'b> Batch<'a, 'b> {
         let case_identifiers = cases
             .iter()
             .map(|case| case.request.text.as_deref().filter(|_| case.request.is_hybrid()).unwrap_or_default())
-            .map(|text| oracle.analyzer.list_identifiers(text).into_iter().map(&mut number_term).collect())
+            .map(|text| oracle.analyzer.list_identifiers(text).into_iter())
+            .map(|identifiers| identifiers.map(|(term, weight)| (number_term(term), weight)).collect())
             .collect();
         Self { oracle, cases, term_numbers, case_terms, case_identifiers }
     }
@@ -176,8 +177,10 @@ impl<'a, 'b> Batch<'a, 'b> {
                 counter.count_terms(self, document);
                 let metadata = LazyCell::new(|| document.content.metadata.to_tree());
                 for index in self.select_cases(document, is_visible) {
-                    let filter = self.cases[index].request.filter.as_ref();
-                    if filter.is_none_or(|filter| matches_filter(filter, &document.key.id, &metadata)) {
+                    let (request, id) = (self.cases[index].request, &document.key.id);
+                    if request.filter.as_ref().is_none_or(|filter| matches_filter(filter, id, &metadata))
+                        && (request.is_hybrid() || !is_in_cursor(request, id))
+                    {
                         self.score_document(index, document, counter, &statistics[index], &mut evaluations[index]);
                     }
                 }
@@ -204,8 +207,10 @@ impl<'a, 'b> Batch<'a, 'b> {
             evaluation.keyword.offer(id, score, || hash_values(frequencies.chain([counter.length])));
         }
         for (number, &frequency) in self.case_terms[index].iter().zip(&statistics.document_frequencies) {
-            if self.case_identifiers[index].contains(number) && counter.frequencies[*number] > 0 {
-                evaluation.identifier_frequencies.entry(id.to_string()).or_default().push(frequency as usize);
+            if let Some(&(_, weight)) = self.case_identifiers[index].iter().find(|(other, _)| other == number)
+                && counter.frequencies[*number] > 0
+            {
+                evaluation.identifier_frequencies.entry(id.to_string()).or_default().push((frequency as usize, weight));
             }
         }
         let vector_score = request.vector.as_ref().zip(document.content.vector.as_ref()).map(|(query, vector)| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use raftsearch_model::{Document, Fusion, Hit, SearchRequest};
+use raftsearch_model::{Document, Fusion, Hit, SearchRequest, hash_hit_id};
 
 use crate::Case;
 use crate::ranking::{Ranking, compare_ranked};
@@ -50,13 +50,19 @@ pub struct Evaluation<'a> {
     pub(crate) vector: Ranking,
     /// The live, matching documents that are among the case's hits.
     pub(crate) hit_documents: Vec<ScoredDocument>,
-    /// For each document that has identifiers of a hybrid search, their document frequencies.
-    pub(crate) identifier_frequencies: BTreeMap<String, Vec<usize>>,
+    /// For each document that has identifiers of a hybrid search, their document frequencies and weights.
+    pub(crate) identifier_frequencies: BTreeMap<String, Vec<(usize, usize)>>,
+}
+
+/// Returns whether the cursor of `request` lists `id`.
+pub(crate) fn is_in_cursor(request: &SearchRequest, id: &str) -> bool {
+    request.search_after.is_some() && request.get_returned_hits().contains(&hash_hit_id(id))
 }
 
 /// Returns the windows that a search fuses, up to the first one that holds its page.
 fn iterate_windows(request: &SearchRequest) -> impl Iterator<Item = usize> {
-    let page_end = request.offset + request.limit;
+    // The only ranking of any other search leaves out the cursor's hits, as it does those that a filter rejects.
+    let page_end = if request.is_hybrid() { request.get_page_end() } else { request.offset + request.limit };
     let first = if request.is_hybrid() { request.rank_window } else { page_end };
     std::iter::successors(Some(first), move |&window| (window < page_end).then(|| SearchRequest::widen_window(window)))
 }
@@ -94,6 +100,7 @@ impl<'a> Evaluation<'a> {
                 }
             }
         }
+        hits.retain(|hit| !is_in_cursor(request, &hit.id));
         hits.into_iter().skip(request.offset).take(request.limit).collect()
     }
 
@@ -132,8 +139,12 @@ impl<'a> Evaluation<'a> {
     /// Returns what its identifiers add to the fused score of `id`.
     fn compute_identifier_score(&self, id: &str, is_in_keyword_window: bool) -> f64 {
         let frequencies = self.identifier_frequencies.get(id).map_or(&[][..], Vec::as_slice);
-        let is_rare = frequencies.iter().any(|&frequency| frequency <= self.case.request.rank_window);
-        if is_rare || is_in_keyword_window { 4.0 * frequencies.len() as f64 } else { 0.0 }
+        let is_rare = frequencies.iter().any(|&(frequency, _)| frequency <= self.case.request.rank_window);
+        if is_rare || is_in_keyword_window {
+            frequencies.iter().map(|&(_, weight)| 4.0 * weight as f64).sum()
+        } else {
+            0.0
+        }
     }
 
     /// Returns every document among the first `window` of a ranking, best first.
@@ -164,6 +175,7 @@ impl<'a> Evaluation<'a> {
         require!(hits.len() == expected_count, "there are {} hits, expected {expected_count}", hits.len());
         let ids: BTreeSet<_> = hits.iter().map(|hit| &hit.document.key.id).collect();
         require!(ids.len() == hits.len(), "a document is returned twice");
+        require!(!ids.iter().any(|id| is_in_cursor(request, id)), "a hit of an earlier page is repeated");
         let is_sorted = hits.is_sorted_by(|left, right| {
             compare_ranked((left.score, &left.document.key.id), (right.score, &right.document.key.id)).is_lt()
         });
@@ -268,7 +280,7 @@ impl<'a> Evaluation<'a> {
             .chain(self.vector.iterate_ids())
             .chain(self.identifier_frequencies.keys().map(String::as_str))
             .collect();
-        for id in ids.into_iter().filter(|id| !self.is_returned(id)) {
+        for id in ids.into_iter().filter(|id| !self.is_returned(id) && !is_in_cursor(self.case.request, id)) {
             let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(id), self.get_vector_ranks(id));
             let worst_vector_rank = if self.is_exact() { *vector_ranks.end() } else { usize::MAX };
             let lowest = self.compute_contribution(*keyword_ranks.end())

@@ -152,6 +152,17 @@ fn a_shifted_page_is_rejected() {
 }
 
 #[test]
+fn a_page_after_a_cursor_has_the_best_other_hits() {
+    for (text, vector) in [(Some("refund"), None), (None, Some([1.0, 0.0])), (Some("refund"), Some([1.0, 0.0]))] {
+        let create_page = |offset| SearchRequest { offset, limit: 1, ..create_request(text, vector) };
+        let pages = [0, 1, 2].map(|offset| compute_hits(&create_page(offset), &create_documents()));
+        let search_after = create_page(0).create_next_cursor(pages[0].iter().map(|hit| hit.document.key.id.as_str()));
+        let request = SearchRequest { search_after, ..create_page(0) };
+        assert_eq!(pages.map(|hits| check_hits(&request, &hits).is_ok()), [false, true, false]);
+    }
+}
+
+#[test]
 fn a_missed_neighbor_costs_recall_only_if_the_search_is_approximate() {
     let request = SearchRequest { limit: 2, ..create_request(None, Some([1.0, 0.0])) };
     let mut documents = create_documents();

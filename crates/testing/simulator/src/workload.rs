@@ -216,7 +216,13 @@ impl<'a> Workload<'a> {
                 let mut request = self.create_search();
                 request.timeout = self.choose_timeout(self.search_timeout);
                 request.allow_partial &= !self.expects_availability;
-                self.client.search(member, request).await.and_then(Result::err)
+                match self.client.search(member, request.clone()).await {
+                    Some(Ok(page)) if page.cursor.is_some() && request.limit == 3 => {
+                        let request = SearchRequest { search_after: page.cursor, ..request };
+                        self.client.search(member, request).await.and_then(Result::err)
+                    }
+                    result => result.and_then(Result::err),
+                }
             }
         };
         Vec::from_iter(error)

@@ -69,7 +69,12 @@ impl Workload {
                     let token_count = generator.choose(&[0, 0, 1, MAX_TOKEN_COUNT]);
                     let tokens = self.knowledge.lock().tokens.iter().take(token_count).copied().collect();
                     let search = SearchRequest { tokens, timeout, ..generator.sample_search(key.tenant) };
-                    self.recorder.search(url, search).await;
+                    if let Some(Ok(page)) = self.recorder.search(url, search.clone()).await
+                        && page.cursor.is_some()
+                        && token_count == 1
+                    {
+                        self.recorder.search(url, SearchRequest { search_after: page.cursor, ..search }).await;
+                    }
                 }
             }
             // Bursts make requests race with each other.

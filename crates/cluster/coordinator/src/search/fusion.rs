@@ -93,8 +93,8 @@ pub(super) fn fuse_rankings(
 fn promote_exact_matches<'a>(fused: &mut Vec<Fused<'a>>, matches: &'a [ExactMatch], request: &SearchRequest) {
     let identifier_score = 2.0 * (request.fusion_weights.keyword + request.fusion_weights.vector);
     let indexes_by_id: HashMap<_, _> = fused.iter().map(|hit| hit.ranked.candidate.id.as_str()).zip(0..).collect();
-    for &ExactMatch { part_index, ref candidate, identifier_count, is_rare } in matches {
-        let score = identifier_score * identifier_count as f64;
+    for &ExactMatch { part_index, ref candidate, weight, is_rare } in matches {
+        let score = identifier_score * weight as f64;
         match indexes_by_id.get(candidate.id.as_str()).map(|&index: &usize| &mut fused[index]) {
             Some(hit) if is_rare || hit.keyword_score.is_some() => hit.ranked.score += score,
             None if is_rare => fused.push(Fused {

@@ -13,6 +13,7 @@ use super::calls::{Call, CallState, HedgedCalls};
 use super::resources::describe_execution_error;
 use super::{Part, Search};
 use crate::CallError;
+use crate::page_groupings::GROUPING_TIMEOUT;
 use crate::protocol::{AT_ONCE, CallTimes, Omission, Pin, Request, Response, SearchCall, SearchReply};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
@@ -68,10 +69,17 @@ impl Search<'_> {
             refusal_count: 0,
             was_interrupted: false,
         };
-        if is_first_step {
+        let page_grouping = gathering.search.page_grouping.clone().filter(|_| is_first_step);
+        if is_first_step && page_grouping.is_none() {
             gathering.send_usual_requests();
         }
         let usual_call_count = gathering.calls.sent.len();
+        for (node, shards) in page_grouping.into_iter().flatten() {
+            if gathering.search.coordinator.cluster.is_node_alive(node) {
+                let query = gathering.search.queries.build_query(shards.len());
+                gathering.send_request(node, shards, query, None);
+            }
+        }
         for part in repeated_parts {
             gathering.send_request(part.node, part.shards, part.query, Some(part.pin));
         }
@@ -146,8 +154,11 @@ impl Gathering<'_, '_> {
         let sent_at = coordinator.runtime.now();
         let wait = if minimum_indexes.is_empty() { Duration::ZERO } else { self.scale_by_retries(FIRST_INDEX_WAIT) };
         let wait = wait.min((deadline - sent_at) / 2);
-        let hedge_delay =
+        let mut hedge_delay =
             if node == coordinator.node_id { deadline - sent_at } else { wait + coordinator.health.get_hedge_delay() };
+        if self.search.page_grouping.is_some() {
+            hedge_delay = hedge_delay.max(GROUPING_TIMEOUT.min((deadline - sent_at) / 8));
+        }
         let call = SearchCall {
             collection: routes.first_group,
             shards: shards.clone(),

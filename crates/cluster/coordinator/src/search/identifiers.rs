@@ -12,16 +12,17 @@ use super::{Part, Search, list_positions, locate_shard};
 /// So large that the IDF of a term in every document is negligible.
 const LOOKUP_DOCUMENT_COUNT: u64 = 1 << 24;
 
-/// Returns how many of the query terms at `identifiers` the document of `found` has.
-fn count_identifiers(found: &KeywordCandidate, identifiers: &[usize]) -> usize {
-    identifiers.iter().filter(|&&term| found.term_frequencies.get(term).is_some_and(|&count| count > 0)).count()
+/// Returns whether the document of `found` has the query term at the index `term`.
+fn has_term(found: &KeywordCandidate, term: usize) -> bool {
+    found.term_frequencies.get(term).is_some_and(|&count| count > 0)
 }
 
 /// A document that has identifiers of the search.
 pub(super) struct ExactMatch {
     pub part_index: usize,
     pub candidate: Candidate,
-    pub identifier_count: usize,
+    /// The sum of their weights.
+    pub weight: usize,
     /// Whether at most `rank_window` documents have one of them. Otherwise only the keyword window's matches count.
     pub is_rare: bool,
 }
@@ -38,7 +39,7 @@ impl Search<'_> {
         let get_frequency = |statistics: &Statistics, term| {
             statistics.document_frequencies.get(term).map_or(0, |&count: &u64| count as usize)
         };
-        let mut rare_terms = self.queries.identifiers.clone();
+        let mut rare_terms: Vec<_> = self.queries.identifiers.iter().map(|&(term, _)| term).collect();
         rare_terms.retain(|&term| get_frequency(&statistics, term) <= self.request.rank_window);
         let (identifiers, step_rare_terms) = (self.queries.identifiers.clone(), rare_terms.clone());
         let inspect_parts = move |parts: &mut Vec<Part>, _: &_| {
@@ -46,7 +47,7 @@ impl Search<'_> {
                 let candidates = &part.candidates.keyword;
                 let has_all_documents = |&term: &usize| {
                     !should_stop(2 * candidates.len())
-                        && candidates.iter().filter(|found| count_identifiers(found, &[term]) > 0).count()
+                        && candidates.iter().filter(|found| has_term(found, term)).count()
                             == get_frequency(&part.candidates.statistics, term)
                 };
                 part.query.keyword.as_ref().is_none_or(|query| candidates.len() < query.limit)
@@ -99,16 +100,21 @@ impl Search<'_> {
 }
 
 /// Returns the matches among the candidates of `sources`, which have the same views as the search's `parts`.
-fn collect_matches(parts: &[Part], sources: &[Part], identifiers: &[usize], rare_terms: &[usize]) -> Vec<ExactMatch> {
+fn collect_matches(
+    parts: &[Part],
+    sources: &[Part],
+    identifiers: &[(usize, usize)],
+    rare_terms: &[usize],
+) -> Vec<ExactMatch> {
     let mut matches = Vec::new();
     for source in sources {
         for found in source.candidates.keyword.iter().take_while(|_| !should_stop(50 + identifiers.len())) {
-            let identifier_count = count_identifiers(found, identifiers);
-            if identifier_count > 0 {
+            let weight = identifiers.iter().filter(|&&(term, _)| has_term(found, term)).map(|(_, weight)| weight).sum();
+            if weight > 0 {
                 let (part_index, view) = locate_shard(parts, source.shards[found.candidate.view as usize]);
                 let candidate = Candidate { view, row: RowAddress::UNKNOWN, ..found.candidate.clone() };
-                let is_rare = count_identifiers(found, rare_terms) > 0;
-                matches.push(ExactMatch { part_index, candidate, identifier_count, is_rare });
+                let is_rare = rare_terms.iter().any(|&term| has_term(found, term));
+                matches.push(ExactMatch { part_index, candidate, weight, is_rare });
             }
         }
     }

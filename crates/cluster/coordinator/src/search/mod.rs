@@ -36,6 +36,8 @@ use self::evaluation::{Evaluation, evaluate_parts};
 use self::paging::Pager;
 use self::query::{QueryBuilder, parse_text};
 pub(crate) use self::resources::SearchResources;
+use crate::cover::Assignment;
+use crate::page_groupings::hash_paged_search;
 use crate::protocol::{Omission, Pin, Vote};
 use crate::slots::{Batch, Slot};
 use crate::{CollectionRoutes, Coordinator};
@@ -46,6 +48,7 @@ const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
 pub(crate) struct SearchMetrics {
     pub hedges: Counter,
     diverted_requests: Counter,
+    reused_groupings: Counter,
     inexact_parts: Counter,
     stale_shards: Counter,
     leader_validations: Counter,
@@ -56,6 +59,7 @@ impl SearchMetrics {
         Self {
             hedges: counter!("raftsearch_search_hedges_total"),
             diverted_requests: counter!("raftsearch_search_diverted_requests_total"),
+            reused_groupings: counter!("raftsearch_search_reused_groupings_total"),
             inexact_parts: counter!("raftsearch_search_repeated_requests_total", "cause" => "bound"),
             stale_shards: counter!("raftsearch_search_repeated_requests_total", "cause" => "stale_hit"),
             leader_validations: counter!("raftsearch_search_leader_validations_total"),
@@ -90,6 +94,8 @@ struct Search<'a> {
     routes: &'a CollectionRoutes,
     request: &'a SearchRequest,
     batch: Option<Batch>,
+    /// The requests of an earlier page, which replace the usual ones.
+    page_grouping: Option<Vec<Assignment>>,
     deadline: Instant,
     resources: SearchResources<'a>,
     queries: QueryBuilder,
@@ -135,7 +141,16 @@ impl Coordinator {
         let mut search =
             self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
         search.batch = batch;
+        let search_hash = hash_paged_search(routes, request);
+        if let Some(hash) = search_hash.filter(|_| request.offset > 0) {
+            search.page_grouping = Box::pin(self.fetch_page_grouping(routes, hash, deadline)).await;
+            self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
+        }
         let mut response = search.find_hits().await?;
+        if let Some(hash) = search_hash {
+            let assignments = search.parts.iter().map(|part| (part.node, &part.shards));
+            self.page_groupings.record_grouping(hash, assignments, self.runtime.now());
+        }
         response.hits = search.present_hits(response.hits).await?;
         Ok(search.describe_coverage(response))
     }
@@ -157,6 +172,7 @@ impl Coordinator {
             routes,
             request,
             batch: None,
+            page_grouping: None,
             deadline,
             resources: SearchResources::new(self, routes, request, deadline),
             queries,

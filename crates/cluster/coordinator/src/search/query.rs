@@ -21,7 +21,7 @@ pub(super) struct ParsedText {
     text: Option<TextQuery>,
     /// `None` if the search has no text.
     terms: Option<Vec<String>>,
-    identifiers: Vec<usize>,
+    identifiers: Vec<(usize, usize)>,
 }
 
 fn needs_summary(request: &SearchRequest) -> bool {
@@ -50,7 +50,7 @@ pub(super) fn parse_text(
         let is_literal = |index: usize| query.as_ref().is_none_or(|query| !query.patterns[index].is_expanded());
         let find_term = |term: String| (0..terms.len()).find(|&index| terms[index] == term && is_literal(index));
         let candidates = analyzer.list_identifiers(text).into_iter().take_while(|_| !should_stop(3 * terms.len()));
-        identifiers.extend(candidates.filter_map(find_term));
+        identifiers.extend(candidates.filter_map(|(term, weight)| Some((find_term(term)?, weight))));
     }
     Ok(ParsedText { text: query, terms: Some(terms), identifiers })
 }
@@ -60,8 +60,8 @@ pub(super) struct QueryBuilder {
     pub window: usize,
     /// The parsed text, unless the search is a plain one.
     pub text: Option<TextQuery>,
-    /// The indexes of the keyword terms whose documents a hybrid search puts first.
-    pub identifiers: Vec<usize>,
+    /// The index and the weight of each keyword term whose documents a hybrid search puts first.
+    pub identifiers: Vec<(usize, usize)>,
     shard_count: usize,
     /// The query that asks for the whole window.
     full_query: Arc<Query>,

@@ -19,7 +19,8 @@ fn documents_with_the_identifiers_are_first() {
         let tokens = nodes[0].load((0..400).map(|number| {
             let words = if number < 60 { OTHER_WORDS } else { "printer jam" };
             let sender = if number >= 300 { "dana.reyes@northwind.example" } else { "dana.kim@contoso.example" };
-            let text = format!("{words} ORD-2024-{number:05} {sender}");
+            let flight = if number == 7 { "AK6044" } else { "" };
+            let text = format!("{words} ORD-2024-{number:05} {sender} {flight}");
             json!({"id": number.to_string(), "text": text, "vector": [100, number], "metadata": {"number": number}})
         }));
         let settings: CollectionSettings = serde_json::from_value(nodes[0].get("").expect_success()).unwrap();
@@ -37,6 +38,7 @@ fn documents_with_the_identifiers_are_first() {
         for (body, expected) in [
             (json!({"text": "ORD-2024-00250"}), &["250"][..]),
             (json!({"text": long_text}), &["250", "0"]),
+            (json!({"text": format!("AK6044 {long_text}")}), &["250", "7"]),
             (json!({"text": long_text, "limit": 150}), &["250", "0"]),
             (json!({"text": long_text, "filter": {"number": {"$ne": 250}}}), &["0"]),
             (json!({"text": format!("{OTHER_WORDS} ORD-2024-99999")}), &["0"]),

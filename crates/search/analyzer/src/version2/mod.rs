@@ -17,6 +17,7 @@ use raftsearch_runtime::should_stop;
 
 use crate::language::Language;
 use crate::{Token, ascii};
+pub(crate) use spans::is_specific_identifier;
 pub use spelling::normalize_spelling;
 use terms::{TermBuffers, TokenWriter};
 

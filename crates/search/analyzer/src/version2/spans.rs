@@ -6,6 +6,8 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use crate::Token;
+
 /// The fewest digits of a number that identifies something, unlike a year or a quantity.
 const MIN_IDENTIFIER_DIGITS: usize = 5;
 /// The fewest digits of a number whose separators only group its digits, unlike those of 10:30 or 1-2.
@@ -222,6 +224,14 @@ impl<'a> Group<'a> {
 
 pub(super) fn count_digits(text: &str) -> usize {
     text.bytes().filter(u8::is_ascii_digit).count()
+}
+
+/// Returns whether the identifier `token` of `text` is an address, a URL, a path, a long number or code, or an issue key.
+pub(crate) fn is_specific_identifier(token: &Token<'_>, text: &str) -> bool {
+    let digit_count = count_digits(token.term);
+    digit_count >= MIN_IDENTIFIER_DIGITS
+        || token.term.contains(['@', '/'])
+        || (digit_count > 0 && text[token.range.clone()].contains(HYPHENS))
 }
 
 /// Returns whether the unpunctuated `word` is a long number or a code, unlike 2024, `mp3`, `256gb` and `1hr20min`.

@@ -30,6 +30,20 @@ struct CachedWord {
     terms: WordTerms,
 }
 
+/// Passes the terms of the case-folded `word` to `read`, which must not analyze text.
+#[inline(always)]
+fn read_cached_terms(language: Option<Language>, word: &str, read: impl FnOnce(&WordTerms)) {
+    WORD_CACHE.with_borrow_mut(|cache| {
+        let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
+        if slot.language != language || slot.terms.text.as_bytes()[..slot.terms.word_length] != *word.as_bytes() {
+            slot.language = language;
+            // A stemmer would make different codes equal.
+            slot.terms.compute_terms(language.filter(|_| count_digits(word) == 0), word);
+        }
+        read(&slot.terms);
+    });
+}
+
 /// Buffers that a [`TokenWriter`] reuses.
 #[derive(Debug, Default)]
 pub(super) struct TermBuffers {
@@ -56,8 +70,10 @@ impl<'a, E: FnMut(Token<'_>)> TokenWriter<'a, E> {
         if self.language.is_none() && word.len() <= MAX_TERM_BYTES {
             (self.emit)(Token::new(word, TokenKind::Word, self.position, range));
         } else if !should_stop(100) {
-            self.buffers.terms.load(self.language, word);
-            self.emit_terms(range, |_| {});
+            let (position, emit) = (self.position, &mut self.emit);
+            self.buffers.terms.visit_terms(self.language, word, |kind, term| {
+                emit(Token::new(term, kind, position, range.clone()));
+            });
         }
         self.position += 1;
     }
@@ -159,17 +175,22 @@ impl WordTerms {
         if language.is_none() || word.len() > MAX_STEMMED_BYTES {
             return self.compute_terms(None, word);
         }
-        WORD_CACHE.with_borrow_mut(|cache| {
-            let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
-            if slot.language != language || slot.terms.text[..slot.terms.word_length] != *word {
-                slot.language = language;
-                // A stemmer would make different codes equal.
-                slot.terms.compute_terms(language.filter(|_| count_digits(word) == 0), word);
-            }
-            self.reset(&slot.terms.text);
+        read_cached_terms(language, word, |terms| {
+            self.reset(&terms.text);
             self.word_length = word.len();
-            self.entries.extend_from_slice(&slot.terms.entries);
+            self.entries.extend_from_slice(&terms.entries);
         });
+    }
+
+    /// Calls `visit` for each term that [`WordTerms::load`] would load, without copying cached ones.
+    #[inline(always)]
+    fn visit_terms(&mut self, language: Option<Language>, word: &str, mut visit: impl FnMut(TokenKind, &str)) {
+        let mut visit_all = |terms: &Self| terms.iterate_terms().for_each(|(kind, term)| visit(kind, term));
+        if language.is_some() && word.len() <= MAX_STEMMED_BYTES {
+            return read_cached_terms(language, word, visit_all);
+        }
+        self.compute_terms(None, word);
+        visit_all(self);
     }
 
     fn compute_terms(&mut self, language: Option<Language>, word: &str) {
@@ -178,7 +199,11 @@ impl WordTerms {
         if language.is_none() && word.bytes().all(|byte| byte.is_ascii_lowercase()) {
             return;
         }
-        if let Some((first, rest)) = word.split_once('\'').filter(|_| !word.ends_with("n't")) {
+        if word.ends_with("n't") {
+            // With the verb too, the phrase "has arrived" would match "hasn't arrived".
+            let is_stop_word = language.is_some_and(|language| language.is_stop_word("not"));
+            self.add_term(TokenKind::Part, |text| text.extend(["not", if is_stop_word { STEM_SEPARATOR } else { "" }]));
+        } else if let Some((first, rest)) = word.split_once('\'') {
             for (part, min_length) in [(first, 2), (rest, 3)] {
                 if part.chars().count() >= min_length {
                     self.add_form(language, TokenKind::Variant, part);

@@ -90,3 +90,31 @@ fn hybrid_pages_continue_past_the_rank_window_after_a_node_is_killed() {
         });
     }
 }
+
+#[test]
+fn a_later_hybrid_page_reuses_the_grouping_of_another_node_and_outlives_it() {
+    run_scenario(0..3, (3, 3), async |harness| {
+        let [leader, first, second] = harness.list_roles().await;
+        harness.commit(&leader, (0..40).map(|id| create_put(id, "open"))).await;
+        let create_page = |text: &str, offset| SearchRequest {
+            text: Some(text.into()),
+            vector: Some(vec![1.0, 0.0]),
+            exact: false,
+            limit: 10,
+            offset,
+            ..create_search(Consistency::Linearizable)
+        };
+        let count_reuses = || harness.get_counter("raftsearch_search_reused_groupings_total");
+        let mut ids = list_ids(&harness.find_hits(&first, create_page("ticket", 0)).await);
+        harness.find_hits(&second, create_page("another ticket", 10)).await;
+        assert_eq!(count_reuses(), 0);
+        ids.extend(list_ids(&harness.find_hits(&second, create_page("ticket", 10)).await));
+        assert_eq!(count_reuses(), 1);
+        first.host.kill();
+        for offset in [20, 30] {
+            ids.extend(list_ids(&harness.find_hits(&leader, create_page("ticket", offset)).await));
+        }
+        ids.sort_unstable();
+        assert_eq!(ids, Vec::from_iter(0..40));
+    });
+}
