@@ -181,15 +181,8 @@ impl<'a> Evaluation<'a> {
         });
         require!(is_sorted, "the hits are not sorted by descending score and ascending id");
         if iterate_windows(request).count() > 1 {
-            return hits.iter().zip(expected).try_for_each(|(hit, expected)| {
-                let is_expected = hit.document.key.id == expected.id && are_close(hit.score, expected.score);
-                require!(
-                    is_expected || !self.is_exact(),
-                    "hit {} stands where {expected:?} belongs",
-                    hit.document.key.id
-                );
-                self.check_document(hit)
-            });
+            hits.iter().try_for_each(|hit| self.check_document(hit))?;
+            return if self.is_exact() { self.check_widened_order(expected) } else { Ok(()) };
         }
         for (rank, hit) in (request.offset + 1..).zip(hits) {
             let check_rank =
@@ -198,6 +191,28 @@ impl<'a> Evaluation<'a> {
             result.map_err(|Mismatch(cause)| Mismatch(format!("hit {rank} (id {}) {cause}", hit.document.key.id)))?;
         }
         if request.is_hybrid() { self.check_omissions() } else { Ok(()) }
+    }
+
+    /// Checks a page that may lie past the first windows. It equals `expected` up to a hit whose rank rounding decides.
+    fn check_widened_order(&self, expected: &[ExpectedHit]) -> Result<(), Mismatch> {
+        let Case { request, hits } = self.case;
+        let differs = |(hit, expected): &(&Hit, &ExpectedHit)| {
+            hit.document.key.id != expected.id || !are_close(hit.score, expected.score)
+        };
+        let Some((hit, expected)) = hits.iter().zip(expected).find(differs) else { return Ok(()) };
+        let is_explained = |ranking: &Ranking| {
+            ranking.iterate_ids().any(|id| {
+                let (best, worst) = ranking.get_possible_ranks(id).into_inner();
+                (best < worst && (id == hit.document.key.id || id == expected.id))
+                    || iterate_windows(request).any(|window| (best..worst).contains(&window))
+            })
+        };
+        require!(
+            is_explained(&self.keyword) || is_explained(&self.vector),
+            "hit {} stands where {expected:?} belongs",
+            hit.document.key.id
+        );
+        Ok(())
     }
 
     fn check_document(&self, hit: &Hit) -> Result<(), Mismatch> {
