@@ -4,18 +4,22 @@ from ._clients import AsyncClient, AsyncCollection, Client, Collection
 from ._errors import (
     ApiError,
     CertificateError,
+    CursorExpiredError,
     OutcomeUnknownError,
     ProxyError,
     RaftsearchError,
     UnavailableError,
     VersionConflictError,
 )
+from ._reembedding import reembed_documents
 from ._types import (
     BulkError,
     BulkLine,
     BulkResult,
+    ChangesPage,
     CollectionInfo,
     Document,
+    DocumentChange,
     Hit,
     Identifier,
     ScrollOptions,
@@ -37,10 +41,13 @@ __all__ = [
     "BulkLine",
     "BulkResult",
     "CertificateError",
+    "ChangesPage",
     "Client",
     "Collection",
     "CollectionInfo",
+    "CursorExpiredError",
     "Document",
+    "DocumentChange",
     "Hit",
     "Identifier",
     "OutcomeUnknownError",
@@ -57,4 +64,5 @@ __all__ = [
     "VersionConflictError",
     "WriteOptions",
     "WriteResult",
+    "reembed_documents",
 ]

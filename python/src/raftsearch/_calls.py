@@ -16,8 +16,10 @@ from ._types import (
     BulkError,
     BulkLine,
     BulkResult,
+    ChangesPage,
     CollectionInfo,
     Document,
+    DocumentChange,
     Hit,
     Identifier,
     Json,
@@ -36,6 +38,7 @@ from ._types import (
 _ADMINISTRATION_TIMEOUT = 60.0
 _DEFAULT_TIMEOUT_MS = 5000
 _SEARCH_TIMEOUT_MS = 1000
+_CHANGES_TIMEOUT_MS = 10_000
 _DELETION_TIMEOUT_MS = 60_000
 _TENANT_PAGE_SIZE = 10_000
 _MAX_IDS_PER_REQUEST = 10_000
@@ -196,13 +199,22 @@ class CollectionCalls:
         text: Text | None = None,
         vector: Vector | None = None,
         metadata: Mapping[str, Any] | None = None,
+        append: Text | None = None,
+        add: Mapping[str, Any] | None = None,
+        remove: Mapping[str, Any] | None = None,
+        remove_vector: bool = False,
         **options: Unpack[WriteOptions],
     ) -> Call[WriteResult]:
         """Merge the keys of `metadata` and the fields of `text` into a document, where None removes one.
 
-        A `text` that is a string, and `vector`, replace the old ones.
+        A `text` that is a string, and `vector`, replace the old ones. `append` is added to the text on a new line.
+        `add` and `remove` edit lists in the metadata, as in `add={"tags": ["vip"]}`. The text of a document that has a
+        vector changes only together with `vector` or `remove_vector`.
         """
-        return self._write("PATCH", id, {"text": text, "vector": vector, "metadata": metadata}, options)
+        edits = {"append": append, "add": add, "remove": remove, "remove_vector": remove_vector or None}
+        # Nodes of the first release refuse these fields, even if they are null.
+        edits = {name: value for name, value in edits.items() if value is not None}
+        return self._write("PATCH", id, {"text": text, "vector": vector, "metadata": metadata, **edits}, options)
 
     def _delete(self, id: Identifier, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
         """Delete a document, if it exists."""
@@ -222,11 +234,17 @@ class CollectionCalls:
             raise
 
     def _write_bulk(
-        self, lines: Iterable[BulkLine], *, timeout_ms: int = 30_000, raise_on_error: bool = True
+        self,
+        lines: Iterable[BulkLine],
+        *,
+        timeout_ms: int = 30_000,
+        raise_on_error: bool = True,
+        allow_dot_segments: bool = False,
     ) -> Call[BulkResult]:
         """Apply each of `lines` at most once, in requests of about 4 MiB that are sent one after another.
 
-        If a proxy refuses the size of a request, smaller ones are sent.
+        If a proxy refuses the size of a request, smaller ones are sent. With `allow_dot_segments`, a put may have an
+        id or a tenant with the path segment `.` or `..`.
 
         Raises:
             BulkError: If a line failed and `raise_on_error` is true. The other lines were applied.
@@ -236,7 +254,7 @@ class CollectionCalls:
         max_bytes = _BULK_REQUEST_BYTES
         for pending_lines in _split_batches(map(encode_json, lines), _BULK_REQUEST_BYTES):
             while batch := next(_split_batches(pending_lines, max_bytes), None):
-                outcomes = yield from self._send_bulk(batch, timeout_ms, uuid.uuid4().hex)
+                outcomes = yield from self._send_bulk(batch, timeout_ms, uuid.uuid4().hex, allow_dot_segments)
                 if len(batch) > 1 and all(
                     isinstance(item, ProxyError) and item.code == "too_large" for item in outcomes
                 ):
@@ -277,6 +295,27 @@ class CollectionCalls:
         """Return one page of the documents that match `text` and the filter."""
         body = yield from self._query("scroll", {"text": text, **options}, _DEFAULT_TIMEOUT_MS)
         return ScrollPage([parse_result(Document, document) for document in body["documents"]], body["cursor"])
+
+    def _read_changes(
+        self,
+        cursor: str | None = None,
+        *,
+        tenant: Identifier | None = None,
+        limit: int | None = None,
+        include_vector: bool = False,
+        include_deletions: bool = True,
+        timeout_ms: int = _CHANGES_TIMEOUT_MS,
+    ) -> Call[ChangesPage]:
+        """Return the changes after `cursor`, which may be "now". Without one, begin with all documents.
+
+        Raises:
+            CursorExpiredError: If the feed cannot continue without omitting a change.
+        """
+        options = {"limit": limit, "include_vector": include_vector, "include_deletions": include_deletions}
+        request = encode_json({"cursor": cursor, "tenant": tenant, "timeout_ms": timeout_ms, **options})
+        body = yield from self._send("POST", "changes", timeout_ms, request)
+        changes = [parse_result(DocumentChange, change) for change in body["changes"]]
+        return ChangesPage(changes, body["cursor"], body["has_more"])
 
     def _delete_by_query(
         self, text: str | None = None, *, dry_run: bool = False, **selection: Unpack[Selection]
@@ -330,8 +369,13 @@ class CollectionCalls:
         timeout_ms = body.get("timeout_ms", default_timeout_ms)
         return self._send("POST", route, timeout_ms, encode_json(body | {"tokens": tokens}))
 
-    def _send_bulk(self, lines: list[bytes], timeout_ms: int, key: str) -> Call[list[Outcome]]:
-        body, parameters = b"\n".join(lines), {"timeout_ms": timeout_ms}
+    def _send_bulk(
+        self, lines: list[bytes], timeout_ms: int, key: str, allow_dot_segments: bool = False
+    ) -> Call[list[Outcome]]:
+        body, parameters = (
+            b"\n".join(lines),
+            {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None},
+        )
         request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, key)
         return self._cluster.send_write(request, len(lines), _parse_bulk_items)
 

@@ -64,7 +64,11 @@ class ApiError(RaftsearchError):
 
 
 class VersionConflictError(ApiError):
-    """`if_version` differs from the document's version."""
+    """`if_version` differs from the document's version, or `external_version` is not above its external version."""
+
+
+class CursorExpiredError(ApiError):
+    """The change feed cannot continue from the cursor without omitting a change."""
 
 
 class OutcomeUnknownError(ApiError):
@@ -77,5 +81,9 @@ class ProxyError(ApiError):
 
 def parse_error(error: Mapping[str, Any]) -> ApiError:
     """Convert the `error` object of a response."""
-    classes = {"version_conflict": VersionConflictError, "outcome_unknown": OutcomeUnknownError}
+    classes = {
+        "version_conflict": VersionConflictError,
+        "outcome_unknown": OutcomeUnknownError,
+        "cursor_expired": CursorExpiredError,
+    }
     return classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))

@@ -28,12 +28,14 @@ class WriteOptions(TypedDict, total=False):
     Attributes:
         tenant: Required exactly in a multi-tenant collection.
         if_version: The version that the document must have; 0 means that it must not exist.
+        external_version: A put or a delete applies only if this is above every one that the document has had.
         timeout_ms: How long one attempt waits for the commit.
         idempotency_key: Shared by all attempts; random by default.
     """
 
     tenant: Identifier | None
     if_version: int | None
+    external_version: int | None
     timeout_ms: int
     idempotency_key: str
 
@@ -47,7 +49,12 @@ class BulkLine(TypedDict, total=False):
     text: Text | None
     vector: Vector | None
     metadata: Mapping[str, Any] | None
+    append: Text | None
+    add: Mapping[str, Any] | None
+    remove: Mapping[str, Any] | None
+    remove_vector: bool | None
     if_version: int | None
+    external_version: int | None
 
 
 class Selection(TypedDict, total=False):
@@ -188,7 +195,23 @@ class ScrollPage:
     cursor: str | None
 
 
-_Result = TypeVar("_Result", CollectionInfo, WriteResult, Document, Hit, SearchResult)
+@dataclass(frozen=True, kw_only=True)
+class DocumentChange(Document):
+    """A document after a put or a patch, or the id, tenant and version of a deletion."""
+
+    op: Literal["put", "delete"]
+
+
+@dataclass(frozen=True)
+class ChangesPage:
+    """A page of the change feed. Without `has_more`, the reader has every write acknowledged before the call."""
+
+    changes: list[DocumentChange]
+    cursor: str
+    has_more: bool
+
+
+_Result = TypeVar("_Result", DocumentChange, CollectionInfo, WriteResult, Document, Hit, SearchResult)
 
 
 def parse_result(result_type: type[_Result], body: Json) -> _Result:

@@ -26,7 +26,7 @@ pub enum ErrorCode {
     NotFound,
     /// The collection does not exist.
     CollectionNotFound,
-    /// `if_version` differs from the document's version.
+    /// `if_version` differs from the document's version, or `external_version` is not above its external version.
     VersionConflict,
     /// The collection exists with other settings.
     AlreadyExists,

@@ -18,6 +18,21 @@ impl MetadataEditor {
         Ok(Self { entry_bytes: if values.is_empty() { 0 } else { serde_json::to_vec(&values)?.len() - 1 }, values })
     }
 
+    /// Wraps `values`.
+    pub fn from_values(values: JsonObject) -> Self {
+        Self { entry_bytes: values.iter().map(|(key, value)| count_entry_bytes(key, value)).sum(), values }
+    }
+
+    /// Returns the length of the JSON text.
+    pub fn get_byte_count(&self) -> usize {
+        self.entry_bytes.max(1) + 1
+    }
+
+    /// Returns the current values.
+    pub fn get_values(&self) -> &JsonObject {
+        &self.values
+    }
+
     /// Replaces each key of `patch`, or removes it if its value is null. If the JSON text would then exceed `max_bytes`,
     /// it changes nothing and fails with that length.
     pub fn merge_patch(&mut self, patch: Self, max_bytes: usize) -> Result<(), usize> {

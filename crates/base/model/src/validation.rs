@@ -3,7 +3,7 @@
 use crate::limits::*;
 use crate::validation_options::{check_field_weights, check_search_options};
 use crate::{
-    CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
+    Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
     SearchRequest, Text,
 };
 
@@ -70,11 +70,10 @@ impl CollectionSettings {
     /// Checks everything about `operation` that does not depend on the stored document.
     pub fn check_operation(&self, operation: &Operation) -> Result<()> {
         self.check_key(&operation.key)?;
-        check_limit(
-            "the number of null fields of `text`",
-            operation.change.get_removed_fields().len(),
-            MAX_TEXT_FIELDS,
-        )?;
+        if let Change::Edit(edit) = &operation.change {
+            edit.appended_text.as_ref().map_or(Ok(()), check_text)?;
+            edit.check()?;
+        }
         operation.change.get_content().map_or(Ok(()), |content| self.check_content(content))
     }
 

@@ -5,7 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Content, DocumentKey, FormatVersion, LogIndex, Result, Token};
+use crate::{Content, DocumentKey, Edit, Error, FormatVersion, LogIndex, Result, Token};
+
+/// The metadata key that holds a document's external version.
+pub const EXTERNAL_VERSION_KEY: &str = "_external_version";
 
 /// What a write does to its document.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,12 +20,14 @@ pub enum Change {
     Patch(Content),
     /// Deletes the document.
     Delete,
-    /// A [`Change::Patch`] that also removes text fields. It needs format version 2.
-    PatchWithRemovals {
-        /// The patch. Its text is [`crate::Text::Fields`], possibly without any field.
-        content: Box<Content>,
-        /// The names of the fields to remove.
-        removed_fields: Vec<String>,
+    /// A [`Change::Patch`] that may also append, edit lists and remove. It needs format version 2.
+    Edit(Box<Edit>),
+    /// A put or a delete that applies only if its version is above the document's. It needs format version 2.
+    Versioned {
+        /// The version in the client's own system. A put stores it in the metadata, as [`EXTERNAL_VERSION_KEY`].
+        external_version: u64,
+        /// What a put stores, or `None` for a delete.
+        content: Option<Box<Content>>,
     },
 }
 
@@ -31,27 +36,56 @@ impl Change {
     pub fn get_content(&self) -> Option<&Content> {
         match self {
             Self::Put(content) | Self::Patch(content) => Some(content),
-            Self::PatchWithRemovals { content, .. } => Some(content),
+            Self::Edit(edit) => Some(&edit.content),
+            Self::Versioned { content, .. } => content.as_deref(),
             Self::Delete => None,
         }
     }
 
-    /// Returns the names of the text fields that a patch removes.
-    pub fn get_removed_fields(&self) -> &[String] {
-        if let Self::PatchWithRemovals { removed_fields, .. } = self { removed_fields } else { &[] }
+    /// Returns the external version of a put or a delete that has one.
+    pub fn get_external_version(&self) -> Option<u64> {
+        if let Self::Versioned { external_version, .. } = self { Some(*external_version) } else { None }
+    }
+
+    /// Returns this put or delete with `external_version`, if there is one. It fails for a patch.
+    pub fn with_external_version(self, external_version: Option<u64>) -> Result<Self> {
+        let Some(external_version) = external_version else { return Ok(self) };
+        let content = match self {
+            Self::Put(content) => Some(Box::new(content)),
+            Self::Delete => None,
+            Self::Versioned { content, .. } => content,
+            Self::Patch(_) | Self::Edit(_) => {
+                let message = format!("`external_version` is {external_version}, but only a put or a delete takes one");
+                return Err(Error::invalid_request(message));
+            }
+        };
+        Ok(Self::Versioned { external_version, content })
     }
 
     /// Returns whether the result depends on the stored content.
     pub fn is_patch(&self) -> bool {
-        matches!(self, Self::Patch(_) | Self::PatchWithRemovals { .. })
+        matches!(self, Self::Patch(_) | Self::Edit(_))
+    }
+
+    /// Returns whether the change replaces the whole document.
+    pub fn is_put(&self) -> bool {
+        !self.is_patch() && !self.is_delete()
+    }
+
+    /// Returns whether the change deletes the document.
+    pub fn is_delete(&self) -> bool {
+        self.get_content().is_none()
     }
 
     /// Fails if a cluster of `version` cannot apply the change.
     pub fn check_version(&self, version: FormatVersion) -> Result<()> {
-        match self {
-            Self::PatchWithRemovals { .. } => version.check_feature(FormatVersion::V2, "removing a field of `text`"),
-            _ => Ok(()),
-        }
+        let feature = match self {
+            Self::Edit(edit) if !edit.removed_fields.is_empty() => "removing a field of `text`",
+            Self::Edit(_) => "a patch with `append`, `add`, `remove` or `remove_vector`",
+            Self::Versioned { .. } => "`external_version`",
+            _ => return Ok(()),
+        };
+        version.check_feature(FormatVersion::V2, feature)
     }
 }
 

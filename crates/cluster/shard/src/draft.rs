@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use raftsearch_blockfile::Corruption;
 use raftsearch_index::{Index, Result};
 use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
-use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata, MetadataEditor, Text, WriteEffect};
+use raftsearch_model::{
+    Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata, MetadataEditor,
+    Scalar, Text, WriteEffect, resolve_list_edits,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::output::Outcome;
@@ -48,7 +51,7 @@ impl Draft {
         Ok(())
     }
 
-    /// Returns the bytes that were loaded since the last call.
+    /// Returns the bytes that were loaded or copied since the last call.
     pub(crate) fn take_loaded_bytes(&mut self) -> usize {
         std::mem::take(&mut self.loaded_bytes)
     }
@@ -57,17 +60,32 @@ impl Draft {
         self.is_changed
     }
 
-    /// Applies `patch` entirely or not at all, by the rules of `entry_version`. They keep a vector from describing a text
+    pub(crate) fn get_external_version(&self) -> Option<u64> {
+        match self.metadata.get_values().get(EXTERNAL_VERSION_KEY)? {
+            JsonTree::Scalar(Scalar::Integer(version)) => u64::try_from(*version).ok(),
+            _ => None,
+        }
+    }
+
+    /// Applies `edit` entirely or not at all, by the rules of `entry_version`. They keep a vector from describing a text
     /// other than the one that it was computed from.
-    pub(crate) fn apply_patch(
+    pub(crate) fn apply_edit(
         &mut self,
-        patch: Content,
-        removed_fields: &[String],
+        edit: Edit,
         has_if_version: bool,
         entry_version: FormatVersion,
     ) -> Result<Outcome> {
+        let Edit { content: mut patch, removed_fields, appended_text, added_values, removed_values, removes_vector } =
+            edit;
+        let removed_fields = &removed_fields[..];
+        if let Some(appended_text) = appended_text {
+            match self.resolve_append(patch.text, appended_text) {
+                Ok(text) => patch.text = Some(text),
+                Err(refusal) => return Ok(refusal),
+            }
+        }
         match (&patch.text, &patch.vector) {
-            (Some(_), None) if self.vector.is_some() => return Ok(Outcome::TextWithoutVector),
+            (Some(_), None) if self.vector.is_some() && !removes_vector => return Ok(Outcome::TextWithoutVector),
             (None, Some(_)) if !has_if_version => return Ok(Outcome::VectorWithoutVersion),
             _ => {}
         }
@@ -77,11 +95,20 @@ impl Draft {
         {
             return Ok(refusal);
         }
-        if let Err(bytes) = self.metadata.merge_patch(parse_metadata(&patch.metadata)?, MAX_METADATA_BYTES) {
+        let mut metadata_patch = parse_metadata(&patch.metadata)?;
+        if added_values != Metadata::default() || removed_values != Metadata::default() {
+            let (added, removed) = (parse_metadata(&added_values)?, parse_metadata(&removed_values)?);
+            self.loaded_bytes += self.metadata.get_byte_count();
+            let lists = resolve_list_edits(self.metadata.get_values(), added.get_values(), removed.get_values());
+            let Some(mut values) = lists else { return Ok(Outcome::ListEditOfObject) };
+            values.extend(metadata_patch.get_values().clone());
+            metadata_patch = MetadataEditor::from_values(values);
+        }
+        if let Err(bytes) = self.metadata.merge_patch(metadata_patch, MAX_METADATA_BYTES) {
             return Ok(Outcome::MetadataTooLarge { bytes, limit: MAX_METADATA_BYTES });
         }
         self.is_changed = true;
-        if patch.text.is_some() || patch.vector.is_some() {
+        if patch.text.is_some() || patch.vector.is_some() || removes_vector {
             (self.is_row_changed, self.vector) = (true, patch.vector);
         }
         self.text = match (self.text.take(), patch.text) {
@@ -91,6 +118,35 @@ impl Draft {
             (old, new) => new.or(old),
         };
         Ok(Outcome::Written(WriteEffect::Updated))
+    }
+
+    /// Returns the text of a patch that sets the named fields of `patch_text` and appends `appended_text`.
+    fn resolve_append(&mut self, patch_text: Option<Text>, appended_text: Text) -> Result<Text, Outcome> {
+        let join_lines = |old: &str, new: String| if old.is_empty() { new } else { [old, &new].join("\n") };
+        let (old_plain, old_fields) = match &self.text {
+            Some(Text::Plain(text)) => (text.as_str(), &[][..]),
+            Some(Text::Fields(fields)) => ("", &fields[..]),
+            None => ("", &[][..]),
+        };
+        let text = match appended_text {
+            Text::Plain(_) if !old_fields.is_empty() => return Err(Outcome::StringAppendedToFields),
+            Text::Plain(new) => Text::Plain(join_lines(old_plain, new)),
+            Text::Fields(appended_fields) => {
+                let set_fields = if let Some(Text::Fields(fields)) = patch_text { fields } else { Vec::new() };
+                let joined_fields = appended_fields.into_iter().map(|(name, new)| {
+                    let old = old_fields.iter().find(|(old_name, _)| *old_name == name).map_or("", |(_, old)| old);
+                    (name, join_lines(old, new))
+                });
+                Text::Fields(merge_fields(set_fields.into_iter().chain(joined_fields), &[]).into_iter().collect())
+            }
+        };
+        self.loaded_bytes += text.get_byte_count();
+        match &text {
+            Text::Plain(text) if text.len() > MAX_TEXT_BYTES => {
+                Err(Outcome::TextTooLarge { field_count: 1, bytes: text.len() })
+            }
+            _ => Ok(text),
+        }
     }
 
     fn find_field_refusal(&self, fields: &[(String, String)], removed_fields: &[String]) -> Option<Outcome> {
@@ -143,6 +199,6 @@ fn merge_fields<K: Ord + std::borrow::Borrow<str>, V>(
     merged
 }
 
-fn parse_metadata(metadata: &Metadata) -> Result<MetadataEditor, Corruption> {
+pub(crate) fn parse_metadata(metadata: &Metadata) -> Result<MetadataEditor, Corruption> {
     MetadataEditor::new(metadata).map_err(|error| Corruption::new(format!("the metadata is malformed: {error}")))
 }

@@ -1,6 +1,6 @@
 //! Tells the entries that add data from those that a full disk accepts.
 
-use raftsearch_model::{Change, Operation};
+use raftsearch_model::Operation;
 use raftsearch_multiraft::EntryClass;
 
 use crate::command::Entry;
@@ -20,7 +20,7 @@ fn classify_write(body: &[u8]) -> postcard::Result<EntryClass> {
     for _ in 0..operation_count {
         let operation: Operation;
         (operation, remainder) = postcard::take_from_bytes(remainder)?;
-        if operation.change != Change::Delete {
+        if !operation.change.is_delete() {
             return Ok(if operation_count == 1 { EntryClass::Write } else { EntryClass::BulkWrite });
         }
     }

@@ -1,4 +1,4 @@
-//! Remembers the outputs of writes that carry an `Idempotency-Key`.
+//! Remembers the outputs of writes that carry an `Idempotency-Key`. A second table holds external versions.
 //!
 //! Records form a queue in log order, cut into chunks. A full chunk never changes, so a checkpoint writes it once, as a
 //! file, and the cost of a checkpoint does not grow with the number of remembered keys.
@@ -18,12 +18,28 @@ use crate::command::Stamp;
 use crate::{Idempotency, IdempotencyScope};
 
 pub(crate) const FILE_PREFIX: &str = "idempotency-";
-/// How long a key is remembered. The promise is 10 minutes.
-const RETENTION_MS: u64 = 15 * 60 * 1000;
 /// The most that one entry advances the table's time, so that one wrong stamp cannot expire a key early.
 const MAX_STEP_MS: u64 = 60 * 1000;
 /// The size at which a chunk is full.
 const CHUNK_BYTES: usize = 256 << 10;
+
+/// When the records of a table expire.
+#[derive(Clone, Copy)]
+pub(crate) struct Retention {
+    pub(crate) file_prefix: &'static str,
+    /// The age beyond which a record expires while the table has more than `capacity` records.
+    pub(crate) min_age_ms: u64,
+    pub(crate) max_age_ms: u64,
+    pub(crate) capacity: usize,
+}
+
+impl Default for Retention {
+    /// That of idempotency keys. The promise is 10 minutes.
+    fn default() -> Self {
+        const RETENTION_MS: u64 = 15 * 60 * 1000;
+        Self { file_prefix: FILE_PREFIX, min_age_ms: RETENTION_MS, max_age_ms: RETENTION_MS, capacity: 0 }
+    }
+}
 
 /// A hash of a key and its scope.
 pub(crate) type ScopedKey = [u8; 16];
@@ -43,7 +59,7 @@ pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&Do
 /// The first write under a key.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record<'a> {
-    key: ScopedKey,
+    pub(crate) key: ScopedKey,
     time_ms: u64,
     /// A hash of the operations.
     pub(crate) fingerprint: u64,
@@ -75,6 +91,9 @@ struct Location {
 /// The unexpired keys of one shard.
 #[derive(Default)]
 pub(crate) struct IdempotencyTable {
+    retention: Retention,
+    /// The records from `front` on.
+    record_count: usize,
     clock: LogClock,
     full_chunks: VecDeque<Arc<Chunk>>,
     open_chunk: Vec<u8>,
@@ -85,23 +104,29 @@ pub(crate) struct IdempotencyTable {
 
 impl IdempotencyTable {
     /// Restores the table of a checkpoint from `manifest` and the files in `directory`.
-    pub(crate) fn load(runtime: &Runtime, directory: &Path, manifest: TableManifest) -> anyhow::Result<Self> {
+    pub(crate) fn load(
+        runtime: &Runtime,
+        directory: &Path,
+        retention: Retention,
+        manifest: TableManifest,
+    ) -> anyhow::Result<Self> {
         let TableManifest { clock, chunk_files, open_chunk } = manifest;
         let full_chunks: VecDeque<_> = chunk_files
             .into_iter()
-            .map(|name| Chunk::load(runtime, directory, FILE_PREFIX, name).map(Arc::new))
+            .map(|name| Chunk::load(runtime, directory, retention.file_prefix, name).map(Arc::new))
             .collect::<anyhow::Result<_>>()?;
-        let mut locations = BTreeMap::new();
+        let (mut locations, mut record_count) = (BTreeMap::new(), 0);
         for (chunk, records) in (0..).zip(full_chunks.iter().map(|chunk| chunk.get_records()).chain([&open_chunk[..]]))
         {
             let mut remaining = records;
             while !remaining.is_empty() {
                 let (record, rest) = decode_record(remaining).context("an idempotency record is malformed")?;
                 locations.insert(record.key, Location { chunk, offset: (records.len() - remaining.len()) as u32 });
-                remaining = rest;
+                (remaining, record_count) = (rest, record_count + 1);
             }
         }
-        let mut table = Self { clock, full_chunks, open_chunk, front: Location::default(), locations };
+        let mut table =
+            Self { retention, record_count, clock, full_chunks, open_chunk, front: Location::default(), locations };
         table.remove_expired_records();
         Ok(table)
     }
@@ -137,15 +162,34 @@ impl IdempotencyTable {
         Some(decode_record(self.get_records_from(*self.locations.get(key)?))?.0)
     }
 
-    /// Remembers `output` under `key`, which has no record.
+    /// Remembers `output` under `key`, instead of any earlier record.
     pub(crate) fn insert_record(&mut self, key: ScopedKey, fingerprint: u64, output: &[u8]) {
         let chunk = self.front.chunk.wrapping_add(self.full_chunks.len() as u32);
         self.locations.insert(key, Location { chunk, offset: self.open_chunk.len() as u32 });
         let record = Record { key, time_ms: self.clock.time_ms, fingerprint, output };
         postcard::to_io(&record, &mut self.open_chunk).expect("writing to a Vec succeeds");
         if self.open_chunk.len() >= CHUNK_BYTES {
-            self.full_chunks.push_back(Arc::new(Chunk::new(FILE_PREFIX, std::mem::take(&mut self.open_chunk))));
+            self.full_chunks
+                .push_back(Arc::new(Chunk::new(self.retention.file_prefix, std::mem::take(&mut self.open_chunk))));
         }
+        self.record_count += 1;
+        self.remove_expired_records();
+    }
+
+    pub(crate) fn get_record_count(&self) -> usize {
+        self.record_count
+    }
+
+    /// Returns the unexpired records, oldest first, including replaced ones.
+    pub(crate) fn iterate_records(&self) -> impl Iterator<Item = Record<'_>> {
+        let chunks = self.full_chunks.iter().map(|chunk| chunk.get_records()).chain([&self.open_chunk[..]]);
+        [self.get_records_from(self.front)].into_iter().chain(chunks.skip(1)).flat_map(|mut records| {
+            std::iter::from_fn(move || {
+                let record;
+                (record, records) = decode_record(records)?;
+                Some(record)
+            })
+        })
     }
 
     /// Returns the rest of a chunk.
@@ -158,7 +202,9 @@ impl IdempotencyTable {
         loop {
             let records = self.get_records_from(self.front);
             let Some((record, rest)) = decode_record(records) else { return };
-            if self.clock.time_ms.saturating_sub(record.time_ms) <= RETENTION_MS {
+            let Retention { min_age_ms, max_age_ms, capacity, .. } = self.retention;
+            let age_limit_ms = if self.record_count > capacity { min_age_ms } else { max_age_ms };
+            if self.clock.time_ms.saturating_sub(record.time_ms) <= age_limit_ms {
                 return;
             }
             let (key, record_bytes, is_last) = (record.key, records.len() - rest.len(), rest.is_empty());
@@ -166,6 +212,7 @@ impl IdempotencyTable {
             if self.locations.get(&key) == Some(&self.front) {
                 self.locations.remove(&key);
             }
+            self.record_count -= 1;
             self.front.offset += record_bytes as u32;
             if is_last {
                 self.front = Location { chunk: self.front.chunk.wrapping_add(1), offset: 0 };

@@ -17,6 +17,7 @@ mod deletions;
 mod descriptor;
 mod draft;
 mod entry_class;
+mod external_versions;
 mod feed;
 mod idempotency;
 mod operation;
@@ -30,6 +31,7 @@ pub use command::{
 };
 pub use descriptor::ShardDescriptor;
 pub use entry_class::classify_entry;
+pub use external_versions::DeletedVersion;
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::decode_output;
 pub use raftsearch_index::verify_file;

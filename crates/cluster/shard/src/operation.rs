@@ -2,11 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use raftsearch_index::{Index, Result};
-use raftsearch_model::{Change, DocumentKey, FormatVersion, LogIndex, Operation, WriteEffect};
+use raftsearch_model::limits::MAX_METADATA_BYTES;
+use raftsearch_model::{
+    Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, MetadataEditor,
+    Operation, Scalar, WriteEffect,
+};
 
 use crate::command::EncodedWrite;
-use crate::draft::Draft;
+use crate::draft::{Draft, parse_metadata};
+use crate::external_versions::{DeletedVersion, DeletedVersions};
 use crate::output::Outcome;
 
 /// An entry of version 2 ends with the operation at which its work reaches this. Its output then has fewer outcomes than
@@ -22,16 +28,20 @@ const MIN_COALESCING_WORK_BYTES: usize = 1 << 20;
 /// in a segment. Outputs depend on this function, so it never changes within a format version.
 pub fn count_work_bytes(operation: &Operation, dimensions: u32) -> usize {
     operation.change.get_content().map_or(0, |content| {
-        let writes_row = content.text.is_some() || matches!(operation.change, Change::Put(_));
+        let (writes_row, extension_bytes) = match &operation.change {
+            Change::Edit(edit) => (edit.changes_row(), edit.count_extension_bytes()),
+            change => (content.text.is_some() || change.is_put(), 0),
+        };
         let padding_bytes =
             if writes_row && content.vector.is_none() { dimensions as usize * size_of::<f32>() } else { 0 };
-        OPERATION_BYTES + operation.key.id.len() + content.get_byte_count() + padding_bytes
+        OPERATION_BYTES + operation.key.id.len() + content.get_byte_count() + padding_bytes + extension_bytes
     })
 }
 
 /// The state of applying one entry.
 pub(crate) struct EntryWriter<'a> {
     index: &'a mut Index,
+    deleted_versions: &'a Mutex<DeletedVersions>,
     entry: &'a EncodedWrite<'a>,
     log_index: LogIndex,
     work_bytes: usize,
@@ -52,11 +62,21 @@ pub(crate) struct AppliedOperations {
 impl<'a> EntryWriter<'a> {
     pub(crate) fn new(
         index: &'a mut Index,
+        deleted_versions: &'a Mutex<DeletedVersions>,
         entry: &'a EncodedWrite<'a>,
         log_index: LogIndex,
         content_hash: &'a mut u64,
     ) -> Self {
-        Self { index, entry, log_index, work_bytes: 0, content_hash, drafts: BTreeMap::new(), deleted_keys: Vec::new() }
+        Self {
+            index,
+            deleted_versions,
+            entry,
+            log_index,
+            work_bytes: 0,
+            content_hash,
+            drafts: BTreeMap::new(),
+            deleted_keys: Vec::new(),
+        }
     }
 
     /// Applies a prefix of `operations`, which is not empty unless they are.
@@ -85,32 +105,71 @@ impl<'a> EntryWriter<'a> {
                 _ => {}
             }
         }
-        let draft = self.drafts.remove(&key);
-        let (patch, removed_fields) = match change {
-            Change::Put(content) => {
-                let is_update = self.index.put(&key, content, self.log_index)?;
-                return Ok(Outcome::Written(if is_update { WriteEffect::Updated } else { WriteEffect::Created }));
+        let edit = match change {
+            Change::Put(content) => return self.put_document(key, content),
+            Change::Delete => return self.delete_document(key),
+            Change::Versioned { external_version, content } => {
+                return self.apply_versioned(key, external_version, content);
             }
-            Change::Delete => {
-                let is_deleted = self.index.delete(&key)?;
-                self.deleted_keys.extend(is_deleted.then_some(key));
-                return Ok(Outcome::Written(if is_deleted { WriteEffect::Deleted } else { WriteEffect::NotFound }));
-            }
-            Change::Patch(patch) => (patch, Vec::new()),
-            Change::PatchWithRemovals { content, removed_fields } => (*content, removed_fields),
+            Change::Patch(content) => Edit { content, ..Edit::default() },
+            Change::Edit(edit) => *edit,
         };
-        let draft = if draft.is_some() { draft } else { Draft::load(self.index, &key)? };
-        let Some(mut draft) = draft else { return Ok(Outcome::PatchOfAbsentDocument) };
-        if patch.text.is_some() || patch.vector.is_some() {
+        let Some(mut draft) = self.take_draft(&key)? else { return Ok(Outcome::PatchOfAbsentDocument) };
+        if edit.changes_row() {
             draft.load_row(self.index, &key)?;
         }
+        let outcome = draft.apply_edit(edit, if_version.is_some(), self.entry.version)?;
+        self.release_draft(key, draft)?;
+        Ok(outcome)
+    }
+
+    fn put_document(&mut self, key: DocumentKey, content: Content) -> Result<Outcome> {
+        self.drafts.remove(&key);
+        let is_update = self.index.put(&key, content, self.log_index)?;
+        Ok(Outcome::Written(if is_update { WriteEffect::Updated } else { WriteEffect::Created }))
+    }
+
+    fn delete_document(&mut self, key: DocumentKey) -> Result<Outcome> {
+        self.drafts.remove(&key);
+        let is_deleted = self.index.delete(&key)?;
+        self.deleted_keys.extend(is_deleted.then_some(key));
+        Ok(Outcome::Written(if is_deleted { WriteEffect::Deleted } else { WriteEffect::NotFound }))
+    }
+
+    /// Puts `content`, or else deletes, if `given` is above every external version that the document is known to have had.
+    fn apply_versioned(&mut self, key: DocumentKey, given: u64, content: Option<Box<Content>>) -> Result<Outcome> {
+        let mut stored = self.deleted_versions.lock().find_version(&key);
+        if let Some(draft) = self.take_draft(&key)? {
+            stored = stored.max(draft.get_external_version());
+            self.release_draft(key.clone(), draft)?;
+        }
+        if let Some(stored) = stored.filter(|&stored| stored >= given) {
+            return Ok(Outcome::ExternalVersionConflict { given, stored });
+        }
+        let Some(content) = content else {
+            self.deleted_versions.lock().record_version(DeletedVersion::new(&key, given, self.log_index));
+            return self.delete_document(key);
+        };
+        let mut metadata = parse_metadata(&content.metadata)?;
+        let patch = [(EXTERNAL_VERSION_KEY.to_owned(), JsonTree::Scalar(Scalar::Integer(given.into())))];
+        match metadata.merge_patch(MetadataEditor::from_values(patch.into()), MAX_METADATA_BYTES) {
+            Ok(()) => self.put_document(key, Content { metadata: metadata.to_metadata(), ..*content }),
+            Err(bytes) => Ok(Outcome::MetadataTooLarge { bytes, limit: MAX_METADATA_BYTES }),
+        }
+    }
+
+    fn take_draft(&mut self, key: &DocumentKey) -> Result<Option<Draft>> {
+        self.drafts.remove(key).map_or_else(|| Draft::load(self.index, key), |draft| Ok(Some(draft)))
+    }
+
+    /// Stores `draft`, or keeps it for a later operation of the entry.
+    fn release_draft(&mut self, key: DocumentKey, mut draft: Draft) -> Result<()> {
         self.work_bytes += draft.take_loaded_bytes();
-        let outcome = draft.apply_patch(patch, &removed_fields, if_version.is_some(), self.entry.version)?;
         if self.work_bytes >= MIN_COALESCING_WORK_BYTES && self.entry.is_key_repeated(key.compute_hash()) {
             self.drafts.insert(key, draft);
         } else {
             *self.content_hash = draft.store(self.index, &key, self.log_index, *self.content_hash)?;
         }
-        Ok(outcome)
+        Ok(())
     }
 }

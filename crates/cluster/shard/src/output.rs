@@ -35,6 +35,9 @@ pub(crate) enum Outcome {
     MetadataTooLarge { bytes: usize, limit: usize },
     TextTooLarge { field_count: usize, bytes: usize },
     FieldsOfPlainText,
+    StringAppendedToFields,
+    ListEditOfObject,
+    ExternalVersionConflict { given: u64, stored: u64 },
 }
 
 impl Output {
@@ -74,14 +77,24 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
             format!("`if_version` is {expected}, but the document has version {actual}"),
         ),
         Outcome::PatchOfAbsentDocument => Error::new(ErrorCode::NotFound, "the document to patch does not exist"),
-        Outcome::TextWithoutVector => {
-            Error::invalid_request("the document has a vector, so a patch of `text` must also give `vector`")
-        }
+        Outcome::TextWithoutVector => Error::invalid_request(
+            "the document has a vector, so a change of `text` must also give `vector` or `remove_vector`",
+        ),
         Outcome::VectorWithoutVersion => {
             Error::invalid_request("a patch of `vector` without `text` requires `if_version`")
         }
         Outcome::FieldsOfPlainText => Error::invalid_request(
             "the document's `text` is one string, which a patch of named fields would erase; put the whole document",
+        ),
+        Outcome::StringAppendedToFields => Error::invalid_request(
+            "`append` is a string, but the document's `text` has named fields; name the field to append to",
+        ),
+        Outcome::ListEditOfObject => Error::invalid_request(
+            "a key of `add` or `remove` holds an object in the document's `metadata`, not a list",
+        ),
+        Outcome::ExternalVersionConflict { given, stored } => Error::new(
+            ErrorCode::VersionConflict,
+            format!("`external_version` is {given}, but it must be above {stored}, which the document has had"),
         ),
         Outcome::TextTooLarge { field_count, bytes } => Error::new(
             ErrorCode::TooLarge,

@@ -21,7 +21,8 @@ use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
-use crate::idempotency::{self, IdempotencyTable, TableManifest, compute_scoped_key};
+use crate::external_versions::{self, DeletedVersion, DeletedVersions};
+use crate::idempotency::{self, IdempotencyTable, Retention, TableManifest, compute_scoped_key};
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
@@ -46,6 +47,7 @@ pub struct ShardReader {
     running_hash: Mutex<RunningHash>,
     /// It also covers only those entries, and may be ahead of the published view.
     deletions: Mutex<DeletionLog>,
+    deleted_versions: Mutex<DeletedVersions>,
 }
 
 impl ShardReader {
@@ -77,6 +79,19 @@ impl ShardReader {
         }
         let deletions = self.deletions.lock().copy_suffix(feed::get_deletion_start(query.after, &view).0);
         feed::read_changes(&view, &deletions, query).map(Some)
+    }
+
+    /// Returns the external versions of the documents that were deleted after `log_index`, in log order: all of them,
+    /// or at least `limit` and every one of the last entry. They may be ahead of the published view.
+    pub fn list_deleted_versions(&self, log_index: LogIndex, limit: usize) -> Vec<DeletedVersion> {
+        let mut versions = Vec::<DeletedVersion>::new();
+        for version in self.deleted_versions.lock().iterate_versions().filter(|version| version.log_index > log_index) {
+            if versions.len() >= limit && versions.last().is_none_or(|last| last.log_index != version.log_index) {
+                break;
+            }
+            versions.push(version);
+        }
+        versions
     }
 
     /// Returns the evidence of the applied entries and of the current segments. It may block.
@@ -122,6 +137,7 @@ struct Manifest {
 struct ManifestExtension {
     running_hash: RunningHash,
     deletions: DeletionManifest,
+    deleted_versions: TableManifest,
 }
 
 /// The state of one replica of a shard.
@@ -155,15 +171,19 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, ManifestExtension { running_hash, deletions }) = match checkpoint {
-            Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
-            None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
-        };
+        let (format_version, manifest, ManifestExtension { running_hash, deletions, deleted_versions }) =
+            match checkpoint {
+                Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
+                None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
+            };
         let options = IndexOptions { initial_version: format_version, ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
         let _memory = runtime.memory.charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings));
         let deletions = DeletionLog::load(runtime, directory, descriptor.settings.shards, deletions)?;
-        let deletion_memory = runtime.memory.charge(MemoryUse::Replicas, deletions.get_byte_count() as u64);
+        let retention = DeletedVersions::compute_retention(descriptor.settings.shards);
+        let deleted_versions =
+            DeletedVersions(IdempotencyTable::load(runtime, directory, retention, deleted_versions)?);
+        let deletion_bytes = deletions.get_byte_count() as u64 + deleted_versions.estimate_byte_count();
         let reader = ShardReader {
             descriptor,
             index: index.get_reader(),
@@ -171,6 +191,7 @@ impl ShardStateMachine {
             recent_writes: Mutex::default(),
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),
+            deleted_versions: Mutex::new(deleted_versions),
         };
         Ok(Self {
             format_version,
@@ -178,12 +199,12 @@ impl ShardStateMachine {
             directory: directory.to_owned(),
             index,
             attempts: manifest.attempts,
-            idempotency: IdempotencyTable::load(runtime, directory, manifest.idempotency)?,
+            idempotency: IdempotencyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
             is_dropped: manifest.is_dropped,
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
             _memory,
-            deletion_memory,
+            deletion_memory: runtime.memory.charge(MemoryUse::Replicas, deletion_bytes),
             content_hash: 0,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
@@ -254,7 +275,9 @@ impl ShardStateMachine {
         if !operations.iter().all(|operation| has_valid_vector(operation, dimensions)) {
             return Ok(Output::Malformed.encode());
         }
-        let writer = EntryWriter::new(&mut self.index, entry, log_index, &mut self.content_hash);
+        self.reader.deleted_versions.lock().0.advance_time(entry.stamp);
+        let writer =
+            EntryWriter::new(&mut self.index, &self.reader.deleted_versions, entry, log_index, &mut self.content_hash);
         let AppliedOperations { outcomes, work_bytes, deleted_keys } =
             writer.apply_operations(operations, descriptor.settings.dimensions)?;
         self.unpublished_work_bytes += work_bytes;
@@ -269,22 +292,20 @@ impl ShardStateMachine {
             return;
         }
         let (mut deletions, time_ms) = (self.reader.deletions.lock(), self.idempotency.get_time_ms());
-        let old_byte_count = deletions.get_byte_count();
         keys.iter().for_each(|key| deletions.record_deletion(key, log_index, time_ms));
         deletions.remove_expired_chunks(time_ms);
-        if deletions.get_byte_count() != old_byte_count {
-            self.deletion_memory.resize(deletions.get_byte_count() as u64);
+        let byte_count = deletions.get_byte_count() as u64 + self.reader.deleted_versions.lock().estimate_byte_count();
+        if byte_count != self.deletion_memory.get_byte_count() {
+            self.deletion_memory.resize(byte_count);
         }
     }
 
     /// Returns the chunks that a checkpoint stores as files.
     fn list_chunks(&self) -> Vec<Arc<Chunk>> {
-        self.idempotency
-            .get_full_chunks()
-            .iter()
-            .chain(self.reader.deletions.lock().iterate_chunks())
-            .cloned()
-            .collect()
+        let mut chunks: Vec<_> = self.idempotency.get_full_chunks().iter().cloned().collect();
+        chunks.extend(self.reader.deletions.lock().iterate_chunks().cloned());
+        chunks.extend(self.reader.deleted_versions.lock().0.get_full_chunks().iter().cloned());
+        chunks
     }
 
     fn try_remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
@@ -294,7 +315,9 @@ impl ShardStateMachine {
         let disk = &self.runtime.disk;
         let mut unused_files = disk.list_directory(&self.directory)?;
         let is_chunk = |name: &str| {
-            [idempotency::FILE_PREFIX, deletions::FILE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+            [idempotency::FILE_PREFIX, deletions::FILE_PREFIX, external_versions::FILE_PREFIX]
+                .iter()
+                .any(|prefix| name.starts_with(prefix))
         };
         unused_files.retain(|name| is_chunk(name) && retained_files.binary_search(name).is_err());
         if !unused_files.is_empty() {
@@ -379,6 +402,7 @@ impl StateMachine for ShardStateMachine {
         let extension = ManifestExtension {
             running_hash: self.reader.running_hash.lock().clone(),
             deletions: self.reader.deletions.lock().create_manifest(),
+            deleted_versions: self.reader.deleted_versions.lock().0.create_manifest(),
         };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,

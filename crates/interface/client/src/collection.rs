@@ -8,8 +8,8 @@ use bytes::Bytes;
 use hyper::Method;
 use parking_lot::Mutex;
 use raftsearch_model::{
-    Change, Content, Document, DocumentKey, ErrorCode, ExportPage, Operation, SearchRequest, SearchResponse, ShardId,
-    Token, WriteOptions, WriteResult, json,
+    Change, Content, Document, DocumentKey, Edit, ErrorCode, ExportPage, Operation, SearchRequest, SearchResponse,
+    ShardId, Token, WriteOptions, WriteResult, json,
 };
 
 use crate::client::escape;
@@ -73,6 +73,11 @@ impl Collection {
         self.apply_change(key, Change::Patch(content)).await
     }
 
+    /// Appends to a document's text and edits its lists, without reading it.
+    pub async fn edit(&self, key: DocumentKey, edit: Edit) -> Result<WriteResult> {
+        self.apply_change(key, Change::Edit(Box::new(edit))).await
+    }
+
     /// Deletes a document.
     pub async fn delete(&self, key: DocumentKey) -> Result<WriteResult> {
         self.apply_change(key, Change::Delete).await
@@ -92,17 +97,17 @@ impl Collection {
                 .remove(0)
                 .map_err(ClientError::Api);
         }
-        let (method, body) = match &operation.change {
-            Change::Put(content) => (Method::PUT, json::encode_content(content)),
-            Change::Patch(_) | Change::PatchWithRemovals { .. } => {
-                (Method::PATCH, json::encode_change(&operation.change))
-            }
-            Change::Delete => (Method::DELETE, Vec::new()),
+        let method = match &operation.change {
+            change if change.is_patch() => Method::PATCH,
+            change if change.is_delete() => Method::DELETE,
+            _ => Method::PUT,
         };
+        let body = json::encode_change(&operation.change);
         let mut target = self.format_document_target(&operation.key, options.timeout);
         if let Some(version) = operation.if_version {
             target += &format!("&if_version={version}");
         }
+        target.extend(operation.change.get_external_version().map(|version| format!("&external_version={version}")));
         let request = Request::new(method, target, body, options.timeout);
         let mut outcomes =
             self.send_write(request, options, |body| Ok(vec![Ok(json::decode_write_result(body)?)])).await?;

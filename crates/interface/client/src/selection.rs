@@ -9,7 +9,7 @@ use std::time::Duration;
 use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Deletion, DeletionPreview, Document, SearchRequest};
+use raftsearch_model::{ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, SearchRequest};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
@@ -46,6 +46,12 @@ impl Collection {
         let fields = [("limit", limit.into()), ("search_after", cursor.into())];
         let page = self.post_selection("scroll", selection, DEFAULT_SCAN_TIMEOUT, &fields, json::decode_scroll_page);
         page.await.map(|(documents, cursor)| ScrollPage { documents, cursor })
+    }
+
+    /// Returns a page of the change feed. A cursor that cannot be continued gives `cursor_expired`.
+    pub async fn read_changes(&self, request: &ChangesRequest) -> Result<ChangesPage> {
+        let body = json::encode_changes_request(request);
+        self.call(Method::POST, "changes", body, request.timeout, json::decode_changes_page).await
     }
 
     /// Returns what [`Collection::delete_by_query`] would delete, and deletes nothing.

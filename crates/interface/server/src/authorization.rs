@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use raftsearch_model::{
-    Action, ApiKey, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
+    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
 };
 use raftsearch_node::Node;
 
@@ -95,6 +95,15 @@ impl Caller {
         Ok(move |document: &Document| {
             filter.as_ref().is_none_or(|filter| filter.matches(&document.key.id, &document.content.metadata))
         })
+    }
+
+    /// Checks the tenant of `request`. A deletion has no metadata, so a filter could not hide its id.
+    pub fn authorize_changes(&self, request: &ChangesRequest) -> Result<()> {
+        self.authorize_tenant(request.tenant.as_deref().unwrap_or_default())?;
+        check_permission(
+            !request.include_deletions || self.get_filter().is_none(),
+            format_args!("deletions in the change feed, because it has a filter; pass `include_deletions=false`"),
+        )
     }
 
     /// Makes the idempotency key of a tenant's bulk request private to its API key, because it spans a whole shard.

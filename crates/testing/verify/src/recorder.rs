@@ -96,9 +96,8 @@ impl Recorder {
         target.extend(operation.if_version.map(|version| format!("&if_version={version}")));
         match &operation.change {
             Change::Put(content) => Request::new(Method::PUT, target, json::encode_content(content)),
-            Change::Patch(_) | Change::PatchWithRemovals { .. } => {
-                Request::new(Method::PATCH, target, json::encode_change(&operation.change))
-            }
+            Change::Edit(_) | Change::Versioned { .. } => unreachable!("a history has only changes of version 1"),
+            Change::Patch(_) => Request::new(Method::PATCH, target, json::encode_change(&operation.change)),
             Change::Delete => Request::new(Method::DELETE, target, ""),
         }
     }

@@ -12,7 +12,7 @@ use super::value::decode_bounded_object;
 use super::vector::VectorJson;
 use crate::json_tree::DuplicateKeys;
 use crate::limits::MAX_METADATA_BYTES;
-use crate::{Change, Content, Document, DocumentKey, Metadata, Result};
+use crate::{Content, Document, DocumentKey, Metadata, Result};
 
 /// The text, vector and metadata of a document. Each is optional.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -26,7 +26,7 @@ pub struct ContentJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
     pub(super) vector: Option<VectorJson<'a>>,
-    /// Any JSON object. A patch merges its keys, and `null` removes one.
+    /// Any JSON object.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub(super) metadata: Option<&'a RawValue>,
@@ -37,23 +37,8 @@ impl<'a> ContentJson<'a> {
         Self {
             text: content.text.as_ref().map(TextJson::new),
             vector: content.vector.as_deref().map(|vector| VectorJson(vector.into())),
-            metadata: Some(serde_json::from_str(content.metadata.as_json()).expect("metadata holds a JSON object")),
+            metadata: Some(borrow_metadata(&content.metadata)),
         }
-    }
-
-    pub(super) fn from_change(change: &'a Change) -> Option<Self> {
-        let mut json = Self::new(change.get_content()?);
-        json.text.iter_mut().for_each(|text| text.null_fields = change.get_removed_fields().to_vec());
-        Some(json)
-    }
-
-    pub(super) fn into_patch(mut self) -> Result<Change> {
-        let removed_fields = self.text.as_mut().map(|text| std::mem::take(&mut text.null_fields)).unwrap_or_default();
-        let content = self.into_content()?;
-        if removed_fields.is_empty() {
-            return Ok(Change::Patch(content));
-        }
-        Ok(Change::PatchWithRemovals { content: Box::new(content), removed_fields })
     }
 
     pub(super) fn into_content(self) -> Result<Content> {
@@ -99,6 +84,10 @@ impl<'a> DocumentJson<'a> {
     }
 }
 
+pub(super) fn borrow_metadata(metadata: &Metadata) -> &RawValue {
+    serde_json::from_str(metadata.as_json()).expect("metadata holds a JSON object")
+}
+
 /// Decodes and normalizes the value of a `metadata` field.
 pub fn decode_metadata(json: &str) -> Result<Metadata> {
     Ok(Metadata::from_tree(&decode_bounded_object("metadata", json, MAX_METADATA_BYTES, DuplicateKeys::KeepLast)?))
@@ -107,16 +96,6 @@ pub fn decode_metadata(json: &str) -> Result<Metadata> {
 /// Encodes the body of a put or patch.
 pub fn encode_content(content: &Content) -> Vec<u8> {
     encode(&ContentJson::new(content))
-}
-
-/// Encodes the body of the single write of `change`.
-pub fn encode_change(change: &Change) -> Vec<u8> {
-    ContentJson::from_change(change).map(|json| encode(&json)).unwrap_or_default()
-}
-
-/// Decodes the body of a patch.
-pub fn decode_patch(body: &[u8]) -> Result<Change> {
-    decode::<ContentJson>(body)?.into_patch()
 }
 
 /// Decodes the body of a put.

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::document::ContentJson;
 use super::error::ErrorResponseJson;
 use super::parse::{append, decode, format_tenant, parse_tenant, strip_byte_order_mark};
+use super::patch::PatchJson;
 use super::text::{TextJson, TextSchema};
 use super::value::check_value_count;
 use super::vector::VectorJson;
@@ -42,6 +42,9 @@ pub struct BulkLineJson<'a> {
     /// The version that the document must have; 0 means that it must not exist.
     #[serde(skip_serializing_if = "Option::is_none")]
     if_version: Option<u64>,
+    /// A put or a delete applies only if this is above the document's external version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    external_version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
@@ -51,6 +54,21 @@ pub struct BulkLineJson<'a> {
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     metadata: Option<&'a RawValue>,
+    /// As in a single patch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<TextSchema>)]
+    append: Option<TextJson<'a>>,
+    /// As in a single patch.
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    add: Option<&'a RawValue>,
+    /// As in a single patch.
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    remove: Option<&'a RawValue>,
+    /// As in a single patch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    remove_vector: Option<bool>,
 }
 
 /// A committed write.
@@ -103,15 +121,30 @@ pub struct BulkResponseJson {
 
 /// Appends `operation` to the body of a bulk request.
 pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
-    let kind = match operation.change {
-        Change::Put(_) => OperationKind::Put,
-        Change::Patch(_) | Change::PatchWithRemovals { .. } => OperationKind::Patch,
-        Change::Delete => OperationKind::Delete,
+    let Operation { key, change, if_version } = operation;
+    let op = Some(match change {
+        _ if change.is_patch() => OperationKind::Patch,
+        _ if change.is_delete() => OperationKind::Delete,
+        _ => OperationKind::Put,
+    });
+    let PatchJson { text, vector, metadata, append, add, remove, remove_vector } = PatchJson::new(change);
+    let (id, tenant) = (key.id.as_str().into(), format_tenant(&key.tenant));
+    let (if_version, external_version) = (*if_version, change.get_external_version());
+    let line = BulkLineJson {
+        op,
+        id,
+        tenant,
+        if_version,
+        external_version,
+        text,
+        vector,
+        metadata,
+        append,
+        add,
+        remove,
+        remove_vector,
     };
-    let ContentJson { text, vector, metadata } = ContentJson::from_change(&operation.change).unwrap_or_default();
-    let (id, tenant) = (operation.key.id.as_str().into(), format_tenant(&operation.key.tenant));
-    let if_version = operation.if_version;
-    append(&BulkLineJson { op: Some(kind), id, tenant, if_version, text, vector, metadata }, body);
+    super::parse::append(&line, body);
     body.push(b'\n');
 }
 
@@ -119,16 +152,30 @@ pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
 pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
     check_value_count(line)?;
     let line = &*super::replace_lone_surrogates(line);
-    let BulkLineJson { op, id, tenant, if_version, text, vector, metadata } = decode(line)?;
-    let content = ContentJson { text, vector, metadata };
+    let BulkLineJson {
+        op,
+        id,
+        tenant,
+        if_version,
+        external_version,
+        text,
+        vector,
+        metadata,
+        append,
+        add,
+        remove,
+        remove_vector,
+    } = decode(line)?;
+    let fields = PatchJson { text, vector, metadata, append, add, remove, remove_vector };
     let change = match op.unwrap_or_default() {
-        OperationKind::Put => Change::Put(content.into_content()?),
-        OperationKind::Patch => content.into_patch()?,
-        OperationKind::Delete if content.into_content()? == Default::default() => Change::Delete,
+        OperationKind::Put => Change::Put(fields.into_content_json()?.into_content()?),
+        OperationKind::Patch => fields.into_change()?,
+        OperationKind::Delete if fields.into_content_json()?.into_content()? == Default::default() => Change::Delete,
         OperationKind::Delete => {
             return Err(Error::invalid_request("`op` is \"delete\", which takes no `text`, `vector` or `metadata`"));
         }
     };
+    let change = change.with_external_version(external_version)?;
     Ok(Operation { key: DocumentKey::new(parse_tenant(tenant)?, id), change, if_version })
 }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    Deletion, DeletionRequest, Document, DocumentKey, Error, ExportPage, Filter, Result, SearchRequest, ShardId, Token,
+    ChangesPage, ChangesRequest, Deletion, DeletionRequest, Document, DocumentKey, Error, ExportPage, Filter, Result,
+    SearchRequest, ShardId, Token,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -65,6 +66,18 @@ impl Node {
             member.coordinator.export_shard(&entry.routes, shard, since, cursor, deadline).await
         };
         context.run_on_collection(collection, |_| false, export).await
+    }
+
+    /// Returns the next page of a collection's changes.
+    pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
+        let _permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
+        let request = &request;
+        let read = |entry: Arc<CollectionEntry>| async move {
+            request.tenant.as_deref().map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
+            member.coordinator.read_changes(&entry.routes, request, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, read).await
     }
 
     /// Deletes the documents that match the tenant, text and filter of `request`.

@@ -114,7 +114,10 @@ impl<'a> Context<'a> {
 
 /// Whether a request that failed with `error` had no effect, and might succeed on a newer collection of its name.
 fn depends_on_collection(error: &Error) -> bool {
-    matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::InvalidToken | ErrorCode::CollectionNotFound)
+    matches!(
+        error.code,
+        ErrorCode::InvalidRequest | ErrorCode::InvalidToken | ErrorCode::CollectionNotFound | ErrorCode::CursorExpired
+    )
 }
 
 fn create_not_found_error(name: &str) -> Error {

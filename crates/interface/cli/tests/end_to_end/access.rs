@@ -129,6 +129,7 @@ fn tenant_key_reaches_no_other_tenant() {
         let body = match path.rsplit('/').next().unwrap() {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
+            "changes" => json!({"tenant": "globex"}),
             _ => json!({"tenant": "globex", "text": "ticket"}),
         };
         let reply = cluster.send(&acme, method, &path, body);
@@ -139,6 +140,8 @@ fn tenant_key_reaches_no_other_tenant() {
     let search = |body: Value| cluster.send(&acme, Method::POST, &format!("{TICKETS}/search"), body);
     assert_eq!(get_ids(&search(json!({"tenant": "acme", "text": "ticket"})).expect_success()), ["1", "2"]);
     search(json!({"tenant": "acme", "text": "ticket", "include_positions": true})).expect_error(403, "forbidden");
+    let page = cluster.send(&acme, Method::GET, &format!("{TICKETS}/changes?tenant=acme"), "").expect_success();
+    assert_eq!(page["changes"].as_array().unwrap().len(), 2);
     // Both requests have the same idempotency key and go to the same shard.
     for (key, tenant) in [(&acme, "acme"), (&globex, "globex")] {
         let reply = cluster.send(key, Method::POST, &format!("{TICKETS}/bulk"), json!({"tenant": tenant, "id": "4"}));
@@ -164,6 +167,9 @@ fn filter_of_a_key_hides_documents() {
     let facets = &post("search", json!({"facets": ["visibility"]})).expect_success()["facets"];
     assert_eq!(facets["visibility"], json!([{"value": "public", "count": 1}]));
     post("search", json!({"similar_to": "2"})).expect_error(403, "forbidden");
+    post("changes", json!({})).expect_error(403, "forbidden");
+    let changes = &post("changes", json!({"include_deletions": false})).expect_success()["changes"];
+    assert_eq!((changes.as_array().unwrap().len(), &changes[0]["id"]), (1, &json!("1")));
 
     let path = format!("{TICKETS}/documents/2?tenant=acme");
     cluster.send(&key, Method::GET, &path.replace("/2", "/1"), "").expect_success();

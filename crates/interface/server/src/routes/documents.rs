@@ -7,7 +7,9 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bytes::Bytes;
-use raftsearch_model::json::{self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, WriteResultJson};
+use raftsearch_model::json::{
+    self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, PatchJson, WriteResultJson,
+};
 use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
 use raftsearch_node::Access;
 use raftsearch_runtime::Pool;
@@ -55,6 +57,8 @@ struct WriteQuery {
     timeout_ms: Option<u64>,
     /// The version that the document must have; 0 means that it must not exist.
     if_version: Option<u64>,
+    /// A put or a delete applies only if this is above the document's external version, even after its deletion.
+    external_version: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -81,6 +85,7 @@ pub(super) struct WriteTarget {
     collection: String,
     key: DocumentKey,
     if_version: Option<u64>,
+    external_version: Option<u64>,
     options: WriteOptions,
 }
 
@@ -95,7 +100,7 @@ impl FromRequestParts<Arc<ServerState>> for WriteTarget {
         caller.authorize_collection(&[Action::Write], &collection)?;
         caller.authorize_tenant(&key.tenant)?;
         let options = parse_write_options(query.timeout_ms, &parts.headers)?;
-        Ok(Self { collection, key, if_version: query.if_version, options })
+        Ok(Self { collection, key, if_version: query.if_version, external_version: query.external_version, options })
     }
 }
 
@@ -112,6 +117,7 @@ impl WriteTarget {
     }
 
     async fn write(self, state: &ServerState, change: Change) -> ApiResult {
+        let change = change.with_external_version(self.external_version)?;
         let operation = Operation { key: self.key, change, if_version: self.if_version };
         check_dot_segments(&operation)?;
         let result = state.node.write(&self.collection, operation, self.options).await?;
@@ -127,12 +133,13 @@ pub(super) async fn put_document(State(state): SharedState, target: WriteTarget,
     target.write_content(&state, body, |bytes| json::decode_content(bytes).map(Change::Put)).await
 }
 
-/// Merges metadata keys and named text fields into a document.
+/// Merges metadata keys and named text fields into a document, appends to its text, and edits its lists.
 ///
 /// `null` removes a key or a field. A `text` that is a string, and a `vector`, replace the stored ones.
-/// The text of a document that has a vector changes only together with `vector`. `vector` alone needs `if_version`.
+/// The text of a document that has a vector changes only together with `vector` or `remove_vector`. `vector` alone needs
+/// `if_version`.
 #[utoipa::path(patch, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
-    params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
+    params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = PatchJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
 pub(super) async fn patch_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
     target.write_content(&state, body, json::decode_patch).await
@@ -223,8 +230,8 @@ pub(super) async fn write_bulk(
 
 /// Refuses to store a document whose later deletion a client or a proxy could send to another route.
 fn check_dot_segments(operation: &Operation) -> Result<()> {
-    match (&operation.change, operation.key.find_dot_segment()) {
-        (Change::Put(_), Some((field, value))) => Err(Error::invalid_request(format!(
+    match operation.key.find_dot_segment() {
+        Some((field, value)) if operation.change.is_put() => Err(Error::invalid_request(format!(
             "`{field}` is \"{value:.64}\", but it must not have `.` or `..` as a path segment, which clients and proxies \
              resolve in a URL"
         ))),

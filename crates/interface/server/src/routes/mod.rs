@@ -2,6 +2,7 @@
 
 mod access;
 mod aliases;
+mod changes;
 mod cluster;
 mod collections;
 mod console;
@@ -66,6 +67,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(documents::delete_document, documents::get_document))
         .routes(routes!(documents::write_bulk))
         .routes(routes!(search::search_documents))
+        .routes(routes!(changes::get_changes, changes::post_changes))
         .routes(routes!(data::get_documents))
         .routes(routes!(data::count_documents))
         .routes(routes!(data::scroll_documents))

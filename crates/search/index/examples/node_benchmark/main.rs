@@ -118,7 +118,7 @@ impl Shard {
                 Change::Put(content) => self.index.put(&key, content, self.log_index),
                 Change::Patch(patch) => self.index.patch_metadata(&key, &patch.metadata, self.log_index),
                 Change::Delete => self.index.delete(&key),
-                Change::PatchWithRemovals { .. } => unreachable!("only metadata is patched"),
+                Change::Edit(_) | Change::Versioned { .. } => unreachable!("the generator has no such change"),
             }?;
         }
         self.index.finish_entry(self.log_index);

@@ -40,7 +40,7 @@ impl Model {
                 true
             }),
             Change::Delete => self.documents.remove(key).is_some(),
-            Change::PatchWithRemovals { .. } => unreachable!("only metadata is patched"),
+            Change::Edit(_) | Change::Versioned { .. } => unreachable!("the generator has no such change"),
         };
         operations.iter().map(apply_operation).collect()
     }

@@ -21,16 +21,14 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
         (Some(expected), Some(document)) => document.version == expected,
     };
     let (content, effect) = match (&operation.change, &state) {
-        (Change::Patch(_) | Change::PatchWithRemovals { .. }, None) => return Err(ErrorCode::NotFound),
+        (Change::Edit(_) | Change::Versioned { .. }, _) => unreachable!("a history has only changes of version 1"),
+        (Change::Patch(_), None) => return Err(ErrorCode::NotFound),
         _ if !is_expected_version => return Err(ErrorCode::VersionConflict),
         (Change::Delete, _) => return Ok(state.take().map_or(WriteEffect::NotFound, |_| WriteEffect::Deleted)),
         (Change::Put(content), None) => (content.clone(), WriteEffect::Created),
         (Change::Put(content), Some(_)) => (content.clone(), WriteEffect::Updated),
         (Change::Patch(patch), Some(document)) => {
             (merge_patch(&document.content, patch, operation)?, WriteEffect::Updated)
-        }
-        (Change::PatchWithRemovals { content, .. }, Some(document)) => {
-            (merge_patch(&document.content, content, operation)?, WriteEffect::Updated)
         }
     };
     *state = Some(Rc::new(Document { key: operation.key.clone(), version, content }));
@@ -61,7 +59,6 @@ fn merge_patch(old: &Content, patch: &Content, operation: &Operation) -> Result<
         fields.extend(old_fields.iter().cloned());
         fields.sort_by(|left, right| left.0.cmp(&right.0));
         fields.dedup_by(|later, earlier| later.0 == earlier.0);
-        fields.retain(|(name, _)| !operation.change.get_removed_fields().contains(name));
     }
     Ok(Content {
         text,

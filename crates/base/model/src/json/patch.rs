@@ -1,0 +1,105 @@
+//! The JSON form of a patch.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use super::document::{ContentJson, borrow_metadata};
+use super::parse::{decode, encode};
+use super::text::{TextJson, TextSchema};
+use super::value::decode_bounded_object;
+use super::vector::VectorJson;
+use crate::json_tree::DuplicateKeys;
+use crate::limits::MAX_METADATA_BYTES;
+use crate::{Change, Edit, Error, Metadata, Result};
+
+/// The changes to a document. Each is optional, and all apply at one version.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = Patch)]
+pub struct PatchJson<'a> {
+    /// A string replaces the text. Named fields are merged, and `null` removes one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<TextSchema>)]
+    pub(super) text: Option<TextJson<'a>>,
+    /// Replaces the embedding.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<f32>>)]
+    pub(super) vector: Option<VectorJson<'a>>,
+    /// Its top-level keys are merged, and `null` removes one.
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub(super) metadata: Option<&'a RawValue>,
+    /// Appended, on a new line, to a text that is a string or to named fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<TextSchema>)]
+    pub(super) append: Option<TextJson<'a>>,
+    /// For each top-level metadata key, the values to add to its list unless it has them, such as `{"tags": ["vip"]}`.
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub(super) add: Option<&'a RawValue>,
+    /// For each top-level metadata key, the values to remove from its list. It applies before `add`.
+    #[serde(borrow, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub(super) remove: Option<&'a RawValue>,
+    /// Whether the embedding is removed, which lets the text change without a new one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) remove_vector: Option<bool>,
+}
+
+impl<'a> PatchJson<'a> {
+    /// Returns the fields of any kind of change.
+    pub(super) fn new(change: &'a Change) -> Self {
+        let ContentJson { text, vector, metadata } = change.get_content().map(ContentJson::new).unwrap_or_default();
+        let mut json = Self { text, vector, metadata, ..Self::default() };
+        if let Change::Edit(edit) = change {
+            let borrow_lists = |lists: &'a Metadata| (*lists != Metadata::default()).then(|| borrow_metadata(lists));
+            json.text.iter_mut().for_each(|text| text.null_fields = edit.removed_fields.clone());
+            json.append = edit.appended_text.as_ref().map(TextJson::new);
+            (json.add, json.remove) = (borrow_lists(&edit.added_values), borrow_lists(&edit.removed_values));
+            json.remove_vector = edit.removes_vector.then_some(true);
+        }
+        json
+    }
+
+    /// Returns the fields that a put takes, or fails if there is another one.
+    pub(super) fn into_content_json(self) -> Result<ContentJson<'a>> {
+        let Self { text, vector, metadata, append: None, add: None, remove: None, remove_vector: None } = self else {
+            return Err(Error::invalid_request("`append`, `add`, `remove` and `remove_vector` need `op` \"patch\""));
+        };
+        Ok(ContentJson { text, vector, metadata })
+    }
+
+    pub(super) fn into_change(self) -> Result<Change> {
+        let Self { mut text, vector, metadata, append, add, remove, remove_vector } = self;
+        let removed_fields = text.as_mut().map(|text| std::mem::take(&mut text.null_fields)).unwrap_or_default();
+        let content = ContentJson { text, vector, metadata }.into_content()?;
+        let removes_vector = remove_vector == Some(true);
+        if removed_fields.is_empty() && append.is_none() && add.is_none() && remove.is_none() && !removes_vector {
+            return Ok(Change::Patch(content));
+        }
+        let decode_lists = |field, json: Option<&RawValue>| {
+            let decode =
+                |json: &RawValue| decode_bounded_object(field, json.get(), MAX_METADATA_BYTES, DuplicateKeys::Refuse);
+            json.map_or(Ok(Metadata::default()), |json| decode(json).map(|lists| Metadata::from_tree(&lists)))
+        };
+        Ok(Change::Edit(Box::new(Edit {
+            content,
+            removed_fields,
+            appended_text: append.map(|text| text.text.into_owned()),
+            added_values: decode_lists("add", add)?,
+            removed_values: decode_lists("remove", remove)?,
+            removes_vector,
+        })))
+    }
+}
+
+/// Encodes the body of the single write of `change`. An external version belongs in the query string.
+pub fn encode_change(change: &Change) -> Vec<u8> {
+    if change.is_delete() { Vec::new() } else { encode(&PatchJson::new(change)) }
+}
+
+/// Decodes the body of a patch.
+pub fn decode_patch(body: &[u8]) -> Result<Change> {
+    decode::<PatchJson>(body)?.into_change()
+}

@@ -1,0 +1,56 @@
+//! The change feed.
+
+use axum::extract::State;
+use bytes::Bytes;
+use raftsearch_model::json::{self, ChangesPageJson, ChangesRequestJson};
+use raftsearch_model::{Action, ChangesRequest, DocumentChange};
+
+use super::access::ReadCall;
+use super::collections::CollectionPath;
+use crate::authorization::Caller;
+use crate::extract::{PathParameters, QueryParameters};
+use crate::response::ApiResult;
+use crate::state::{ServerState, SharedState};
+
+/// Returns the documents that were written or deleted after a cursor, in order for each document.
+///
+/// A cursor that cannot be continued without omitting a change is a 410.
+#[utoipa::path(get, path = "/v1/collections/{collection}/changes", tag = "documents",
+    params(CollectionPath, ChangesRequestJson),
+    responses((status = 200, description = "The page.", body = ChangesPageJson)))]
+pub(super) async fn get_changes(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<ChangesRequestJson>,
+) -> ApiResult<Bytes> {
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    read_changes(&state, &caller, &collection, query.try_into()?).await
+}
+
+/// Returns the same page as the `GET`, for a cursor that is too long for a URL.
+#[utoipa::path(post, path = "/v1/collections/{collection}/changes", tag = "documents",
+    params(CollectionPath), request_body = ChangesRequestJson,
+    responses((status = 200, description = "The page.", body = ChangesPageJson)))]
+pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult<Bytes> {
+    let request = body.parse(&state.bodies, json::decode_changes_request).await?;
+    read_changes(&state, &caller, &collection, request).await
+}
+
+async fn read_changes(
+    state: &ServerState,
+    caller: &Caller,
+    collection: &str,
+    request: ChangesRequest,
+) -> ApiResult<Bytes> {
+    caller.authorize_changes(&request)?;
+    let may_read = caller.compile_read_test(&state.node)?;
+    let mut page = state.node.read_changes(collection, request).await?;
+    page.changes.retain(|change| match change {
+        DocumentChange::Written(document) => may_read(document),
+        DocumentChange::Deleted { .. } => true,
+    });
+    let byte_count = page.changes.iter().map(DocumentChange::estimate_byte_count).sum();
+    let encode_page = move || json::encode_changes_page(&page);
+    state.bodies.reserve_response(state.bodies.run_job(raftsearch_runtime::Pool::Bulk, byte_count, encode_page).await)
+}

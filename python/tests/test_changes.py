@@ -1,0 +1,87 @@
+"""The change feed, external versions, appends and the re-embedding helper."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import REPOSITORY, LocalCluster
+
+from raftsearch import AsyncClient, Client, CursorExpiredError, Document, VersionConflictError, reembed_documents
+
+
+def test_feed_returns_writes_and_deletions(cluster: LocalCluster, client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=2, multi_tenant=True)
+    collection = client.open_collection(name)
+    collection.write_bulk([{"id": 1, "tenant": 7, "text": "a", "vector": [2]}, {"id": 1, "tenant": 8}])
+    first = collection.read_changes(tenant=7, include_vector=True)
+    assert [(change.op, change.id, change.text, change.vector) for change in first.changes] == [("put", "1", "a", [2])]
+    version = collection.delete(1, tenant=7).version
+
+    async def read_next_page() -> list[tuple[str, int]]:
+        async with AsyncClient(cluster.urls) as async_client:
+            page = await async_client.open_collection(name).read_changes(first.cursor, tenant=7)
+            return [(change.op, change.version) for change in page.changes]
+
+    assert asyncio.run(read_next_page()) == [("delete", version)]
+    collection.purge(timeout_ms=20_000)
+    with pytest.raises(CursorExpiredError):
+        collection.read_changes(first.cursor, tenant=7)
+
+
+@pytest.mark.parametrize("id", ["1", "..."])
+def test_external_version_outlives_a_deletion(client: Client, name: str, id: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    collection = client.open_collection(name)
+    collection.delete(id, external_version=5)
+    with pytest.raises(VersionConflictError):
+        collection.put(id, text="stale", external_version=4)
+    assert collection.put(id, text="new", external_version=6).result == "created"
+
+
+def test_concurrent_appends_need_no_retry(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    collection = client.open_collection(name)
+    collection.put(1, text={"subject": "refund"}, vector=[1], metadata={"tags": ["new"]})
+
+    def append_comment(number: int) -> None:
+        collection.patch(
+            1,
+            append={"comments": str(number)},
+            add={"tags": [number % 3]},
+            remove={"tags": ["new"]},
+            remove_vector=True,
+        )
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(append_comment, range(100)))
+    document = collection.get(1)
+    assert document and isinstance(document.text, dict) and document.vector is None
+    assert sorted(map(int, document.text["comments"].split("\n"))) == list(range(100))
+    assert sorted(document.metadata["tags"]) == [0, 1, 2]
+
+
+def test_slow_copy_does_not_undo_a_later_one(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    client.create_collection(f"{name}-new", 2, shards=3)
+    source, target = client.open_collection(name), client.open_collection(f"{name}-new")
+    source.write_bulk([{"id": id, "text": "old"} for id in ["edited", "deleted", "a/../b"]], allow_dot_segments=True)
+    cursor = source.read_changes("now").cursor
+
+    def embed_slowly(documents: list[Document]) -> list[list[float]]:
+        source.put("edited", text="new")
+        source.delete("deleted")
+        reembed_documents(source, target, lambda documents: [[0, 1]] * len(documents), cursor=cursor)
+        return [[1, 0]] * len(documents)
+
+    reembed_documents(source, target, embed_slowly)
+    documents = target.get_many(["edited", "deleted", "a/../b"])
+    assert [found and (found.text, found.vector) for found in documents] == [("new", [0, 1]), None, ("old", [1, 0])]
+
+
+def test_reembedding_example_runs(cluster: LocalCluster) -> None:
+    command = [sys.executable, str(REPOSITORY / "python/examples/reembed.py")]
+    output = subprocess.check_output(command, env=os.environ | {"RAFTSEARCH_URL": cluster.urls[0]}, text=True)
+    assert "the collections are equal: True" in output
