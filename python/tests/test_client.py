@@ -199,3 +199,24 @@ def test_integers_beyond_64_bits_stay_exact_in_the_client_and_the_commands(
     option = f"--filter={json.dumps(document.metadata)}"
     [hit] = json.loads(run_command("search", "cut", option, "--json", "--consistency=linearizable"))["hits"]
     assert hit["metadata"] == json.loads(run_command("export", option))["metadata"] == document.metadata
+
+
+def test_search_takes_boosts_groups_buckets_and_a_shared_tenant(client: Client, name: str) -> None:
+    client.create_collection(name, dimensions=2, multi_tenant=True)
+    session = client.open_collection(name).start_session()
+    session.write_bulk(
+        BulkLine(id=str(n), tenant=tenant, text="refund", metadata={"ticket": n // 2, "day": f"2024-03-0{n + 1}"})
+        for tenant, count in [("acme", 4), ("7", 1), ("other", 5)]
+        for n in range(count)
+    )
+    result = session.search(
+        "refund",
+        tenant="acme",
+        shared_tenant=7,
+        group_by="ticket",
+        boosts=[{"recency": "day", "half_life": "1d", "origin": "2024-03-05"}],
+        facets=[{"key": "day", "interval": "week"}],
+    )
+    assert [(hit.tenant, hit.id) for hit in result.hits] == [("acme", "3"), ("acme", "1"), ("7", "0")]
+    weeks = [{"value": "2024-02-26T00:00:00Z", "count": 4}, {"value": "2024-03-04T00:00:00Z", "count": 1}]
+    assert result.facets == {"day": weeks}

@@ -24,7 +24,9 @@ def run_script(cluster: LocalCluster, directory: Path, interpreter: list[str], b
     subprocess.run([*interpreter, "\n".join(blocks)], cwd=directory, env=environment, check=True)
 
 
-@pytest.mark.parametrize("page", ["docs/api.md", "docs/search.md", "docs/changes.md", "docs/import-export.md"])
+@pytest.mark.parametrize(
+    "page", ["docs/api.md", "docs/search.md", "docs/ranking.md", "docs/changes.md", "docs/import-export.md"]
+)
 def test_shell_examples_run(private_cluster: LocalCluster, tmp_path: Path, page: str) -> None:
     run_script(private_cluster, tmp_path, SHELL, list_blocks("docs/getting-started.md", "sh") + list_blocks(page, "sh"))
 

@@ -92,6 +92,9 @@ class SearchOptions(ScrollOptions, total=False):
     min_vector_score: float
     sort: Sequence[Mapping[str, Literal["asc", "desc"]]]
     facets: Sequence[str | Mapping[str, Any]]
+    boosts: Sequence[Mapping[str, Any]]
+    group_by: str
+    shared_tenant: Identifier
     track_total_hits: bool
     highlight: bool | Mapping[str, Any]
     allow_partial: bool

@@ -7,6 +7,11 @@ use crate::relative_time::is_relative_time;
 /// The key that stands for the document's id in a filter or a sort order.
 pub const ID_KEY: &str = "$id";
 
+/// Returns whether `key` can name metadata where the id or the score cannot stand.
+pub(crate) fn is_metadata_key(key: &str) -> bool {
+    !matches!(key, "" | ID_KEY) && key.len() <= crate::limits::MAX_METADATA_BYTES
+}
+
 /// A condition on a document's metadata and id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Filter {

@@ -46,13 +46,7 @@ fn get_bound(predicate: &mut Predicate) -> Option<(&mut String, bool)> {
 fn expand_period(key: &str, predicate: &Predicate) -> Option<[Filter; 2]> {
     let mut on_timestamps = (!matches!(predicate, Predicate::In(_))).then(|| predicate.clone())?;
     let (bound, uses_period_end) = get_bound(&mut on_timestamps)?;
-    let (first_day, period, is_month) = match bound.len() {
-        4 => (format!("{bound}-01-01"), "now/y", false),
-        6 | 7 => (format!("{}-01", bound.replace('/', "-")), "now/M", true),
-        _ => return None,
-    };
-    let first_instant = Timestamp::parse(&first_day).filter(|_| has_recent_year(bound))?.get_instant();
-    let period = resolve_relative_time(period, OffsetDateTime::from_unix_timestamp_nanos(first_instant).ok()?)?;
+    let (period, is_month) = parse_period(bound)?;
     *bound = format_bound(period, uses_period_end)?;
     let create_condition = |predicate| Filter::Condition { key: key.to_owned(), predicate };
     let mut on_strings = vec![create_condition(predicate.clone())];
@@ -61,6 +55,32 @@ fn expand_period(key: &str, predicate: &Predicate) -> Option<[Filter; 2]> {
             .push(Filter::Or(["19", "20"].map(|century| create_condition(Predicate::Prefix(century.into()))).into()));
     }
     Some([create_condition(on_timestamps), Filter::And(on_strings)])
+}
+
+/// Returns the first and the last nanosecond of a month or a year, and whether it is a month.
+fn parse_period(bound: &str) -> Option<(RangeInclusive<OffsetDateTime>, bool)> {
+    let (first_day, period, is_month) = match bound.len() {
+        4 => (format!("{bound}-01-01"), "now/y", false),
+        6 | 7 => (format!("{}-01", bound.replace('/', "-")), "now/M", true),
+        _ => return None,
+    };
+    let first_instant = Timestamp::parse(&first_day).filter(|_| has_recent_year(bound))?.get_instant();
+    let period = resolve_relative_time(period, OffsetDateTime::from_unix_timestamp_nanos(first_instant).ok()?)?;
+    Some((period, is_month))
+}
+
+/// Replaces `text`, the value of `field`, with the timestamp of its start if it is a relative time, a month or a year.
+/// Fails unless it is a timestamp then.
+pub(crate) fn resolve_time(field: &str, text: &mut String, unix_time_ms: u64) -> Result<()> {
+    let period = resolve_period(text, unix_time_ms).or_else(|| parse_period(text).map(|(period, _)| period));
+    if let Some(start) = period.and_then(|period| format_bound(period, false)) {
+        *text = start;
+    }
+    Timestamp::parse(text).map(drop).ok_or_else(|| {
+        Error::invalid_request(format!(
+            "{field} is \"{text:.64}\", but it must be a time such as 2024-03-15, 2024-03-15T10:00:00Z or now-30d"
+        ))
+    })
 }
 
 fn is_expanded_period(filters: &[Filter]) -> bool {

@@ -4,6 +4,8 @@
 //! says that it is JSON. The [`json`] module has the forms of the HTTP interface, and [`limits`] has its size limits.
 
 mod access;
+mod boost;
+mod buckets;
 mod cluster;
 mod collection;
 mod deletion;
@@ -24,6 +26,7 @@ mod recovery;
 mod relative_time;
 mod search;
 mod search_options;
+mod shared_tenant;
 mod timestamp;
 mod token;
 mod upgrade;
@@ -32,6 +35,8 @@ mod validation_options;
 mod write;
 
 pub use access::*;
+pub use boost::*;
+pub use buckets::*;
 pub use cluster::*;
 pub use collection::*;
 pub use deletion::*;
@@ -48,6 +53,7 @@ pub use page_cursor::{IdHash, hash_hit_id};
 pub use recovery::*;
 pub use search::*;
 pub use search_options::*;
+pub use shared_tenant::*;
 pub use timestamp::Timestamp;
 pub use token::*;
 pub use upgrade::*;

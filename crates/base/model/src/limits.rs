@@ -66,6 +66,16 @@ pub const MAX_FACETS: usize = 32;
 pub const MAX_FACET_VALUES: usize = 100_000;
 /// The total size of those values.
 pub const MAX_FACET_BYTES: usize = 4 << 20;
+/// The ranges of a facet.
+pub const MAX_FACET_RANGES: usize = 256;
+/// The boosts of a search.
+pub const MAX_BOOSTS: usize = 16;
+/// The smallest weight of a boost.
+pub const MIN_BOOST_WEIGHT: f64 = 0.001;
+/// The largest weight of a boost.
+pub const MAX_BOOST_WEIGHT: f64 = 1000.0;
+/// The ratio of the largest to the smallest product of a search's boosts.
+pub const MAX_BOOST_RATIO: f64 = 1e6;
 /// The size of a highlight tag.
 pub const MAX_HIGHLIGHT_TAG_BYTES: usize = 128;
 /// The entries of a search's `include_fields`.

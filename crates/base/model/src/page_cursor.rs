@@ -35,11 +35,11 @@ impl SearchRequest {
         self.offset.saturating_add(self.limit).saturating_add(self.get_returned_hits().len())
     }
 
-    /// Returns the cursor that follows the page of `ids`. A sorted search, a search with an `offset` and a page that is
+    /// Returns the cursor that follows the page of `hits`. A sorted search, a search with an `offset` and a page that is
     /// not full have none.
-    pub fn create_next_cursor<'a>(&self, ids: impl ExactSizeIterator<Item = &'a str>) -> Option<Cursor> {
-        (!self.is_sorted() && self.offset == 0 && ids.len() == self.limit && self.limit > 0).then(|| {
-            let hashes: Vec<_> = self.get_returned_hits().iter().copied().chain(ids.map(hash_hit_id)).collect();
+    pub fn create_next_cursor(&self, hits: impl ExactSizeIterator<Item = IdHash>) -> Option<Cursor> {
+        (!self.is_sorted() && self.offset == 0 && hits.len() == self.limit && self.limit > 0).then(|| {
+            let hashes: Vec<_> = self.get_returned_hits().iter().copied().chain(hits).collect();
             Cursor { sort_key: hashes.into_flattened(), id: String::new() }
         })
     }

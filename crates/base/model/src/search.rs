@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HighlightOptions, Highlights, LogIndex, ShardId,
-    SortField, TextOptions, Token,
+    Boost, Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HighlightOptions, Highlights, LogIndex,
+    ShardId, SortField, TextOptions, Token,
 };
 
 /// What a search guarantees beyond its tokens and a prefix of each shard's log.
@@ -88,6 +88,12 @@ pub struct SearchRequest {
     pub highlight: Option<HighlightOptions>,
     /// The only parts of the text and the metadata that hits carry.
     pub include_fields: Option<Vec<String>>,
+    /// The factors of each document's score in both rankings.
+    pub boosts: Vec<Boost>,
+    /// A metadata key. The documents that have one value of it take one position in each ranking and among the hits.
+    pub group_by: Option<String>,
+    /// A second tenant, whose documents are searched as if they belonged to `tenant`.
+    pub shared_tenant: Option<String>,
 }
 
 impl Default for SearchRequest {
@@ -118,6 +124,9 @@ impl Default for SearchRequest {
             facets: Vec::new(),
             highlight: None,
             include_fields: None,
+            boosts: Vec::new(),
+            group_by: None,
+            shared_tenant: None,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Scalar;
+use crate::{Buckets, Scalar};
 
 /// Weights of named text fields. A field that is not listed has weight 1, and one of weight 0 is not searched.
 pub type FieldWeights = BTreeMap<String, f64>;
@@ -138,21 +138,43 @@ pub struct Cursor {
     pub id: String,
 }
 
-/// A request for the most frequent values of a metadata key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A request for the most frequent values of a metadata key, or for its counts in buckets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FacetRequest {
     /// The dotted path of the key.
     pub key: String,
-    /// The most values to return.
+    /// The most values to return. All buckets are returned.
     pub limit: usize,
+    /// Replaces `key` in the response.
+    pub name: Option<String>,
+    /// What is counted instead of distinct values.
+    pub buckets: Option<Buckets>,
+}
+
+impl FacetRequest {
+    /// Returns a request for the `limit` most frequent values of `key`.
+    pub fn new(key: impl Into<String>, limit: usize) -> Self {
+        Self { key: key.into(), limit, name: None, buckets: None }
+    }
+
+    /// Returns a request for the counts of `key` in `buckets`.
+    pub fn from_buckets(key: impl Into<String>, buckets: Buckets) -> Self {
+        Self { buckets: Some(buckets), ..Self::new(key, usize::MAX) }
+    }
+
+    /// Returns the facet's key in the response.
+    pub fn get_name(&self) -> &str {
+        self.name.as_ref().unwrap_or(&self.key)
+    }
 }
 
 /// The most frequent values of a metadata key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Facet {
-    /// The dotted path of the key.
+    /// The [`FacetRequest::get_name`].
     pub key: String,
-    /// Each value and the documents that have it, by descending count and then by ascending value.
+    /// Each value and the documents that have it, by descending count and then by ascending value. For buckets, see
+    /// [`Buckets::label_counts`].
     pub counts: Vec<(Scalar, u64)>,
 }
 

@@ -80,6 +80,11 @@ impl CollectionSettings {
     /// Checks `request`, except for its term count and for whether its tokens belong to the collection.
     pub fn check_search(&self, request: &SearchRequest) -> Result<()> {
         self.check_tenant(&request.tenant)?;
+        if let Some(tenant) = &request.shared_tenant {
+            let rename =
+                |error: Error| Error::new(error.code, error.message.replacen("`tenant`", "`shared_tenant`", 1));
+            self.check_tenant(tenant).map_err(rename)?;
+        }
         check_search_options(request)?;
         if let Some(id) = &request.similar_to {
             check_limit("the byte length of `similar_to`", id.len(), MAX_ID_BYTES)?;

@@ -32,10 +32,13 @@ pub(crate) fn check_search_options(request: &SearchRequest) -> Result<()> {
     check_limit("the length of `sort`", request.sort.as_ref().map_or(0, Vec::len), MAX_SORT_FIELDS)?;
     check_limit("the length of `facets`", request.facets.len(), MAX_FACETS)?;
     for (index, facet) in request.facets.iter().enumerate() {
-        if request.facets[..index].iter().any(|earlier| earlier.key == facet.key) {
-            return Err(Error::invalid_request(format!("`facets` has the key \"{:.64}\" twice", facet.key)));
+        if request.facets[..index].iter().any(|earlier| earlier.get_name() == facet.get_name()) {
+            let message = format!("`facets` has the key \"{:.64}\" twice; give one of them a `name`", facet.get_name());
+            return Err(Error::invalid_request(message));
         }
+        facet.buckets.iter().try_for_each(crate::Buckets::check)?;
     }
+    crate::check_boosts(&request.boosts)?;
     let included_count = request.include_fields.as_ref().map_or(0, Vec::len);
     check_limit("the length of `include_fields`", included_count, MAX_INCLUDED_FIELDS)?;
     for path in request.include_fields.iter().flatten() {
@@ -64,6 +67,14 @@ fn check_combinations(request: &SearchRequest) -> Result<()> {
         "`search_after` and `offset` are both given, but a search by relevance takes only one of them"
     } else if request.is_hybrid() && request.sorts_by_score() {
         "`sort` has `_score`, which a hybrid search takes only as [{\"_score\": \"desc\"}] and without a hit's `cursor`"
+    } else if !request.boosts.is_empty() && request.is_sorted() {
+        "`boosts` change the order by relevance, so they need `text` or a vector, and no `sort`"
+    } else if request.group_by.is_some() && request.is_sorted() {
+        "`group_by` keeps the most relevant document of each group, so it needs `text` or a vector, and no `sort`"
+    } else if request.group_by.as_ref().is_some_and(|key| !crate::is_metadata_key(key)) {
+        "`group_by` must be a metadata key"
+    } else if request.shared_tenant.as_ref() == Some(&request.tenant) {
+        "`shared_tenant` equals `tenant`, but it must be another tenant"
     } else if request.facets.iter().any(|facet| facet.key == ID_KEY) {
         "`facets` has the key \"$id\", but only metadata keys are counted"
     } else if request.text.is_none() && !request.has_vector_ranking() && !request.has_unranked_purpose() {

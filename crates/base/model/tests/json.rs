@@ -73,7 +73,26 @@ fn searches_round_trip() {
         sort: Some(vec![SortField { key: "a.b".into(), direction: Direction::Descending }]),
         search_after: Some(Cursor { sort_key: vec![0, 255], id: "é".into() }),
         track_total_hits: true,
-        facets: vec![FacetRequest { key: "tags".into(), limit: 3 }],
+        facets: vec![
+            FacetRequest::new("tags", 3),
+            FacetRequest::from_buckets(
+                "created_at",
+                Buckets::Histogram { interval: Interval::Week, time_zone: Some("+01:00".into()) },
+            ),
+            FacetRequest {
+                name: Some("sizes".into()),
+                ..FacetRequest::from_buckets(
+                    "tags",
+                    Buckets::Ranges(vec![FacetRange { name: None, from: Some(Scalar::Integer(1 << 70)), to: None }]),
+                )
+            },
+        ],
+        boosts: vec![
+            Boost::from_filter(Filter::Id(Predicate::Prefix("a".into())), 0.5),
+            Boost::from_recency("created_at", Duration::from_millis(1500), 3.0),
+        ],
+        group_by: Some("ticket".into()),
+        shared_tenant: Some("articles".into()),
         highlight: Some(HighlightOptions::default()),
         include_fields: Some(vec!["text".into()]),
     };

@@ -233,9 +233,17 @@ pub struct ConfirmCall {
     pub tenant: CompactString,
     /// The validations.
     pub checks: Vec<Check>,
+    /// The search's second tenant. With it, all ids of the call are qualified ids. Version 1 lacks it.
+    pub shared_tenant: Option<String>,
 }
 
 impl ConfirmCall {
+    /// Returns the tenant and the id that one of the call's ids stands for.
+    #[inline]
+    pub fn resolve_id<'a>(&'a self, hit_id: &'a str) -> (&'a str, &'a str) {
+        raftsearch_model::resolve_hit_id(&self.tenant, self.shared_tenant.as_deref(), hit_id)
+    }
+
     /// Returns the number of documents that the call asks for.
     pub fn count_documents(&self) -> usize {
         let checks = self.checks.iter().filter(|check| check.returns_documents);

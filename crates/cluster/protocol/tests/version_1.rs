@@ -73,6 +73,7 @@ fn create_extension() -> Extension {
         SortField { key: "created".into(), direction: Direction::Descending },
     ];
     Extension {
+        facet_buckets: Vec::new(),
         text: Some(text),
         excluded_id: Some("excluded".into()),
         sort: Some(SortQuery { fields, after: Some(Cursor { sort_key: vec![1, 200], id: "last".into() }), limit: 21 }),
@@ -83,6 +84,7 @@ fn create_extension() -> Extension {
 
 fn create_requests() -> Vec<Request> {
     let query = Query {
+        options: None,
         version: raftsearch_model::FormatVersion::V1,
         tenant: "acme".into(),
         keyword: Some(KeywordQuery {
@@ -109,6 +111,7 @@ fn create_requests() -> Vec<Request> {
         Request::Search(search.clone()),
         Request::Search(SearchCall { is_validated: false, pin: None, query: Arc::default(), ..search }),
         Request::Confirm(ConfirmCall {
+            shared_tenant: None,
             collection: 309,
             fetches: vec![Fetch { pin: PIN, rows: vec![(7, ROW, "fetched".into())] }],
             include_vector: true,
@@ -142,7 +145,7 @@ fn create_documents() -> [Document; 3] {
 }
 
 fn create_candidates() -> Candidates {
-    let create_candidate = |id: &str| Candidate { view: 9, row: ROW, id: id.into(), score: 1.75 };
+    let create_candidate = |id: &str| Candidate { view: 9, row: ROW, id: id.into(), score: 1.75, details: None };
     // The value [4, 5] with the count 6, and a size of 7 bytes. The type's fields are private.
     let facets: FacetCounts = postcard::from_bytes(&[1, 2, 4, 5, 6, 7]).unwrap();
     let summary = Summary {

@@ -76,6 +76,7 @@ impl Caller {
     /// Checks the tenant of `request`, and adds the key's filter to it.
     pub fn restrict_search(&self, mut request: SearchRequest) -> Result<SearchRequest> {
         self.authorize_tenant(&request.tenant)?;
+        request.shared_tenant.iter().try_for_each(|tenant| self.authorize_tenant(tenant))?;
         // Log positions advance with the writes of all tenants.
         check_permission(
             !request.include_positions || self.get_tenants().is_none(),

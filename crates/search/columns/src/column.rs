@@ -38,7 +38,7 @@ impl Ordinals<'_> {
     }
 
     #[inline]
-    fn get(&self, index: usize) -> u32 {
+    pub(crate) fn get(&self, index: usize) -> u32 {
         match self {
             Self::U8(ordinals) => ordinals[index].into(),
             Self::U16(ordinals) => ordinals[index].into(),

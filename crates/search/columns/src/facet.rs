@@ -114,7 +114,7 @@ impl FacetCounts {
         self.counts.len() > MAX_FACET_VALUES || self.byte_count > MAX_FACET_BYTES
     }
 
-    fn add_value(&mut self, value: &[u8], count: u64) {
+    pub(crate) fn add_value(&mut self, value: &[u8], count: u64) {
         if let Some(total) = self.counts.find_count(value) {
             *total += count;
         } else if value != [Tag::Container as u8] && !self.exceeds_limits() {

@@ -12,27 +12,35 @@
 //! - Sections of both versions give the same answers. Version 2 only adds columns that make some of them faster.
 //! - No section, however damaged, causes a panic.
 
+mod buckets;
 mod column;
 mod document_filter;
 mod facet;
 mod filter;
 mod flatten;
 mod format;
+mod group;
 mod reader;
 mod row;
+mod row_values;
 mod scan;
 mod sort;
+mod times;
 mod timestamps;
 mod value;
 mod value_counts;
 mod version1;
 mod writer;
 
+pub use buckets::FacetCounter;
 pub use column::find_partition_point;
 pub use document_filter::{DocumentFilter, ElementFilter, IdFilter};
 pub use facet::{FacetCounts, FacetKey};
 pub use filter::CompiledFilter;
+pub use group::{GroupKey, RowGroups};
 pub use reader::ColumnsReader;
 pub use row::ParsedRow;
+use row_values::RowValues;
 pub use sort::{SortInputs, SortOrder};
+pub use times::{RowTimes, TimeKey};
 pub use writer::ColumnsWriter;

@@ -59,6 +59,6 @@ impl ColumnsReader {
     }
 }
 
-fn select_tag(tag: Tag) -> ValueSet {
+pub(crate) fn select_tag(tag: Tag) -> ValueSet {
     (vec![tag as u8]..vec![tag as u8 + 1]).into()
 }

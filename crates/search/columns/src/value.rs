@@ -97,6 +97,27 @@ pub(crate) fn encode_instant(instant: i128, output: &mut Vec<u8>) {
     encode_trimmed(Tag::Instant, &(seconds << 88 | nanoseconds << 56).to_be_bytes(), output);
 }
 
+/// Returns the first `N` bytes after `tag`, with the zeros that [`encode_trimmed`] has removed.
+#[inline]
+fn decode_trimmed<const N: usize>(tag: Tag, value: &[u8]) -> Option<[u8; N]> {
+    let payload = value.strip_prefix(&[tag as u8])?;
+    Some(std::array::from_fn(|index| payload.get(index).copied().unwrap_or(0)))
+}
+
+/// Returns an encoded instant in milliseconds since the Unix epoch, rounded down.
+#[inline]
+pub(crate) fn decode_instant_ms(value: &[u8]) -> Option<i64> {
+    let bits = u128::from_be_bytes(decode_trimmed(Tag::Instant, value)?);
+    Some(((bits >> 88) as i64 - (1 << 39)) * 1000 + i64::from((bits >> 56) as u32 / 1_000_000))
+}
+
+/// Returns the largest float that does not exceed an encoded number.
+#[inline]
+pub(crate) fn decode_float(value: &[u8]) -> Option<f64> {
+    let ordered_bits = u64::from_be_bytes(decode_trimmed(Tag::Number, value)?);
+    Some(f64::from_bits(if ordered_bits >> 63 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 63 }))
+}
+
 /// Returns the encoded instant of `value` if it is a timestamp under [`Tag::String`].
 pub(crate) fn convert_to_instant(value: &[u8]) -> Option<Vec<u8>> {
     let timestamp = Timestamp::parse(str::from_utf8(value.strip_prefix(&[Tag::String as u8])?).ok()?)?;
@@ -134,10 +155,8 @@ pub(crate) fn decode_scalar(value: &[u8]) -> Option<Scalar> {
     if tag == Tag::Number as u8 {
         let mut bytes = [0; size_of::<u64>() + MAX_REMAINDER_BYTES];
         bytes.get_mut(..payload.len())?.copy_from_slice(payload);
-        let (ordered_bytes, remainder_bytes) = bytes.split_first_chunk()?;
-        let ordered_bits = u64::from_be_bytes(*ordered_bytes);
-        let floor = f64::from_bits(if ordered_bits >> 63 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 63 });
-        let remainder_bytes = &remainder_bytes[..get_remainder_width(floor)];
+        let floor = decode_float(value)?;
+        let remainder_bytes = &bytes[size_of::<u64>()..][..get_remainder_width(floor)];
         let remainder = remainder_bytes.iter().fold(0, |remainder, &byte| remainder << 8 | i128::from(byte));
         let is_integer = floor.fract() == 0.0 && (i128::MIN as f64..i128::MAX as f64).contains(&floor);
         Some(if is_integer { Scalar::Integer((floor as i128).checked_add(remainder)?) } else { Scalar::Float(floor) })

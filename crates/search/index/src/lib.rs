@@ -48,8 +48,8 @@ pub use fetch::{HitLocation, prefetch_hits};
 pub use files::verify_file;
 pub use raftsearch_blockfile::BlockCache;
 pub use search::{
-    Bm25, Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, SearchPlan, SortQuery,
-    Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,
+    Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
+    RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,
 };
 pub use segment::evidence::Evidence;
 pub use view::{IndexReader, RowAddress, StorageSummary, View};

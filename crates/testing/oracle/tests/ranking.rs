@@ -156,7 +156,8 @@ fn a_page_after_a_cursor_has_the_best_other_hits() {
     for (text, vector) in [(Some("refund"), None), (None, Some([1.0, 0.0])), (Some("refund"), Some([1.0, 0.0]))] {
         let create_page = |offset| SearchRequest { offset, limit: 1, ..create_request(text, vector) };
         let pages = [0, 1, 2].map(|offset| compute_hits(&create_page(offset), &create_documents()));
-        let search_after = create_page(0).create_next_cursor(pages[0].iter().map(|hit| hit.document.key.id.as_str()));
+        let search_after = create_page(0)
+            .create_next_cursor(pages[0].iter().map(|hit| raftsearch_model::hash_hit_id(&hit.document.key.id)));
         let request = SearchRequest { search_after, ..create_page(0) };
         assert_eq!(pages.map(|hits| check_hits(&request, &hits).is_ok()), [false, true, false]);
     }

@@ -5,12 +5,14 @@
 //! refused; a response with one is accepted. In a request, `null` means the same as an absent field.
 
 mod access;
+mod boost;
 mod cluster;
 mod data;
 mod deletion;
 mod document;
 mod error;
 mod export;
+mod facet_request;
 mod feed;
 mod filter;
 mod filter_format;

@@ -8,12 +8,13 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
+use super::boost::{BoostJson, parse_boosts};
+use super::facet_request::FacetRequestJson;
 use super::filter::decode_filter;
 use super::filter_format::format_filter;
 use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
 use super::search_options::{
-    FacetRequestJson, FusionJson, HighlightJson, SortFieldJson, format_cursor, format_fuzziness, parse_cursor,
-    parse_fuzziness,
+    FusionJson, HighlightJson, SortFieldJson, format_cursor, format_fuzziness, parse_cursor, parse_fuzziness,
 };
 use super::vector::VectorJson;
 use crate::limits::{MAX_TOKENS, check_limit};
@@ -109,6 +110,16 @@ pub struct SearchRequestJson<'a> {
     /// The only parts that hits carry: `text`, `text.NAME`, `metadata` and `metadata.KEY`.
     #[serde(skip_serializing_if = "Option::is_none")]
     include_fields: Option<Vec<String>>,
+    /// Factors of the scores in both rankings, which apply before the best hits are selected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    boosts: Option<Vec<BoostJson>>,
+    /// A metadata key. Only the best document of each of its values is a hit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    group_by: Option<String>,
+    /// A second tenant, such as a knowledge base, whose documents are ranked and counted with those of `tenant`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
+    shared_tenant: Option<String>,
 }
 
 /// A query string in which an unpaired surrogate escape, as left by cutting UTF-16 text, becomes U+FFFD.
@@ -171,12 +182,12 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         sort: request.sort.as_ref().map(|fields| fields.iter().map(SortFieldJson::new).collect()),
         search_after: request.search_after.as_ref().map(format_cursor),
         track_total_hits: omit_default(request.track_total_hits, false),
-        facets: (!request.facets.is_empty()).then(|| {
-            let facets = request.facets.iter();
-            facets.map(|facet| FacetRequestJson::Limited { key: facet.key.clone(), limit: Some(facet.limit) }).collect()
-        }),
+        facets: (!request.facets.is_empty()).then(|| request.facets.iter().map(FacetRequestJson::new).collect()),
         highlight: request.highlight.clone().map(HighlightJson::Options),
         include_fields: request.include_fields.clone(),
+        boosts: (!request.boosts.is_empty()).then(|| request.boosts.iter().map(BoostJson::new).collect()),
+        group_by: request.group_by.clone(),
+        shared_tenant: request.shared_tenant.clone(),
     })
 }
 
@@ -235,12 +246,15 @@ impl SearchRequestJson<'_> {
             sort: self.sort.map(|fields| fields.into_iter().map(SortFieldJson::parse).collect()).transpose()?,
             search_after: self.search_after.as_deref().map(parse_cursor).transpose()?,
             track_total_hits: self.track_total_hits.unwrap_or_default(),
-            facets: self.facets.into_iter().flatten().map(Into::into).collect(),
+            facets: self.facets.into_iter().flatten().map(FacetRequestJson::parse).collect::<Result<_>>()?,
             highlight: self.highlight.and_then(|highlight| match highlight {
                 HighlightJson::Enabled(is_enabled) => is_enabled.then(HighlightOptions::default),
                 HighlightJson::Options(options) => Some(options),
             }),
             include_fields: self.include_fields,
+            boosts: self.boosts.map_or(Ok(Vec::new()), parse_boosts)?,
+            group_by: self.group_by,
+            shared_tenant: self.shared_tenant,
         };
         if request.is_sorted() && self.rank_window.is_none() {
             request.rank_window = request.rank_window.max(limit);

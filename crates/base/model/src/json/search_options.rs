@@ -10,12 +10,9 @@ use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
 use crate::json_tree::DuplicateKeys;
-use crate::{
-    Cursor, Direction, Error, Facet, FacetRequest, Fusion, FusionWeights, Fuzziness, JsonTree, Result, SortField,
-};
+use crate::{Cursor, Direction, Error, Facet, Fusion, FusionWeights, Fuzziness, JsonTree, Result, SortField};
 
 const DEFAULT_RANK_CONSTANT: f64 = 60.0;
-const DEFAULT_FACET_LIMIT: usize = 10;
 const CURSOR_FORMAT_VERSION: u8 = 1;
 
 /// How a hybrid search combines its two rankings.
@@ -110,24 +107,6 @@ pub(super) fn parse_cursor(text: &str) -> Result<Cursor> {
     match postcard::take_from_bytes(&bytes) {
         Ok(((CURSOR_FORMAT_VERSION, cursor), [])) => Ok(cursor),
         _ => Err(Error::invalid_request(format!("`search_after` is \"{text:.64}\", which is not a `cursor`"))),
-    }
-}
-
-/// A metadata key whose 10 most frequent values are returned, or a key and another `limit`.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[serde(untagged, deny_unknown_fields, expecting = "expected a metadata key, or an object with `key` and `limit`")]
-#[schema(as = FacetRequest)]
-pub(super) enum FacetRequestJson {
-    Key(String),
-    Limited { key: String, limit: Option<usize> },
-}
-
-impl From<FacetRequestJson> for FacetRequest {
-    fn from(json: FacetRequestJson) -> Self {
-        match json {
-            FacetRequestJson::Key(key) => Self { key, limit: DEFAULT_FACET_LIMIT },
-            FacetRequestJson::Limited { key, limit } => Self { key, limit: limit.unwrap_or(DEFAULT_FACET_LIMIT) },
-        }
     }
 }
 

@@ -94,7 +94,7 @@ pub struct SearchResponseJson<'a> {
     positions: Option<BTreeMap<u32, u64>>,
     /// If the search has `track_total_hits`: the number of matching documents.
     total_hits: Option<u64>,
-    /// For each requested key, its most frequent values among the matching documents.
+    /// For each requested facet, its most frequent values or its buckets among the matching documents.
     #[schema(value_type = Option<BTreeMap<String, Vec<FacetCountJson>>>)]
     facets: Option<FacetsJson>,
     /// If the search has neither a sort order nor `offset`, and its page is full: the `search_after` of the next page.

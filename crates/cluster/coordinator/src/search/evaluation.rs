@@ -7,7 +7,7 @@ use super::fusion::PageEntry;
 use super::identifiers::ExactMatch;
 use super::paging::{Pager, Selection};
 use super::ranking::{self, Merge, Rankings};
-use super::{Part, summary};
+use super::{Part, groups, summary};
 
 pub(super) enum Evaluation {
     /// The page, and the response without its hits.
@@ -30,11 +30,16 @@ pub(super) fn evaluate_parts(
         Merge::Inexact { part_indexes, statistics } => return Ok(Evaluation::Inexact { part_indexes, statistics }),
         Merge::Exact(rankings) => Rankings { exact_matches, ..rankings },
     };
-    if let Some(minimum) = request.min_vector_score {
+    // The nodes apply the minimum to the similarities, which boosted scores no longer show.
+    if let Some(minimum) = request.min_vector_score.filter(|_| request.boosts.is_empty()) {
         rankings.vector.retain(|hit| hit.score >= minimum);
     }
     let selection = match request.is_sorted() {
         true => Selection::Page(summary::select_sorted_page(parts, &rankings, request)),
+        false if request.group_by.is_some() => {
+            let exact_matches = groups::select_exact_matches(exact_matches, &rankings.keyword);
+            pager.select_page(parts, &groups::unify_groups(&rankings, &exact_matches), window, request)
+        }
         false => pager.select_page(parts, &rankings, window, request),
     };
     let page = match selection {
@@ -43,6 +48,6 @@ pub(super) fn evaluate_parts(
     };
     let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
     let facets = summary::count_facets(parts, &rankings, request)?;
-    let cursor = request.create_next_cursor(page.iter().map(|entry| entry.id.as_str()));
+    let cursor = request.create_next_cursor(page.iter().map(|entry| entry.get_identity().compute_hash()));
     Ok(Evaluation::Page(page, SearchResponse { total_hits, facets, cursor, ..SearchResponse::default() }))
 }

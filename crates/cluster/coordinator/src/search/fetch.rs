@@ -272,6 +272,7 @@ impl Fetching<'_, '_> {
             include_vector: request.include_vector,
             tenant: request.tenant.as_str().into(),
             checks: checks.collect(),
+            shared_tenant: request.shared_tenant.clone(),
         }
     }
 

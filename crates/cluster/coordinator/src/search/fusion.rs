@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use compact_str::CompactString;
-use raftsearch_index::RowAddress;
+use raftsearch_index::{HitIdentity, RowAddress};
 use raftsearch_model::{Cursor, Fusion, SearchRequest, ShardId};
 use raftsearch_runtime::HashMap;
 
@@ -18,6 +18,7 @@ pub(super) struct PageEntry {
     pub row: RowAddress,
     pub shard: ShardId,
     pub id: CompactString,
+    pub group: Option<u128>,
     pub score: f64,
     pub keyword_score: Option<f64>,
     pub vector_score: Option<f64>,
@@ -33,11 +34,16 @@ impl PageEntry {
             row: candidate.row,
             shard: parts[part_index].shards[candidate.view as usize],
             id: candidate.id.clone(),
+            group: candidate.get_group(),
             score,
             keyword_score: None,
             vector_score: None,
             cursor: None,
         }
+    }
+
+    pub fn get_identity(&self) -> HitIdentity<'_> {
+        HitIdentity::new(&self.id, self.group)
     }
 }
 
@@ -47,13 +53,13 @@ struct Fused<'a> {
     vector_score: Option<f64>,
 }
 
-/// Returns the documents of both rankings at `ranks` of their fused order, without those that `is_excluded` by id.
+/// Returns the documents of both rankings at `ranks` of their fused order, without those that `is_excluded`.
 pub(super) fn fuse_rankings(
     parts: &[Part],
     rankings: &Rankings,
     request: &SearchRequest,
     ranks: Range<usize>,
-    is_excluded: impl Fn(&str) -> bool,
+    is_excluded: impl Fn(HitIdentity) -> bool,
 ) -> Vec<PageEntry> {
     let mut fused = Vec::with_capacity(rankings.keyword.len() + rankings.vector.len());
     let mut indexes_by_id = HashMap::with_capacity_and_hasher(rankings.keyword.len(), Default::default());
@@ -77,7 +83,7 @@ pub(super) fn fuse_rankings(
     if !rankings.exact_matches.is_empty() {
         promote_exact_matches(&mut fused, rankings.exact_matches, request);
     }
-    fused.retain(|hit| !is_excluded(&hit.ranked.candidate.id));
+    fused.retain(|hit| !is_excluded(hit.ranked.candidate.get_identity()));
     keep_best(&mut fused, ranks.end, |left, right| left.ranked.compare(&right.ranked));
 
     let page = fused.into_iter().skip(ranks.start);

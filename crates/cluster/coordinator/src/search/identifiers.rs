@@ -18,6 +18,7 @@ fn has_term(found: &KeywordCandidate, term: usize) -> bool {
 }
 
 /// A document that has identifiers of the search.
+#[derive(Clone)]
 pub(super) struct ExactMatch {
     pub part_index: usize,
     pub candidate: Candidate,
@@ -50,7 +51,10 @@ impl Search<'_> {
                         && candidates.iter().filter(|found| has_term(found, term)).count()
                             == get_frequency(&part.candidates.statistics, term)
                 };
-                part.query.keyword.as_ref().is_none_or(|query| candidates.len() < query.limit)
+                part.query
+                    .keyword
+                    .as_ref()
+                    .is_none_or(|query| candidates.len() < query.limit && !part.query.collapses_keyword_ranking())
                     || step_rare_terms.iter().all(has_all_documents)
             };
             Ok((collect_matches(parts, parts, &identifiers, &step_rare_terms), parts.iter().all(is_complete)))

@@ -9,6 +9,7 @@ mod evaluation;
 mod fetch;
 mod fusion;
 mod gather;
+mod groups;
 mod identifiers;
 mod paging;
 mod presentation;

@@ -3,8 +3,8 @@
 //! Fusing wider windows changes the order of the first hits. So the order is that of `rank_window`, followed by the
 //! documents that each wider window of a fixed series adds. It depends on neither `offset` nor `limit`.
 
-use raftsearch_index::RowAddress;
-use raftsearch_model::{LogIndex, SearchRequest, ShardId, hash_hit_id};
+use raftsearch_index::{HitIdentity, RowAddress};
+use raftsearch_model::{LogIndex, SearchRequest, ShardId};
 use raftsearch_runtime::HashSet;
 
 use super::fusion::{PageEntry, fuse_rankings};
@@ -36,7 +36,7 @@ impl Pager {
     ) -> Selection {
         let page_end = request.get_page_end();
         let returned_hits: HashSet<_> = request.get_returned_hits().iter().collect();
-        let is_returned = |id: &str| !returned_hits.is_empty() && returned_hits.contains(&hash_hit_id(id));
+        let is_returned = |hit: HitIdentity| !returned_hits.is_empty() && returned_hits.contains(&hit.compute_hash());
         if !request.is_hybrid() || page_end <= request.rank_window {
             let ranks = request.offset..request.offset + request.limit;
             return Selection::Page(fuse_rankings(parts, rankings, request, ranks, is_returned));
@@ -47,9 +47,9 @@ impl Pager {
             return Selection::Window(request.rank_window);
         }
         self.positions = positions;
-        let listed_ids: HashSet<_> = self.entries.iter().map(|entry| entry.id.as_str()).collect();
+        let listed_hits: HashSet<_> = self.entries.iter().map(PageEntry::get_identity).collect();
         let missing_count = page_end - self.entries.len();
-        let mut added = fuse_rankings(parts, rankings, request, 0..missing_count, |id| listed_ids.contains(id));
+        let mut added = fuse_rankings(parts, rankings, request, 0..missing_count, |hit| listed_hits.contains(&hit));
         if let Some(last) = self.entries.last() {
             for (rank, entry) in (self.entries.len() + 1..).zip(&mut added) {
                 entry.score = last.score * self.entries.len() as f64 / rank as f64;
@@ -63,7 +63,7 @@ impl Pager {
         }
         let mut page = std::mem::take(self).entries;
         page.drain(..request.offset.min(page.len()));
-        page.retain(|entry| !is_returned(&entry.id));
+        page.retain(|entry| !is_returned(entry.get_identity()));
         page.truncate(request.limit);
         if window > request.rank_window {
             // Another replica may have answered for a wider window, and its rows differ.

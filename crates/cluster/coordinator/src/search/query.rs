@@ -14,6 +14,9 @@ use crate::{CollectionRoutes, Coordinator};
 
 /// A node scores with its own statistics, so its keyword cutoff needs a wider margin below the window.
 const KEYWORD_LIMIT_FACTOR: usize = 3;
+/// A node first returns this many documents for each group of the keyword window. Only if they have too few groups
+/// does it collapse them, which takes another round trip for the cluster-wide statistics.
+const DOCUMENTS_PER_GROUP: usize = 4;
 
 /// The text of a search. See [`QueryBuilder`] for `text` and `identifiers`.
 #[derive(Default)]
@@ -87,6 +90,7 @@ impl QueryBuilder {
             (true, true) => request.rank_window.max(page_end),
             _ => page_end,
         };
+        let facet_buckets = coordinator.resolve_buckets(&request.facets, version)?;
         let extension =
             (needs_summary(request) || text.as_ref().is_some_and(|text| !text.is_plain())).then(|| Extension {
                 text: text.clone(),
@@ -97,6 +101,7 @@ impl QueryBuilder {
                     limit: page_end,
                 }),
                 facet_keys: request.facets.iter().map(|facet| facet.key.clone()).collect(),
+                facet_buckets,
                 tenants: None,
             });
         let query = Query {
@@ -110,6 +115,7 @@ impl QueryBuilder {
             filter: request.filter.as_ref().map(|filter| coordinator.resolve_filter(filter, version)).transpose()?,
             extension: extension.map(Box::new),
             version,
+            options: coordinator.resolve_options(request, version)?,
         };
         Ok(Self { text, identifiers, ..Self::from_query(routes, query, window) })
     }
@@ -140,7 +146,16 @@ impl QueryBuilder {
     /// Returns the query for a node that searches `shard_count` shards. Documents are hashed over the shards, so the
     /// node's share of the window is binomial. A list that turns out too short is detected when the parts are merged.
     pub fn build_query(&mut self, shard_count: usize) -> Arc<Query> {
-        let limit = raftsearch_index::compute_node_limit(self.window, shard_count as f64 / self.shard_count as f64);
+        let share = shard_count as f64 / self.shard_count as f64;
+        if self.full_query.has_groups() {
+            // The documents of a group are spread over the nodes, so each node may have any group of the window.
+            let (mut query, document_count) = (Query::clone(&self.full_query), self.window * DOCUMENTS_PER_GROUP);
+            let limit =
+                document_count.min(raftsearch_index::compute_node_limit(document_count, share) * KEYWORD_LIMIT_FACTOR);
+            query.keyword.iter_mut().for_each(|keyword| keyword.limit = limit);
+            return Arc::new(query);
+        }
+        let limit = raftsearch_index::compute_node_limit(self.window, share);
         if limit >= self.window {
             return self.full_query.clone();
         }
@@ -169,6 +184,9 @@ impl QueryBuilder {
         let mut query = Query::clone(&self.full_query);
         if let Some(keyword) = &mut query.keyword {
             keyword.statistics = Some(statistics);
+        }
+        if let Some(options) = &mut query.options {
+            options.collapses_keyword_ranking = options.group_key.is_some();
         }
         Arc::new(query)
     }

@@ -6,6 +6,7 @@ use raftsearch_index::{Bm25, Candidate, KeywordCandidate, Statistics};
 use raftsearch_runtime::should_stop;
 
 use super::Part;
+use super::groups::keep_best_groups;
 use super::identifiers::ExactMatch;
 
 /// Covers the rounding errors of the score bound.
@@ -57,8 +58,11 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
         let is_scored_globally = *get_provisional_statistics(part) == statistics;
         rankings.keyword.extend(part.candidates.keyword.iter().take_while(has_time).map(|found| {
             let candidate = &found.candidate;
-            let score =
-                if is_scored_globally { candidate.score } else { bm25.score(&found.term_frequencies, found.length) };
+            let score = if is_scored_globally {
+                candidate.score
+            } else {
+                bm25.score(&found.term_frequencies, found.length) * candidate.get_boost()
+            };
             Ranked { part_index, candidate, score }
         }));
         let vector_candidates = part.candidates.vector.iter();
@@ -68,8 +72,12 @@ pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
             score: candidate.score,
         }));
     }
-    keep_best(&mut rankings.keyword, window, Ranked::compare);
-    keep_best(&mut rankings.vector, window, Ranked::compare);
+    for ranking in [&mut rankings.keyword, &mut rankings.vector] {
+        match parts.first().is_some_and(|part| part.query.has_groups()) {
+            true => keep_best_groups(ranking, window),
+            false => keep_best(ranking, window, Ranked::compare),
+        }
+    }
     let last_index = window.wrapping_sub(1);
     let is_inexact = |&index: &usize| {
         !is_keyword_exact(&parts[index], &statistics, &bm25, rankings.keyword.get(last_index))
@@ -113,6 +121,9 @@ fn is_vector_exact(part: &Part, last_hit: Option<&Ranked>) -> bool {
 fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit: Option<&Ranked>) -> bool {
     if part.query.sorts_by_keyword_score() {
         return get_provisional_statistics(part) == statistics;
+    }
+    if part.query.collapses_keyword_ranking() && get_provisional_statistics(part) != statistics {
+        return false;
     }
     let candidates = &part.candidates.keyword;
     let is_truncated = part.query.keyword.as_ref().is_some_and(|query| candidates.len() >= query.limit);

@@ -1,7 +1,10 @@
 //! The parts of filters and sort orders that depend on the time or on the cluster's version.
 
 use raftsearch_columns::SortOrder;
-use raftsearch_model::{Cursor, Error, Filter, FormatVersion, Result, SearchRequest, SortSource};
+use raftsearch_index::RankingOptions;
+use raftsearch_model::{
+    Buckets, Cursor, Error, FacetRequest, Filter, FormatVersion, Result, SearchRequest, SortSource,
+};
 
 use crate::Coordinator;
 
@@ -15,6 +18,48 @@ impl Coordinator {
             version.check_feature(FormatVersion::V2, format_args!("{feature} in `filter`"))?;
         }
         Ok(filter)
+    }
+
+    /// Returns the options of `request` with their times resolved. Fails if nodes of `version` lack them.
+    pub(super) fn resolve_options(
+        &self,
+        request: &SearchRequest,
+        version: FormatVersion,
+    ) -> Result<Option<Box<RankingOptions>>> {
+        let SearchRequest { boosts, group_by, shared_tenant, .. } = request;
+        let uses = [
+            (!boosts.is_empty(), "`boosts`"),
+            (group_by.is_some(), "`group_by`"),
+            (shared_tenant.is_some(), "`shared_tenant`"),
+        ];
+        let Some((_, feature)) = uses.into_iter().find(|&(is_used, _)| is_used) else { return Ok(None) };
+        version.check_feature(FormatVersion::V2, feature)?;
+        let (mut boosts, now_ms) = (boosts.clone(), self.runtime.clock.get_unix_time_ms());
+        boosts.iter_mut().try_for_each(|boost| boost.resolve_times(now_ms))?;
+        Ok(Some(Box::new(RankingOptions {
+            min_vector_score: request.min_vector_score.filter(|_| !boosts.is_empty()),
+            boosts,
+            group_key: group_by.clone(),
+            collapses_keyword_ranking: false,
+            shared_tenant: shared_tenant.clone(),
+        })))
+    }
+
+    /// Returns the [`raftsearch_index::Extension::facet_buckets`] of `facets`. Fails if nodes of `version` lack them.
+    pub(super) fn resolve_buckets(
+        &self,
+        facets: &[FacetRequest],
+        version: FormatVersion,
+    ) -> Result<Vec<Option<Buckets>>> {
+        if facets.iter().all(|facet| facet.buckets.is_none()) {
+            return Ok(Vec::new());
+        }
+        version.check_feature(FormatVersion::V2, "`ranges` or `interval` in `facets`")?;
+        let now_ms = self.runtime.clock.get_unix_time_ms();
+        facets
+            .iter()
+            .map(|facet| facet.buckets.as_ref().map(|buckets| buckets.resolve_times(now_ms)).transpose())
+            .collect()
     }
 }
 

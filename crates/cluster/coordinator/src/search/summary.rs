@@ -39,7 +39,7 @@ pub(super) fn count_facets(parts: &[Part], rankings: &Rankings, request: &Search
             .chain(of_neighbors)
             .filter_map(|counts| counts.get(index))
             .for_each(|counts| total.add_counts(counts));
-        let counts = total.select_most_frequent(facet.limit).ok_or_else(|| {
+        let counts = total.select_most_frequent(facet.buckets.as_ref().map_or(facet.limit, |_| usize::MAX)).ok_or_else(|| {
             let message = format!(
                 "`facets` has the key \"{:.64}\", whose distinct values among the matching documents exceed the limit of \
                  {MAX_FACET_VALUES} values or {MAX_FACET_BYTES} bytes",
@@ -47,7 +47,11 @@ pub(super) fn count_facets(parts: &[Part], rankings: &Rankings, request: &Search
             );
             Error::new(ErrorCode::TooLarge, message)
         })?;
-        Ok(Facet { key: facet.key.clone(), counts })
+        let counts = match &facet.buckets {
+            Some(buckets) => buckets.label_counts(counts)?,
+            None => counts,
+        };
+        Ok(Facet { key: facet.get_name().to_owned(), counts })
     });
     facets.collect()
 }

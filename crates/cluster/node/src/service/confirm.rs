@@ -19,6 +19,7 @@ use crate::catalog::{LocalReplica, LocalReplicas};
 /// A document that a call asks for.
 struct RequestedDocument<'a> {
     shard: ShardId,
+    tenant: &'a str,
     /// `None` if this node has no suitable view.
     location: Option<HitLocation<'a>>,
     /// A later version is not the searched document.
@@ -33,22 +34,24 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
     let mut requests = Vec::with_capacity(call.count_documents());
     for (fetch, views) in call.fetches.iter().zip(&pinned_views) {
         requests.extend(fetch.rows.iter().map(|&(shard, row, ref id)| {
+            let (tenant, id) = call.resolve_id(id);
             let location =
                 views.as_ref().and_then(|views| views.get_view(shard)).map(|(_, view)| HitLocation { view, row, id });
-            RequestedDocument { shard, location, max_version: LogIndex::MAX }
+            RequestedDocument { shard, tenant, location, max_version: LogIndex::MAX }
         }));
     }
     for (check, view) in checks.zip(&checked_views) {
         requests.extend(check.ids.iter().map(|id| {
+            let (tenant, id) = call.resolve_id(id);
             let location = view.as_deref().map(|view| HitLocation { view, row: RowAddress::UNKNOWN, id });
-            RequestedDocument { shard: check.shard, location, max_version: check.position }
+            RequestedDocument { shard: check.shard, tenant, location, max_version: check.position }
         }));
     }
     prefetch_hits(&call.tenant, requests.iter().filter_map(|request| request.location));
 
     let (mut documents, mut byte_count) = (Vec::with_capacity(requests.len()), 0);
-    for RequestedDocument { shard, location, max_version } in requests {
-        let result = location.map_or(Ok(None), |location| location.fetch_document(&call.tenant, call.include_vector));
+    for RequestedDocument { shard, tenant, location, max_version } in requests {
+        let result = location.map_or(Ok(None), |location| location.fetch_document(tenant, call.include_vector));
         if let (Err(error), Some(replica)) = (&result, replicas.find_replica(shard)) {
             replica.report_error(error);
         }
@@ -92,7 +95,7 @@ impl Service {
 fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Response, DroppedError> {
     let checks = call.checks.iter().take_while(|check| !should_stop(100 * check.ids.len()));
     let votes = checks.map(|check| match replicas.find_replica(check.shard) {
-        Some(replica) => cast_vote(replica, &call.tenant, check),
+        Some(replica) => cast_vote(replica, call, check),
         None => Ok(Vote::Abstain),
     });
     let votes = votes.collect::<Result<_, _>>()?;
@@ -108,10 +111,11 @@ pub(super) fn cast_early_vote(replica: &LocalReplica, position: LogIndex) -> Opt
 
 /// Looks for a write to the check's documents after its position, first in the unapplied log and then in the state. An
 /// entry leaves the former only after it has entered the latter, so none that this replica acknowledged is missed.
-fn cast_vote(replica: &LocalReplica, tenant: &str, check: &Check) -> Result<Vote, DroppedError> {
+fn cast_vote(replica: &LocalReplica, call: &ConfirmCall, check: &Check) -> Result<Vote, DroppedError> {
     // Most shards have no entry after the position, and then the hashes are not needed.
-    let hashes: LazyCell<SmallVec<[u64; 4]>, _> =
-        LazyCell::new(|| check.ids.iter().map(|id| DocumentKey::hash_parts(tenant, id)).collect());
+    let hashes: LazyCell<SmallVec<[u64; 4]>, _> = LazyCell::new(|| {
+        check.ids.iter().map(|id| call.resolve_id(id)).map(|(tenant, id)| DocumentKey::hash_parts(tenant, id)).collect()
+    });
     let mut has_pending_write = false;
     let tail = replica.handle.inspect_tail(check.position, |_, entry| {
         // A drop writes every key, so any one key finds it.
@@ -126,8 +130,8 @@ fn cast_vote(replica: &LocalReplica, tenant: &str, check: &Check) -> Result<Vote
         }
         let applied_index = view.get_log_index();
         if tail.is_some() && applied_index > check.position {
-            for id in check.ids.iter().take_while(|_| !should_stop(500)) {
-                match view.get_version(&DocumentKey::new(tenant, id.as_str())) {
+            for (tenant, id) in check.ids.iter().map(|id| call.resolve_id(id)).take_while(|_| !should_stop(500)) {
+                match view.get_version(&DocumentKey::new(tenant, id)) {
                     Ok(Some(version)) if version <= check.position => {}
                     Ok(_) => return Ok(Vote::Stale { applied_index }),
                     Err(error) => {

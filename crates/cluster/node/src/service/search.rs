@@ -191,6 +191,7 @@ fn estimate_cost(query: &Query, row_count: u64) -> u64 {
         .into_iter()
         .chain(vector)
         .chain(extension)
+        .chain(query.options.as_ref().map(|options| (options.boosts.len() as u64, 0)))
         .map(|(row_cost, limit)| row_count * row_cost + limit as u64 * CANDIDATE_COST)
         .sum()
 }
@@ -201,9 +202,10 @@ fn report_search_error(replicas: &LocalReplicas, call: &SearchCall, error: &Inde
         return;
     }
     tracing::error!("a search failed: {error}");
+    let queries = call.query.split_by_tenant().map_or_else(|| vec![Query::clone(&call.query)], Vec::from);
     for replica in call.shards.iter().filter_map(|&shard| replicas.find_replica(shard)) {
         let view = replica.reader.get_view();
-        if let Err(error) = SearchPlan::new(&[&view], &call.query).and_then(SearchPlan::execute)
+        if let Err(error) = queries.iter().try_for_each(|query| SearchPlan::new(&[&view], query)?.execute().map(drop))
             && !should_stop(0)
         {
             replica.report_error(&error);

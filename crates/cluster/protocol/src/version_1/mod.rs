@@ -26,11 +26,11 @@ freeze_derived!(Document, DocumentKey, FacetCounts, Fingerprint);
 
 freeze_structs! {
     SearchCall { collection, shards, minimum_indexes, wait_ms, is_validated, pin, query; is_batched: false }
-    Query { tenant, keyword, vector, filter, extension; version: FormatVersion::V1 }
+    Query { tenant, keyword, vector, filter, extension; options: None, version: FormatVersion::V1 }
     KeywordQuery { terms, limit, statistics }
     VectorQuery { vector, limit, window, exact }
     Statistics { document_count, total_length, document_frequencies }
-    Extension { text, excluded_id, sort, facet_keys, tenants }
+    Extension { text, excluded_id, sort, facet_keys, tenants; facet_buckets: Vec::new() }
     TextQuery { patterns, is_scored, clauses, field_weights }
     TermPattern { term, prefix, max_edits, field }
     Clause { role, words; alternatives: Vec::new() }
@@ -42,12 +42,12 @@ freeze_structs! {
     SearchReply { omissions, positions, votes, pin, candidates }
     Candidates { statistics, keyword, vector, summary }
     KeywordCandidate { candidate, length, term_frequencies }
-    Candidate { view, row, id, score }
+    Candidate { view, row, id, score; details: None }
     RowAddress { source, row }
     Summary { match_count, facets, sorted, neighbors, tenants }
     Neighbor { sort_key, facets }
 
-    ConfirmCall { collection, fetches, include_vector, tenant, checks }
+    ConfirmCall { collection, fetches, include_vector, tenant, checks; shared_tenant: None }
     Fetch { pin, rows }
     Check { shard, position, ids, returns_documents }
     ConfirmReply { documents, votes }

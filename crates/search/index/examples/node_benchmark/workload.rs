@@ -61,6 +61,7 @@ impl Workload {
         };
         let vector = request.vector.filter(|_| matches!(kind, SearchKind::Hybrid | SearchKind::Vector));
         Query {
+            options: None,
             extension: extension.map(Box::new),
             version: raftsearch_model::FormatVersion::LATEST,
             tenant: request.tenant,

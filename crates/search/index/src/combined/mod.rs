@@ -10,6 +10,7 @@
 mod follower;
 mod maintenance;
 mod search;
+mod shared_tenant;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};

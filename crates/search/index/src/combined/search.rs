@@ -7,8 +7,10 @@ use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_model::ShardId;
 use raftsearch_runtime::{run_uninterrupted, should_stop};
 
+use super::shared_tenant::search_tenants;
 use super::{CombinedIndex, CombinedView};
 use crate::hashing::{HashedKey, HashedTenant};
+use crate::search::StatisticsJoin;
 use crate::{Candidates, Query, Result, RowAddress, SearchPlan, View};
 
 /// A search follows no further shard after this many changes, and no shard that has more than four times as many.
@@ -30,13 +32,29 @@ impl CombinedIndex {
         query: &Query,
         is_admitted: impl Fn(u64) -> bool,
     ) -> Result<Option<Candidates>> {
+        match query.split_by_tenant() {
+            Some(queries) => {
+                search_tenants(&queries, |query, join| self.search_tenant(shards, views, query, join, &is_admitted))
+            }
+            None => self.search_tenant(shards, views, query, None, &is_admitted),
+        }
+    }
+
+    fn search_tenant(
+        &self,
+        shards: &[ShardId],
+        views: &[&View],
+        query: &Query,
+        join: Option<StatisticsJoin<'_>>,
+        is_admitted: &impl Fn(u64) -> bool,
+    ) -> Result<Option<Candidates>> {
         let mut has_failed = false;
         let lists_tenants = query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
         if views.len() > 1 && self.settings.shards >= self.options.min_combined_shards && !lists_tenants {
             self.search_count.fetch_add(1, Ordering::Relaxed);
             if let Some((combined, direct_indexes)) = self.catch_up(shards, views) {
                 self.search_counters[usize::from(!direct_indexes.is_empty())].increment(1);
-                match combined.search_views(shards, views, &direct_indexes, query, &is_admitted) {
+                match combined.search_views(shards, views, &direct_indexes, query, join, is_admitted) {
                     Ok(candidates) => return Ok(candidates),
                     Err(error) if should_stop(0) => return Err(error),
                     Err(_) => has_failed = true,
@@ -46,7 +64,7 @@ impl CombinedIndex {
         let vector_copies = self.vector_copy.published.load();
         let mut plan = SearchPlan::new(views, query)?;
         plan.set_vector_copies(&vector_copies);
-        let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute()).transpose()?;
+        let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute_with(join)).transpose()?;
         // Neither the query nor a shard has caused the failure.
         if has_failed && candidates.is_some() && !should_stop(0) {
             let error = Corruption::new("a search failed, but not on the shards themselves").into();
@@ -101,6 +119,7 @@ impl CombinedView {
         views: &[&View],
         direct_indexes: &[usize],
         query: &Query,
+        join: Option<StatisticsJoin<'_>>,
         is_admitted: &impl Fn(u64) -> bool,
     ) -> Result<Option<Candidates>> {
         let direct_views = direct_indexes.iter().map(|&index| views[index]);
@@ -116,15 +135,12 @@ impl CombinedView {
             direct_indexes.iter().for_each(|&index| covered_shards[shards[index] as usize] = false);
             plan.restrict_first_view(&covered_shards);
         }
-        let mut candidates = plan.execute()?;
+        let mut candidates = plan.execute_with(join)?;
 
         let mut view_indexes = vec![None; self.revisions.len()];
         (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = Some(index));
         let tenant = HashedTenant::new(&query.tenant);
-        let sorted_hits = candidates.summary.iter_mut().flat_map(|summary| &mut summary.sorted).map(|(_, hit)| hit);
-        for hit in
-            candidates.keyword.iter_mut().map(|hit| &mut hit.candidate).chain(&mut candidates.vector).chain(sorted_hits)
-        {
+        for hit in candidates.iterate_hits_mut() {
             if let Some(index) = hit.view.checked_sub(1) {
                 hit.view = direct_indexes[index as usize] as u32;
                 continue;

@@ -4,6 +4,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_columns::{CompiledFilter, DocumentFilter, IdFilter};
 use raftsearch_runtime::should_stop;
 
+use super::extended::find_parsed_rows;
 use super::scope::{Scope, Scopes};
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
@@ -15,12 +16,20 @@ const ROW_COST_NS: usize = 100;
 /// Narrows each scope's candidate mask to exactly the rows that satisfy `filter`.
 pub(super) fn apply_document_filter(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<(), Corruption> {
     for index in 0..scopes.scopes.len() {
-        let scope = &scopes.scopes[index];
-        let mut mask = copy_candidate_mask(scopes, scope);
-        Evaluation { tenant: scopes.tenant, scope }.retain_matches(filter, &mut mask)?;
+        let mask = select_matching_rows(scopes, &scopes.scopes[index], filter)?;
         scopes.replace_candidates(index, &mask);
     }
     Ok(())
+}
+
+/// Returns the rows of the candidate mask of `scope` that satisfy `filter`.
+pub(super) fn select_matching_rows(
+    scopes: &Scopes<'_>,
+    scope: &Scope<'_>,
+    filter: &DocumentFilter,
+) -> Result<Vec<u64>, Corruption> {
+    let mut mask = copy_candidate_mask(scopes, scope);
+    Evaluation { tenant: scopes.tenant, scope }.retain_matches(filter, &mut mask).map(|()| mask)
 }
 
 pub(super) fn copy_candidate_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
@@ -64,19 +73,20 @@ impl Evaluation<'_> {
 
     fn retain_by_columns(&self, filter: &CompiledFilter, mask: &mut [u64]) -> Result<(), Corruption> {
         let Scope { snapshot, rows, .. } = self.scope;
-        let mut stored_matches = vec![0; mask.len()];
+        let (mut stored_matches, mut parsed_rows) =
+            (vec![0; mask.len()], find_parsed_rows(self.scope, rows.start, mask));
         if let Some(segment) = snapshot.as_segment() {
             segment.columns.evaluate(filter, rows.clone(), &mut stored_matches)?;
-            let mut patched_rows = mask.to_vec();
-            snapshot.get_changes().retain_patched_rows(rows.start, filter.get_required_signature(), &mut patched_rows);
-            for ((word, stored), patched) in mask.iter_mut().zip(&stored_matches).zip(patched_rows) {
-                *word &= stored | patched;
-            }
         }
-        self.retain_rows(mask, |row| {
+        subtract_mask(mask, &parsed_rows);
+        self.retain_rows(&mut parsed_rows, |row| {
             let parsed = snapshot.get_parsed_metadata(row);
             Ok(parsed.map_or_else(|| get_bit(&stored_matches, row - rows.start), |parsed| parsed.matches(filter)))
-        })
+        })?;
+        for ((word, stored), parsed) in mask.iter_mut().zip(&stored_matches).zip(parsed_rows) {
+            *word = *word & stored | parsed;
+        }
+        Ok(())
     }
 
     fn retain_by_id(&self, filter: &IdFilter, mask: &mut [u64]) -> Result<(), Corruption> {

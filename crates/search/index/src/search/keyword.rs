@@ -14,6 +14,7 @@ use super::bounds::{ImpactTable, Threshold, WeightRange};
 use super::candidate_rows::CandidateRows;
 use super::extended::PatternReader;
 use super::lists::{TermLists, Unit};
+use super::options::RowBoosts;
 use super::prefetching::UnitPrefetcher;
 use super::scanner::{BoundedRow, Scanner, ScoredList, count_essential_postings, prefetch_lists};
 use super::{Bm25, Candidate, KeywordCandidate};
@@ -47,11 +48,14 @@ struct PendingRow {
     row: u32,
 }
 
-struct Ranker<'a, 'p> {
+struct Ranker<'a, 'p, 'b> {
     rows: CandidateRows<'a>,
     lists: &'a TermLists<'a>,
     patterns: Option<&'a PatternReader<'p>>,
     bm25: &'a Bm25,
+    boosts: Option<&'a RowBoosts<'b>>,
+    /// An upper bound of the factors of `boosts`.
+    max_factor: f32,
     idfs: SmallVec<[f32; 8]>,
     impacts: ImpactTable,
     threshold: Threshold,
@@ -62,13 +66,14 @@ struct Ranker<'a, 'p> {
 }
 
 /// Returns the best `limit` of the `rows` that are in `lists`, by descending score and ascending id. `patterns` are
-/// those that the lists stand for, unless they are plain terms.
+/// those that the lists stand for, unless they are plain terms. The scores include `boosts`.
 #[inline(always)]
 pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
     lists: &TermLists<'_>,
     patterns: Option<&PatternReader<'_>>,
     bm25: &Bm25,
+    boosts: Option<&RowBoosts<'_>>,
     limit: usize,
 ) -> Result<Vec<KeywordCandidate>, Corruption> {
     if limit == 0 || lists.units.is_empty() {
@@ -76,13 +81,16 @@ pub(super) fn rank_documents(
     }
     let term_count = lists.term_hashes.len();
     let idfs: SmallVec<[f32; 8]> = (0..term_count).map(|term| bm25.get_idf(term) as f32).collect();
+    let max_factor = boosts.map_or(1.0, |boosts| boosts.max_factor);
     let mut ranker = Ranker {
         rows,
         lists,
         patterns,
         bm25,
+        boosts,
+        max_factor,
         impacts: ImpactTable::new(bm25, patterns.map_or(WeightRange { min: 1, max: 1 }, |patterns| patterns.weights)),
-        threshold: Threshold::new(limit, term_count, idfs.iter().sum()),
+        threshold: Threshold::new(limit, term_count, idfs.iter().sum::<f32>() * max_factor),
         idfs,
         limit,
         pending_rows: Vec::with_capacity(512),
@@ -90,13 +98,13 @@ pub(super) fn rank_documents(
     };
     let max_pending_rows =
         MAX_PENDING_ROWS.max(ranker.get_weighted_batch_length()).saturating_add(limit.saturating_mul(4));
-    ranker.seed_threshold();
+    ranker.seed_threshold()?;
     let mut scanner = SCANNER.take().unwrap_or_else(bytemuck::zeroed_box);
     let scored_lists = ranker.sort_lists();
     let mut prefetcher = UnitPrefetcher::new(&lists.units);
     for (unit_index, unit) in (0..).zip(lists.iterate_units()) {
-        prefetcher.advance(|later| prefetch_lists(&scored_lists[later.lists.clone()], ranker.threshold.value));
-        ranker.scan_unit(unit_index, unit, &scored_lists[unit.lists.clone()], &mut scanner);
+        prefetcher.advance(|later| prefetch_lists(&scored_lists[later.lists.clone()], ranker.get_text_threshold()));
+        ranker.scan_unit(unit_index, unit, &scored_lists[unit.lists.clone()], &mut scanner)?;
         let is_last = unit_index as usize + 1 == lists.units.len();
         if is_last || ranker.pending_rows.len() > max_pending_rows {
             ranker.score_pending_rows()?;
@@ -137,15 +145,35 @@ pub(super) fn score_all_rows(
     Ok(all_scores)
 }
 
-impl<'a> Ranker<'a, '_> {
+impl<'a> Ranker<'a, '_, '_> {
     /// Returns the rows that are scored together if each batch reads the position lists, and 0 otherwise.
     fn get_weighted_batch_length(&self) -> usize {
         if self.patterns.is_some_and(PatternReader::has_field_weights) { WEIGHTED_BATCH_ROWS } else { 0 }
     }
 
+    /// Returns the BM25 score below which no boost lifts a row to the threshold.
+    #[inline(always)]
+    fn get_text_threshold(&self) -> f32 {
+        match self.boosts {
+            Some(_) => (self.threshold.value / self.max_factor).max(f32::MIN_POSITIVE),
+            None => self.threshold.value,
+        }
+    }
+
+    /// Returns `bound`, a bound of the BM25 score of `row` of `unit`, times the row's factor. Returns 0 instead if a
+    /// cheap test shows that this is below the threshold.
+    #[inline(always)]
+    fn boost_bound(&self, unit: &Unit<'_>, row: u32, bound: f32) -> Result<f32, Corruption> {
+        let (Some(boosts), row) = (self.boosts, unit.first_row + row) else { return Ok(bound) };
+        if bound * boosts.bound_factor(unit.scope, row)? < self.threshold.value {
+            return Ok(0.0);
+        }
+        Ok(bound * boosts.compute_factor(unit.scope, row)? as f32)
+    }
+
     /// Raises the threshold by the rarest term that alone fills the ranking, if that is cheap beside the whole search.
     /// Frequent terms are then skipped from the first unit on.
-    fn seed_threshold(&mut self) {
+    fn seed_threshold(&mut self) -> Result<(), Corruption> {
         let mut posting_counts: SmallVec<[usize; 8]> = SmallVec::from_elem(0, self.idfs.len());
         for list in self.lists.iterate_units().flat_map(|unit| self.lists.get_lists(unit)) {
             posting_counts[list.term as usize] += self.lists.get_postings(list).len();
@@ -153,7 +181,7 @@ impl<'a> Ranker<'a, '_> {
         let total_count: usize = posting_counts.iter().sum();
         let suitable_terms =
             (0..).zip(posting_counts).filter(|&(_, count)| count >= self.limit && count * 8 <= total_count);
-        let Some((term, _)) = suitable_terms.min_by_key(|&(_, count)| count) else { return };
+        let Some((term, _)) = suitable_terms.min_by_key(|&(_, count)| count) else { return Ok(()) };
         let (lists, mut prefetcher) = (self.lists, UnitPrefetcher::new(&self.lists.units));
         let find_list = |unit| lists.get_lists(unit).iter().find(|list| list.term == term);
         for unit in lists.iterate_units() {
@@ -164,43 +192,54 @@ impl<'a> Ranker<'a, '_> {
                 let impact =
                     self.impacts.get_upper_bound(posting.widen()) * self.impacts.get_lower_ratio(posting.widen());
                 let lower_bound = self.idfs[term as usize] * impact;
-                if lower_bound > self.threshold.value
+                if lower_bound * self.max_factor > self.threshold.value
                     && mask.is_none_or(|mask| get_bit(mask, posting.get_row()))
                     && self.rows.contains(unit.scope, unit.first_row + posting.get_row())
                 {
-                    self.threshold.add_document(lower_bound);
+                    self.threshold.add_document(self.boost_bound(unit, posting.get_row(), lower_bound)?);
                 }
             }
         }
         self.threshold.forget_documents();
+        Ok(())
     }
 
     /// Adds the rows of `unit` whose upper bounds reach the threshold to the pending rows.
     #[inline(always)]
-    fn scan_unit(&mut self, unit_index: u32, unit: &Unit<'_>, lists: &[ScoredList<'_>], scanner: &mut Scanner) {
+    fn scan_unit(
+        &mut self,
+        unit_index: u32,
+        unit: &Unit<'_>,
+        lists: &[ScoredList<'_>],
+        scanner: &mut Scanner,
+    ) -> Result<(), Corruption> {
+        let text_threshold = self.get_text_threshold();
         let mask = unit.slice_mask(self.rows.get_mask(unit.scope));
         if let Some(mask) = mask.filter(|_| self.rows.is_restricted()) {
             let mask = &mask[..mask.len().min(CHUNK_ROWS as usize / 64)];
             let lookup_count = count_bits(mask) as usize * lists.len();
             // A selective filter leaves the threshold low, so that even the longest lists are essential.
-            if lookup_count * POSTINGS_PER_LOOKUP < count_essential_postings(lists, self.threshold.value) {
-                let upper_bound = lists.last().map_or(0.0, |list| list.cumulative_bound);
+            if lookup_count * POSTINGS_PER_LOOKUP < count_essential_postings(lists, text_threshold) {
+                let upper_bound = lists.last().map_or(0.0, |list| list.cumulative_bound) * self.max_factor;
                 let has_term =
                     |&row: &u32| lists.iter().any(|list| find_posting(list.postings, list.bitmap, row).is_some());
                 let rows = iterate_bits(mask)
                     .take_while(|_| !should_stop(lists.len() * 20))
                     .filter(has_term)
                     .filter(|row| self.rows.contains(unit.scope, unit.first_row + row));
-                return self.pending_rows.extend(rows.map(|row| PendingRow { upper_bound, unit: unit_index, row }));
+                self.pending_rows.extend(rows.map(|row| PendingRow { upper_bound, unit: unit_index, row }));
+                return Ok(());
             }
         }
-        for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, self.threshold.value) {
+        for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, text_threshold) {
             let row = posting.get_row() as u32;
+            let bound = self.boost_bound(unit, row, bound)?;
             if bound >= self.threshold.value && self.rows.contains(unit.scope, unit.first_row + row) {
                 self.pending_rows.push(PendingRow { upper_bound: bound, unit: unit_index, row });
                 self.threshold.add_document(bound * self.impacts.get_lower_ratio(posting));
             }
         }
+        Ok(())
     }
 
     /// Returns the lists of each unit by ascending bound.
@@ -307,7 +346,11 @@ impl<'a> Ranker<'a, '_> {
         let mut scores = Vec::with_capacity(batch.len());
         for (index, (pending, frequencies)) in batch.iter().zip(frequencies.chunks(term_count)).enumerate() {
             let (unit, row) = locate_row(pending);
-            scores.push((self.bm25.score(frequencies, unit.scope.snapshot.read_length(row)?).to_bits(), index));
+            let mut score = self.bm25.score(frequencies, unit.scope.snapshot.read_length(row)?);
+            if let Some(boosts) = self.boosts {
+                score *= boosts.compute_factor(unit.scope, row)?;
+            }
+            scores.push((score.to_bits(), index));
         }
         scores.sort_unstable_by_key(|&(score, _)| Reverse(score));
         let batch_cutoff = scores.get(self.limit - 1).map_or(0, |&(score, _)| score);
@@ -321,7 +364,7 @@ impl<'a> Ranker<'a, '_> {
             let (unit, row) = locate_row(&batch[index]);
             let (id, length) = unit.scope.snapshot.read_id_and_length(row)?;
             let (view, row) = (unit.scope.view, unit.scope.get_address(row));
-            let candidate = Candidate { view, row, id: id.into(), score: f64::from_bits(score) };
+            let candidate = Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None };
             let term_frequencies = SmallVec::from_slice(&frequencies[index * term_count..][..term_count]);
             self.candidates.push(KeywordCandidate { candidate, length, term_frequencies });
         }

@@ -10,6 +10,7 @@ mod keyword;
 mod lists;
 mod lookup;
 mod nearest;
+mod options;
 mod prefetching;
 mod query;
 mod scanner;
@@ -25,6 +26,7 @@ use smallvec::SmallVec;
 
 pub use bm25::Bm25;
 pub use extended::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
+pub use options::{HitDetails, HitIdentity, RankingOptions};
 pub use query::{
     Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, Statistics, VectorQuery, compute_node_limit,
 };
@@ -36,7 +38,13 @@ use crate::{IndexError, Result, View};
 use candidate_rows::CandidateRows;
 use extended::Matches;
 use lists::TermLists;
+use options::OptionRanker;
 use scope::Scopes;
+
+static INSTRUCTION_SET: LazyLock<InstructionSet> = LazyLock::new(InstructionSet::detect);
+
+/// Takes the statistics of the searched views, and returns those to score with.
+pub(crate) type StatisticsJoin<'a> = &'a dyn Fn(&Statistics) -> Statistics;
 
 /// A search whose tenant has been located, so that its cost is known.
 pub struct SearchPlan<'a> {
@@ -96,16 +104,20 @@ impl<'a> SearchPlan<'a> {
 
     /// Computes the requested rankings.
     pub fn execute(self) -> Result<Candidates> {
-        static INSTRUCTION_SET: LazyLock<InstructionSet> = LazyLock::new(InstructionSet::detect);
+        self.execute_with(None)
+    }
+
+    /// Calls `join` if the query has a keyword ranking without statistics.
+    pub(crate) fn execute_with(self, join: Option<StatisticsJoin<'_>>) -> Result<Candidates> {
         INSTRUCTION_SET.vectorize(
             #[inline(always)]
-            || self.compute_candidates(),
+            || self.compute_candidates(join),
         )
     }
 
     /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
     #[inline(always)]
-    fn compute_candidates(self) -> Result<Candidates> {
+    fn compute_candidates(self, join: Option<StatisticsJoin<'_>>) -> Result<Candidates> {
         let Self { query, space, extended_views, mut scopes, first_view_shards, vector_copy, read_scope: _read_scope } =
             self;
         let extension = query.extension.as_deref();
@@ -133,6 +145,8 @@ impl<'a> SearchPlan<'a> {
             _ => None,
         };
         let matches = matches.as_ref();
+        let options = query.options.as_ref().map(|options| OptionRanker::new(&scopes, options, query.version));
+        let options = options.transpose()?;
         if should_stop(0) {
             return Ok(candidates);
         }
@@ -143,22 +157,40 @@ impl<'a> SearchPlan<'a> {
                 total_length: scopes.total_length,
                 document_frequencies: lists.count_documents(&scopes),
             };
-            let statistics = statistics.as_ref().unwrap_or(&candidates.statistics);
+            let joined_statistics = join.filter(|_| statistics.is_none()).map(|join| join(&candidates.statistics));
+            let statistics = statistics.as_ref().or(joined_statistics.as_ref()).unwrap_or(&candidates.statistics);
             let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit());
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.masks) };
             let patterns = matches.and_then(|matches| matches.patterns.as_ref()).filter(|reader| !reader.is_plain());
             if let Some(matches) = matches.filter(|_| query.sorts_by_keyword_score()) {
                 all_scores = keyword::score_all_rows(&matches.masks, &lists, patterns, &bm25)?;
             } else {
-                candidates.keyword = keyword::rank_documents(rows, &lists, patterns, &bm25, *limit)?;
-                if let Some(matches) = matches {
-                    matches.append_unscored_rows(&mut candidates.keyword, terms.len(), *limit)?;
-                }
+                let boosts = options.as_ref().and_then(|options| options.boosts.as_ref());
+                let rank = |rows: CandidateRows<'_>, limit| {
+                    let mut hits = INSTRUCTION_SET.vectorize(
+                        #[inline(always)]
+                        || keyword::rank_documents(rows, &lists, patterns, &bm25, boosts, limit),
+                    )?;
+                    if let Some((matches, masks)) = matches.zip(rows.exact_masks) {
+                        matches.append_unscored_rows(masks, &mut hits, terms.len(), limit)?;
+                    }
+                    Ok(hits)
+                };
+                candidates.keyword = match &options {
+                    Some(options) => options.rank_by_keyword(rows, *limit, rank)?,
+                    None => rank(rows, *limit)?,
+                };
             }
         }
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
-            candidates.vector = nearest::rank_documents(rows, vector_copy, space, vector_query)?;
+            candidates.vector = match &options {
+                Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
+                    let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
+                    Ok(nearest::rank_documents(rows, vector_copy, space, &query)?)
+                })?,
+                None => nearest::rank_documents(rows, vector_copy, space, vector_query)?,
+            };
         }
         if let Some(matches) = matches {
             candidates.summary =

@@ -61,7 +61,13 @@ pub(super) fn rank_documents(
         for hit in batch {
             let (scope, row) = find_origin(hit.source, hit.row);
             let id = scope.snapshot.read_id_and_length(row)?.0.into();
-            candidates.push(Candidate { view: scope.view, row: scope.get_address(row), id, score: hit.score });
+            candidates.push(Candidate {
+                view: scope.view,
+                row: scope.get_address(row),
+                id,
+                score: hit.score,
+                details: None,
+            });
         }
         candidates.sort_unstable_by(Candidate::compare_rank);
         candidates.truncate(query.limit);

@@ -8,7 +8,7 @@ use raftsearch_textquery::TextQuery;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Extension, RowAddress, Summary};
+use crate::{Extension, HitDetails, RankingOptions, RowAddress, Summary};
 
 /// A node returns this many standard deviations more candidates than its expected share of the window.
 const SHARE_DEVIATIONS: f64 = 3.5;
@@ -37,6 +37,8 @@ pub struct Query {
     pub extension: Option<Box<Extension>>,
     /// The version whose rules the filter and the sort order follow.
     pub version: FormatVersion,
+    /// What changes the order of both rankings.
+    pub options: Option<Box<RankingOptions>>,
 }
 
 impl Query {
@@ -123,6 +125,8 @@ pub struct Candidate {
     pub id: CompactString,
     /// The exact score.
     pub score: f64,
+    /// Present if the query has boosts or groups.
+    pub details: Option<Box<HitDetails>>,
 }
 
 impl Candidate {
@@ -154,6 +158,14 @@ pub struct Candidates {
     pub vector: Vec<Candidate>,
     /// The answer to the query's extension.
     pub summary: Option<Box<Summary>>,
+}
+
+impl Candidates {
+    /// Iterates over the documents of both rankings and of the sort order.
+    pub(crate) fn iterate_hits_mut(&mut self) -> impl Iterator<Item = &mut Candidate> {
+        let sorted_hits = self.summary.iter_mut().flat_map(|summary| &mut summary.sorted).map(|(_, hit)| hit);
+        self.keyword.iter_mut().map(|hit| &mut hit.candidate).chain(&mut self.vector).chain(sorted_hits)
+    }
 }
 
 #[cfg(test)]

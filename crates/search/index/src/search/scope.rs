@@ -15,7 +15,7 @@ use crate::memtable::Memtable;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
 use crate::source::{Snapshot, Source};
-use crate::{RowAddress, View};
+use crate::{Candidate, RowAddress, View};
 
 /// Where a tenant's rows are.
 #[derive(Clone, Copy)]
@@ -303,6 +303,12 @@ impl<'a> Scopes<'a> {
         let (id, words) = allocate_mask(&mut self.words, mask.len());
         words.copy_from_slice(mask);
         self.scopes[index].candidate_mask = Some(id);
+    }
+
+    /// Returns the scope that `candidate` was found in.
+    pub fn find_scope(&self, candidate: &Candidate) -> &Scope<'a> {
+        let is_earlier = |scope: &Scope<'_>| (scope.view, scope.source) < (candidate.view, candidate.row.source);
+        &self.scopes[self.scopes.partition_point(is_earlier)]
     }
 
     pub fn has_filter(&self) -> bool {

@@ -80,6 +80,7 @@ impl Generator {
             _ => None,
         };
         Query {
+            options: None,
             version: raftsearch_model::FormatVersion::LATEST,
             extension: None,
             tenant: self.draw_tenant().into(),

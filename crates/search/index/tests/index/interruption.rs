@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_index::{Extension, KeywordQuery, Query, SearchPlan, SortQuery};
-use raftsearch_model::{Cursor, Direction, Fuzziness, SortField, Syntax, TextOptions};
+use raftsearch_index::{Extension, KeywordQuery, Query, RankingOptions, SearchPlan, SortQuery};
+use raftsearch_model::{
+    Boost, BoostTarget, Cursor, Direction, Filter, Fuzziness, Predicate, SortField, Syntax, TextOptions,
+};
 use raftsearch_runtime::{CancellationGuard, Interruption, JobLimits};
 use raftsearch_textquery::TextQuery;
 use rand::Rng;
@@ -44,6 +46,22 @@ fn draw_extended_query(generator: &mut Generator) -> Query {
         2 => query.vector.take().map(|_| sort_by("_score")),
         _ => None,
     };
+    query.options = (sort.is_none() && random.random()).then(|| {
+        let recency = BoostTarget::Recency {
+            key: "priority".into(),
+            half_life_seconds: 2.0,
+            origin: "1970-01-01T00:00:05Z".into(),
+        };
+        Box::new(RankingOptions {
+            boosts: vec![
+                Boost::from_filter(Filter::Id(Predicate::Prefix("1".into())), 3.0),
+                Boost { target: recency, weight: 2.0 },
+            ],
+            group_key: random.random_bool(0.5).then(|| "status".into()),
+            collapses_keyword_ranking: true,
+            ..RankingOptions::default()
+        })
+    });
     let extension = Extension { text: Some(text), sort, facet_keys: vec!["status".into()], ..Extension::default() };
     Query {
         keyword: Some(KeywordQuery { terms, limit: 10, statistics: None }),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_columns::{ColumnsReader, FacetCounts, FacetKey, SortInputs, SortOrder, find_partition_point};
+use raftsearch_columns::{ColumnsReader, FacetCounter, FacetCounts, SortInputs, SortOrder, find_partition_point};
 use raftsearch_model::{Cursor, Direction, FormatVersion};
 use raftsearch_runtime::should_stop;
 
@@ -13,7 +13,7 @@ use super::{Extension, Neighbor, SortQuery};
 use crate::bitmap::{get_bit, iterate_bits};
 use crate::search::document_filter::copy_candidate_mask;
 use crate::search::scope::{Scope, Scopes};
-use crate::{Candidate, RowAddress};
+use crate::{Candidate, IndexError, RowAddress};
 
 /// The mask words of the rows that a sort examines before it tightens its cutoff.
 const SORT_BLOCK_WORDS: usize = 32;
@@ -24,7 +24,7 @@ const KEY_COST_NS: usize = 300;
 type SortedRow<'a> = (Vec<u8>, &'a str, u32, RowAddress, u64);
 
 /// Returns the live rows of `scope` that satisfy the filter.
-pub(super) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
+pub(in crate::search) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
     let mut mask = copy_candidate_mask(scopes, scope);
     if scopes.has_filter() {
         for row in iterate_bits(&find_parsed_rows(scope, scope.rows.start, &mask)) {
@@ -35,7 +35,7 @@ pub(super) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec
 }
 
 /// Returns a subset of `mask`, whose bit 0 is `first_row`, outside which every row's metadata is that of the columns.
-fn find_parsed_rows(scope: &Scope<'_>, first_row: u32, mask: &[u64]) -> Vec<u64> {
+pub(in crate::search) fn find_parsed_rows(scope: &Scope<'_>, first_row: u32, mask: &[u64]) -> Vec<u64> {
     let mut rows = mask.to_vec();
     if scope.snapshot.as_segment().is_some() {
         scope.snapshot.get_changes().retain_patched_rows(first_row, 0, &mut rows);
@@ -49,16 +49,20 @@ fn get_columns<'a>(scope: &Scope<'a>) -> Option<&'a ColumnsReader> {
 
 /// Reads the metadata that an extension asks about.
 pub(super) struct MetadataReader {
-    facet_keys: Vec<FacetKey>,
+    counters: Vec<FacetCounter>,
     order: SortOrder,
 }
 
 impl MetadataReader {
-    pub fn new(extension: &Extension, version: FormatVersion) -> Self {
-        Self {
-            facet_keys: extension.facet_keys.iter().map(|key| FacetKey::new(key)).collect(),
+    pub fn new(extension: &Extension, version: FormatVersion) -> crate::Result<Self> {
+        let create_counter = |(index, key): (usize, &String)| {
+            FacetCounter::new(key, extension.facet_buckets.get(index).and_then(Option::as_ref))
+                .map_err(|error| IndexError::InvalidArgument(error.message))
+        };
+        Ok(Self {
+            counters: extension.facet_keys.iter().enumerate().map(create_counter).collect::<Result<_, _>>()?,
             order: SortOrder::new(extension.sort.as_ref().map_or(&[], |sort| &sort.fields), version),
-        }
+        })
     }
 
     /// Counts the values of each facet key in the rows of each scope's mask.
@@ -66,16 +70,15 @@ impl MetadataReader {
         &self,
         masks: impl Iterator<Item = (&'a Scope<'a>, &'a [u64])>,
     ) -> Result<Vec<FacetCounts>, Corruption> {
-        let mut facets = vec![FacetCounts::default(); self.facet_keys.len()];
-        for (scope, mask) in masks.filter(|_| !self.facet_keys.is_empty()) {
+        let mut facets = vec![FacetCounts::default(); self.counters.len()];
+        for (scope, mask) in masks.filter(|_| !self.counters.is_empty()) {
             self.add_rows(scope, scope.rows.clone(), mask, &mut facets)?;
         }
         Ok(facets)
     }
 
     pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32, score: f64) -> Result<Neighbor, Corruption> {
-        let mut neighbor =
-            Neighbor { sort_key: Vec::new(), facets: vec![FacetCounts::default(); self.facet_keys.len()] };
+        let mut neighbor = Neighbor { sort_key: Vec::new(), facets: vec![FacetCounts::default(); self.counters.len()] };
         self.read_sort_key(scope, row, score, &mut neighbor.sort_key)?;
         self.add_rows(scope, row..row + 1, &[1], &mut neighbor.facets)?;
         Ok(neighbor)
@@ -115,7 +118,7 @@ impl MetadataReader {
         }
         let rows = first_rows.into_sorted_items().into_iter();
         let rows = rows.map(|(key, id, view, row, score)| {
-            (key, Candidate { view, row, id: id.into(), score: f64::from_bits(score) })
+            (key, Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None })
         });
         Ok(rows.collect())
     }
@@ -201,11 +204,14 @@ impl MetadataReader {
         for bit in iterate_bits(&find_parsed_rows(scope, rows.start, mask)).take_while(|_| !should_stop(10)) {
             if let Some(parsed) = scope.snapshot.get_parsed_metadata(rows.start + bit) {
                 stored_rows[bit as usize / 64] ^= 1 << (bit % 64);
-                facets.iter_mut().zip(&self.facet_keys).for_each(|(counts, &key)| counts.add_parsed_row(key, parsed));
+                facets
+                    .iter_mut()
+                    .zip(&self.counters)
+                    .for_each(|(counts, counter)| counter.add_parsed_row(parsed, counts));
             }
         }
         let Some(columns) = get_columns(scope) else { return Ok(()) };
-        let mut facets = facets.iter_mut().zip(&self.facet_keys);
-        facets.try_for_each(|(counts, &key)| counts.add_rows(key, columns, rows.clone(), &stored_rows))
+        let mut facets = facets.iter_mut().zip(&self.counters);
+        facets.try_for_each(|(counts, counter)| counter.add_rows(columns, rows.clone(), &stored_rows, counts))
     }
 }

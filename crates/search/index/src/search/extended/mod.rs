@@ -19,6 +19,7 @@ use raftsearch_runtime::{HashSet, should_stop};
 use raftsearch_textquery::{Role, TextQuery};
 use smallvec::smallvec;
 
+pub(super) use metadata::{compute_filter_mask, find_parsed_rows};
 pub(super) use patterns::PatternReader;
 pub use query::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
 pub(super) use tenants::list_tenants;
@@ -62,7 +63,7 @@ impl<'a> Matches<'a> {
             if should_stop(200 + scope.rows.len() / 16 + (range.len() + lists.term_hashes.len()) * 20) {
                 break;
             }
-            let mut eligible_mask = metadata::compute_filter_mask(scopes, scope);
+            let mut eligible_mask = compute_filter_mask(scopes, scope);
             if let Some(id) = &extension.excluded_id
                 && let Lookup::Live(row) = scope.snapshot.find_key(HashedKey::new(scopes.tenant, id))?
                 && scope.rows.contains(&row)
@@ -93,28 +94,30 @@ impl<'a> Matches<'a> {
         Ok(Self { eligible_masks, masks, patterns, scopes, extension })
     }
 
-    fn iterate_masks(&self) -> impl Iterator<Item = (&Scope<'_>, &[u64])> {
-        let masks = self.masks.iter().map(Vec::as_slice).take_while(|mask| !should_stop(mask.len()));
+    fn iterate_masks<'m>(&'m self, masks: &'m [Vec<u64>]) -> impl Iterator<Item = (&'m Scope<'m>, &'m [u64])> {
+        let masks = masks.iter().map(Vec::as_slice).take_while(|mask| !should_stop(mask.len()));
         self.scopes.scopes.iter().zip(masks)
     }
 
-    fn count_rows(&self) -> u64 {
-        self.iterate_masks().map(|(_, mask)| u64::from(count_bits(mask))).sum()
+    fn count_rows(&self, masks: &[Vec<u64>]) -> u64 {
+        self.iterate_masks(masks).map(|(_, mask)| u64::from(count_bits(mask))).sum()
     }
 
-    /// Fills the scorer's `ranking` up to `limit` with matches that have no scored pattern, as exclusions select them.
+    /// Fills the scorer's `ranking` up to `limit` with the rows of `masks` that have no scored pattern, as exclusions select
+    /// them.
     pub fn append_unscored_rows(
         &self,
+        masks: &[Vec<u64>],
         ranking: &mut Vec<KeywordCandidate>,
         term_count: usize,
         limit: usize,
     ) -> Result<()> {
-        if ranking.len() >= limit || ranking.len() as u64 >= self.count_rows() {
+        if ranking.len() >= limit || ranking.len() as u64 >= self.count_rows(masks) {
             return Ok(());
         }
         let scored_ids: HashSet<_> = ranking.iter().map(|hit| hit.candidate.id.clone()).collect();
         let mut first_rows = Selection::new(limit - ranking.len());
-        for (scope, mask) in self.iterate_masks() {
+        for (scope, mask) in self.iterate_masks(masks) {
             for row in iterate_bits(mask).map(|offset| scope.rows.start + offset).take_while(|_| !should_stop(100)) {
                 let (id, length) = scope.snapshot.read_id_and_length(row)?;
                 if !scored_ids.contains(id) {
@@ -124,7 +127,7 @@ impl<'a> Matches<'a> {
         }
         let rows = first_rows.into_sorted_items().into_iter().take_while(|_| !should_stop(50 + term_count));
         ranking.extend(rows.map(|(id, view, row, length)| KeywordCandidate {
-            candidate: Candidate { view, row, id: id.into(), score: 0.0 },
+            candidate: Candidate { view, row, id: id.into(), score: 0.0, details: None },
             length,
             term_frequencies: smallvec![0; term_count],
         }));
@@ -138,17 +141,15 @@ impl<'a> Matches<'a> {
         all_scores: &[Vec<f64>],
         vector_candidates: &[Candidate],
     ) -> Result<Summary> {
-        let reader = MetadataReader::new(self.extension, version);
-        let facets = reader.count_facets(self.iterate_masks())?;
-        let mut summary = Summary { match_count: self.count_rows(), facets, ..Summary::default() };
+        let reader = MetadataReader::new(self.extension, version)?;
+        let facets = reader.count_facets(self.iterate_masks(&self.masks))?;
+        let mut summary = Summary { match_count: self.count_rows(&self.masks), facets, ..Summary::default() };
         if let Some(sort) = &self.extension.sort {
-            summary.sorted = reader.select_first_rows(self.iterate_masks(), all_scores, sort)?;
+            summary.sorted = reader.select_first_rows(self.iterate_masks(&self.masks), all_scores, sort)?;
         }
         for candidate in vector_candidates.iter().take_while(|_| !should_stop(1000)) {
-            let is_earlier = |scope: &Scope<'_>| (scope.view, scope.source) < (candidate.view, candidate.row.source);
-            let index = self.scopes.scopes.partition_point(is_earlier);
-            let scope = &self.scopes.scopes[index];
-            if !get_bit(&self.masks[index], candidate.row.row - scope.rows.start) {
+            let scope = self.scopes.find_scope(candidate);
+            if !get_bit(&self.masks[scope.index as usize], candidate.row.row - scope.rows.start) {
                 summary
                     .neighbors
                     .insert(candidate.id.clone(), reader.describe_neighbor(scope, candidate.row.row, candidate.score)?);

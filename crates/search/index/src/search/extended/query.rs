@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use compact_str::CompactString;
 use raftsearch_columns::FacetCounts;
-use raftsearch_model::{Cursor, SortField};
+use raftsearch_model::{Buckets, Cursor, SortField};
 use raftsearch_textquery::TextQuery;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub struct Extension {
     pub sort: Option<SortQuery>,
     /// The metadata keys whose values are counted.
     pub facet_keys: Vec<String>,
+    /// The buckets of each facet, with resolved times. It is empty if no facet has any.
+    pub facet_buckets: Vec<Option<Buckets>>,
     /// Asks for tenants and their sizes, whatever the rest of the query.
     pub tenants: Option<TenantQuery>,
 }

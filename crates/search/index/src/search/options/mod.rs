@@ -1,0 +1,205 @@
+//! Boosts and groups, which change a ranking before it is cut.
+//!
+//! The keyword scorer takes the boosts into its bounds. Everything else repeats a plain ranking under a shrinking mask,
+//! until no remaining row can enter the result. See journal/boosts.md and journal/grouping.md.
+
+mod boosts;
+mod groups;
+mod query;
+
+use raftsearch_model::{FormatVersion, apply_boost};
+use raftsearch_runtime::{HashSet, should_stop};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+pub(super) use boosts::RowBoosts;
+pub use query::{HitDetails, HitIdentity, RankingOptions};
+
+use super::candidate_rows::CandidateRows;
+use super::extended::compute_filter_mask;
+use super::scope::Scopes;
+use super::{Candidate, KeywordCandidate};
+use crate::Result;
+use crate::bitmap::iterate_word;
+use groups::GroupReader;
+
+/// The first round of a ranking asks for this many times the documents that it needs, and each round doubles that.
+const FIRST_ROUND_FACTOR: usize = 2;
+/// The least number of documents of a round. Fewer would hardly be cheaper.
+const MIN_ROUND_LENGTH: usize = 32;
+/// The most documents of a round, unless the ranking needs more.
+const MAX_ROUND_LENGTH: usize = 1 << 14;
+
+impl AsMut<Self> for Candidate {
+    fn as_mut(&mut self) -> &mut Self {
+        self
+    }
+}
+
+impl AsMut<Candidate> for KeywordCandidate {
+    fn as_mut(&mut self) -> &mut Candidate {
+        &mut self.candidate
+    }
+}
+
+/// Applies the [`RankingOptions`] of one search. Its `rank` arguments return the best of some rows, up to a limit.
+pub(super) struct OptionRanker<'a> {
+    scopes: &'a Scopes<'a>,
+    options: &'a RankingOptions,
+    pub boosts: Option<RowBoosts<'a>>,
+    groups: Option<GroupReader<'a>>,
+}
+
+/// The rows that earlier rounds of a ranking have left.
+struct RemainingRows<'a> {
+    all_rows: CandidateRows<'a>,
+    /// `None` until a row is removed.
+    masks: Option<Vec<Vec<u64>>>,
+}
+
+impl RemainingRows<'_> {
+    fn get_rows(&self) -> CandidateRows<'_> {
+        CandidateRows { exact_masks: self.masks.as_deref().or(self.all_rows.exact_masks), ..self.all_rows }
+    }
+
+    /// Removes the rows of `hits`, and returns the masks.
+    fn remove_hits<'h>(&mut self, hits: impl Iterator<Item = &'h Candidate>) -> &mut [Vec<u64>] {
+        let CandidateRows { scopes, exact_masks } = self.all_rows;
+        let compute_masks = || scopes.scopes.iter().map(|scope| compute_filter_mask(scopes, scope)).collect();
+        let masks = self.masks.get_or_insert_with(|| exact_masks.map_or_else(compute_masks, <[_]>::to_vec));
+        for hit in hits {
+            let scope = scopes.find_scope(hit);
+            let offset = hit.row.row - scope.rows.start;
+            masks[scope.index as usize][offset as usize / 64] &= !(1 << (offset % 64));
+        }
+        masks
+    }
+
+    fn is_empty(&self) -> bool {
+        self.masks.as_ref().is_some_and(|masks| masks.iter().flatten().all(|&word| word == 0))
+    }
+}
+
+fn iterate_round_lengths(limit: usize) -> impl Iterator<Item = usize> {
+    let first = limit.saturating_mul(FIRST_ROUND_FACTOR).max(MIN_ROUND_LENGTH);
+    let lengths = std::iter::successors(Some(first), move |length| {
+        Some(length.saturating_mul(2).min(MAX_ROUND_LENGTH.max(first)))
+    });
+    lengths.take_while(move |_| limit > 0 && !should_stop(0))
+}
+
+impl<'a> OptionRanker<'a> {
+    pub fn new(scopes: &'a Scopes<'a>, options: &'a RankingOptions, version: FormatVersion) -> Result<Self> {
+        let boosts = (!options.boosts.is_empty()).then(|| RowBoosts::new(scopes, &options.boosts, version));
+        let groups = options.group_key.as_ref().map(|path| GroupReader::new(scopes, path));
+        Ok(Self { scopes, options, boosts: boosts.transpose()?, groups })
+    }
+
+    /// Returns the keyword ranking. The scores of `rank` include the boosts.
+    pub fn rank_by_keyword(
+        &self,
+        rows: CandidateRows<'_>,
+        limit: usize,
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<KeywordCandidate>>,
+    ) -> Result<Vec<KeywordCandidate>> {
+        self.rank_groups(self.groups.as_ref().filter(|_| self.options.collapses_keyword_ranking), rows, limit, rank)
+    }
+
+    /// Returns the vector ranking. The scores of `rank` are similarities.
+    pub fn rank_by_vector(
+        &self,
+        rows: CandidateRows<'_>,
+        limit: usize,
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<Candidate>>,
+    ) -> Result<Vec<Candidate>> {
+        let mut hits = self.rank_groups(self.groups.as_ref(), rows, limit, |rows, limit| match &self.boosts {
+            Some(boosts) => self.rank_boosted_neighbors(boosts, rows, limit, &rank),
+            None => rank(rows, limit),
+        })?;
+        // An approximate round may find a document that the previous one has missed.
+        hits.sort_by(Candidate::compare_rank);
+        Ok(hits)
+    }
+
+    /// Returns the best document of each of the best `limit` groups, or without `groups` the best documents. A round
+    /// that finds too few groups is followed by one without their rows.
+    fn rank_groups<T: AsMut<Candidate>>(
+        &self,
+        groups: Option<&GroupReader<'a>>,
+        rows: CandidateRows<'_>,
+        limit: usize,
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<T>>,
+    ) -> Result<Vec<T>> {
+        let Some(groups) = groups else { return self.add_details(rank(rows, limit)?) };
+        let (mut remaining, mut best_hits) = (RemainingRows { all_rows: rows, masks: None }, Vec::new());
+        for length in iterate_round_lengths(limit) {
+            let hits = rank(remaining.get_rows(), length)?;
+            let (is_last, mut found_groups) = (hits.len() < length, HashSet::default());
+            for mut hit in hits.into_iter().take_while(|_| !should_stop(200)) {
+                let candidate = hit.as_mut();
+                let group = groups.read_group(self.scopes.find_scope(candidate), candidate.row.row)?;
+                if group.is_none_or(|group| found_groups.insert(group)) {
+                    best_hits.push(hit);
+                }
+                if best_hits.len() == limit {
+                    return self.add_details(best_hits);
+                }
+            }
+            if is_last {
+                break;
+            }
+            let masks = remaining.remove_hits(best_hits.iter_mut().map(|hit| &*hit.as_mut()));
+            groups.remove_groups(self.scopes, &found_groups, masks)?;
+        }
+        self.add_details(best_hits)
+    }
+
+    /// No row that a round has left is nearer than the round's last neighbor. So the next round searches only the rows
+    /// whose factor could lift that similarity into the result.
+    fn rank_boosted_neighbors(
+        &self,
+        boosts: &RowBoosts<'_>,
+        rows: CandidateRows<'_>,
+        limit: usize,
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<Candidate>>,
+    ) -> Result<Vec<Candidate>> {
+        let (mut remaining, mut best_hits) = (RemainingRows { all_rows: rows, masks: None }, Vec::new());
+        let min_similarity = self.options.min_vector_score.unwrap_or(f64::NEG_INFINITY);
+        for length in iterate_round_lengths(limit) {
+            let mut hits = rank(remaining.get_rows(), length)?;
+            hits.retain(|hit| hit.score >= min_similarity);
+            for hit in hits.iter().take_while(|_| !should_stop(200)) {
+                let factor = boosts.compute_factor(self.scopes.find_scope(hit), hit.row.row)?;
+                best_hits.push(Candidate { score: apply_boost(hit.score, factor), ..hit.clone() });
+            }
+            best_hits.sort_unstable_by(Candidate::compare_rank);
+            best_hits.truncate(limit);
+            let (Some(farthest), Some(cutoff)) = (hits.get(length - 1), best_hits.last()) else { break };
+            let is_competitive = |factor: f32| apply_boost(farthest.score, factor.into()) >= cutoff.score;
+            if !is_competitive(boosts.max_factor) {
+                break;
+            }
+            for (scope, mask) in self.scopes.scopes.iter().zip(remaining.remove_hits(hits.iter())) {
+                for (first_row, word) in (scope.rows.start..).step_by(64).zip(mask).take_while(|_| !should_stop(500)) {
+                    for bit in iterate_word(*word) {
+                        *word ^= u64::from(!is_competitive(boosts.bound_factor(scope, first_row + bit)?)) << bit;
+                    }
+                }
+            }
+            if remaining.is_empty() {
+                break;
+            }
+        }
+        Ok(best_hits)
+    }
+
+    fn add_details<T: AsMut<Candidate>>(&self, mut hits: Vec<T>) -> Result<Vec<T>> {
+        for hit in hits.iter_mut().map(T::as_mut).take_while(|_| !should_stop(200)) {
+            let (scope, row) = (self.scopes.find_scope(hit), hit.row.row);
+            let boost = self.boosts.as_ref().map_or(Ok(1.0), |boosts| boosts.compute_factor(scope, row))?;
+            let group = self.groups.as_ref().map_or(Ok(None), |groups| groups.read_group(scope, row))?;
+            let group = group.map(|group| xxh3_128_with_seed(group, self.scopes.tenant.hash));
+            hit.details = Some(Box::new(HitDetails { boost, group }));
+        }
+        Ok(hits)
+    }
+}
