@@ -8,6 +8,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
+use std::time::Duration;
 
 use mimalloc::MiMalloc;
 
@@ -22,10 +23,29 @@ const CLASS_COUNT: usize = SizeClass::from_size(MAX_BLOCK_BYTES).index + 1;
 /// A stack holds at most this many bytes and blocks, which is under 6 MiB for all stacks of a thread.
 const MAX_STACK_BYTES: usize = 256 << 10;
 const MAX_STACK_BLOCKS: usize = 128;
+/// A refused allocation is retried this often before the process aborts.
+const MAX_RETRY_COUNT: usize = 1000;
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[inline(always)]
 fn select_backend(size: usize) -> &'static dyn GlobalAlloc {
     if size < MIN_MAPPED_BYTES { &MiMalloc } else { &LargeBlocks }
+}
+
+/// Calls `allocate` until it succeeds, for a limited time. At `RLIMIT_DATA`, other threads' work soon frees memory.
+#[inline(always)]
+fn retry_allocation(allocate: impl Fn() -> *mut u8) -> *mut u8 {
+    #[cold]
+    fn wait_for_memory(allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
+        let attempt = |_| {
+            std::thread::sleep(RETRY_INTERVAL);
+            release_free_memory(true);
+            allocate()
+        };
+        (0..MAX_RETRY_COUNT).map(attempt).find(|block| !block.is_null()).unwrap_or(null_mut())
+    }
+    let block = allocate();
+    if block.is_null() { wait_for_memory(&allocate) } else { block }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,7 +167,7 @@ unsafe impl GlobalAlloc for Allocator {
         let class = SizeClass::from_layout(layout);
         // SAFETY: neither layout has the size zero.
         class.and_then(pop_block).unwrap_or_else(|| unsafe {
-            select_backend(layout.size()).alloc(class.map_or(layout, SizeClass::get_layout))
+            retry_allocation(|| select_backend(layout.size()).alloc(class.map_or(layout, SizeClass::get_layout)))
         })
     }
 
@@ -169,7 +189,9 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let block = class.and_then(pop_block).inspect(|block| block.write_bytes(0, layout.size()));
             block.unwrap_or_else(|| {
-                select_backend(layout.size()).alloc_zeroed(class.map_or(layout, SizeClass::get_layout))
+                retry_allocation(|| {
+                    select_backend(layout.size()).alloc_zeroed(class.map_or(layout, SizeClass::get_layout))
+                })
             })
         }
     }
@@ -181,7 +203,7 @@ unsafe impl GlobalAlloc for Allocator {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             match (SizeClass::from_layout(layout), SizeClass::from_layout(new_layout)) {
                 (None, None) if (layout.size() < MIN_MAPPED_BYTES) == (new_size < MIN_MAPPED_BYTES) => {
-                    select_backend(new_size).realloc(block, layout, new_size)
+                    retry_allocation(|| select_backend(new_size).realloc(block, layout, new_size))
                 }
                 (Some(class), Some(new_class)) if class == new_class => block,
                 _ => {
