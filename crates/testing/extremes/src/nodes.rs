@@ -100,8 +100,8 @@ impl Nodes {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             self.cluster.check_processes()?;
-            let body =
-                self.http.request(method.clone(), self.cluster.get_url(1) + path).send().and_then(Response::text);
+            let request = self.http.request(method.clone(), self.cluster.get_url(1) + path);
+            let body = request.header("Raftsearch-Resource", "collection").send().and_then(Response::text);
             if body.as_ref().is_ok_and(|body| serde_json::from_str(body).is_ok_and(|json| is_done(&json))) {
                 return Ok(());
             }
