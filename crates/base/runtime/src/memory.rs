@@ -26,11 +26,15 @@ pub enum MemoryUse {
     Replicas,
     /// Quantized copies of the vectors of many segments, which only make searches faster.
     VectorCopies,
+    /// The buffers of client connections, and their small requests and responses.
+    Connections,
+    /// What shards remember of writes with an `Idempotency-Key`.
+    IdempotencyKeys,
 }
 
 impl MemoryUse {
     /// Every use.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Requests,
         Self::Searches,
         Self::Views,
@@ -39,19 +43,34 @@ impl MemoryUse {
         Self::Builds,
         Self::Replicas,
         Self::VectorCopies,
+        Self::Connections,
+        Self::IdempotencyKeys,
     ];
 
     /// Returns the name in metrics and error messages.
     pub fn get_name(self) -> &'static str {
-        ["requests", "searches", "views", "memtables", "entries", "builds", "replicas", "vector_copies"][self as usize]
+        [
+            "requests",
+            "searches",
+            "views",
+            "memtables",
+            "entries",
+            "builds",
+            "replicas",
+            "vector_copies",
+            "connections",
+            "idempotency_keys",
+        ][self as usize]
     }
 
-    /// The shares leave an eighth of the limit to the logs, thread stacks and the allocator's free blocks.
-    fn get_sixteenths(self) -> u64 {
+    /// The shares leave a sixteenth of the limit to the logs, thread stacks and the allocator's free blocks.
+    /// A weight is in units of 1/32.
+    fn get_share_weight(self) -> u64 {
         match self {
-            Self::Views | Self::Entries | Self::VectorCopies => 1,
-            Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 2,
-            Self::Builds => 3,
+            Self::Connections | Self::IdempotencyKeys => 1,
+            Self::Views | Self::Entries | Self::VectorCopies => 2,
+            Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 4,
+            Self::Builds => 6,
         }
     }
 }
@@ -92,7 +111,7 @@ impl MemoryBudget {
 
     /// Returns the part of the limit that belongs to `memory_use`.
     pub fn get_share_bytes(&self, memory_use: MemoryUse) -> u64 {
-        self.limit_bytes / 16 * memory_use.get_sixteenths()
+        self.limit_bytes / 32 * memory_use.get_share_weight()
     }
 
     /// Returns the sum of the reservations of `memory_use`.

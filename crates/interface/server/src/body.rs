@@ -21,10 +21,10 @@ use crate::deadline::compute_transfer_timeout;
 use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::ServerState;
 
-/// A body up to this size needs no reservation and is parsed on the async worker, in about 0.1 ms at most.
-const SMALL_BODY_BYTES: usize = 64 << 10;
+/// A body up to this size counts as memory of its connection, and is parsed on the async worker, in about 0.1 ms at most.
+pub(crate) const SMALL_BODY_BYTES: usize = 64 << 10;
 /// The copies of a body's content that a request holds: as parsed, as checked, and as encoded for the log or for peers.
-const BODY_COPY_COUNT: usize = 4;
+pub(crate) const BODY_COPY_COUNT: usize = 4;
 /// A bulk line costs about as much memory for its operation and its result as this many bytes of a body do.
 const BULK_LINE_BYTES: usize = 96;
 /// The decompressed bytes that are reserved at a time.
@@ -87,7 +87,7 @@ fn reserve_body(runtime: &Runtime, reservation: &mut Option<Reservation>, byte_c
     reservation.resize_or_release((byte_count * BODY_COPY_COUNT) as u64).map_err(create_overload_error)
 }
 
-fn create_overload_error(error: MemoryError) -> Error {
+pub(crate) fn create_overload_error(error: MemoryError) -> Error {
     Error::new(ErrorCode::Overloaded, error.to_string())
 }
 

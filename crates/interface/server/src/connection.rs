@@ -31,8 +31,9 @@ use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 use crate::authentication::Encrypted;
-use crate::body::BodyPool;
+use crate::body::{BodyPool, create_overload_error};
 use crate::config::{Security, ServerConfig};
+use crate::connection_memory::{ConnectionMemory, MAX_BUFFER_BYTES};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
 use crate::request_log::{REQUEST_ID, RequestLog};
@@ -43,8 +44,8 @@ use crate::state::ServerState;
 const LISTEN_BACKLOG: u32 = 4096;
 /// The connections past the limit that are answered with `overloaded` at once. Further ones are just closed.
 const MAX_EXCESS_CONNECTIONS: usize = 256;
-/// The size of a connection's read buffer, which also bounds a request's headers.
-const MAX_BUFFER_BYTES: usize = 128 << 10;
+/// The read buffer of such a connection, which is the least that hyper accepts.
+const EXCESS_BUFFER_BYTES: usize = 8 << 10;
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// The pause after a failed `accept`, which usually means that the process has no free file descriptor.
@@ -117,9 +118,10 @@ struct HttpServer {
 }
 
 /// What a request needs to know of its connection.
-struct ConnectionState {
+struct ConnectionState<'a> {
     is_encrypted: bool,
-    is_excess: bool,
+    /// It is an error for a connection past a limit, and answers all of its requests.
+    memory: Result<ConnectionMemory<'a>, Error>,
     deadline: ConnectionDeadline,
     has_unread_body: Arc<AtomicBool>,
 }
@@ -159,10 +161,21 @@ impl HttpBody for ObservedBody {
 impl HttpServer {
     async fn serve_connection(self: Arc<Self>, stream: std::net::TcpStream) {
         let client_timeout = self.state.config.client_timeout;
-        let result = if let Ok(_permit) = self.connections.try_acquire() {
-            self.serve_stream(stream, false).await
+        let permit = self.connections.try_acquire().map_err(|_| {
+            let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
+            Error::new(ErrorCode::Overloaded, message)
+        });
+        let (_permit, memory) = match permit {
+            Ok(permit) => (
+                Some(permit),
+                ConnectionMemory::try_new(&self.state.node.get_runtime().memory).map_err(create_overload_error),
+            ),
+            Err(error) => (None, Err(error)),
+        };
+        let result = if memory.is_ok() {
+            self.serve_stream(stream, memory).await
         } else if let Ok(_permit) = self.excess_connections.try_acquire() {
-            timeout(client_timeout, self.serve_stream(stream, true)).await.unwrap_or(Ok(()))
+            timeout(client_timeout, self.serve_stream(stream, memory)).await.unwrap_or(Ok(()))
         } else {
             Err(io::Error::other("there are too many connections"))
         };
@@ -171,13 +184,17 @@ impl HttpServer {
         }
     }
 
-    async fn serve_stream(&self, stream: std::net::TcpStream, is_excess: bool) -> io::Result<()> {
+    async fn serve_stream(
+        &self,
+        stream: std::net::TcpStream,
+        memory: Result<ConnectionMemory<'_>, Error>,
+    ) -> io::Result<()> {
         let stream = &mut TcpStream::from_std(stream)?;
         stream.set_nodelay(true)?;
         let ServerConfig { security, client_timeout, .. } = &self.state.config;
         let mut connection = ConnectionState {
             is_encrypted: false,
-            is_excess,
+            memory,
             deadline: ConnectionDeadline::new(*client_timeout),
             has_unread_body: Arc::default(),
         };
@@ -198,13 +215,14 @@ impl HttpServer {
     async fn serve_requests(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        state: ConnectionState,
+        state: ConnectionState<'_>,
     ) -> io::Result<()> {
         let mut stop = self.stop_sender.subscribe();
-        let stream = TokioIo::new(ObservedStream { stream, deadline: &state.deadline });
+        let memory = state.memory.as_ref().ok();
+        let buffer_bytes = if memory.is_some() { MAX_BUFFER_BYTES } else { EXCESS_BUFFER_BYTES };
+        let stream = TokioIo::new(ObservedStream { stream, deadline: &state.deadline, memory });
         let service = service_fn(|request| self.handle_request(request, &state));
-        let mut connection =
-            pin!(http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(stream, service));
+        let mut connection = pin!(http1::Builder::new().max_buf_size(buffer_bytes).serve_connection(stream, service));
         // This polls its future only when that was woken, and not for each of the connection's own events.
         let mut interruption = FuturesUnordered::from_iter([async {
             tokio::select! {
@@ -225,7 +243,7 @@ impl HttpServer {
     async fn handle_request(
         &self,
         mut request: Request<Incoming>,
-        connection: &ConnectionState,
+        connection: &ConnectionState<'_>,
     ) -> Result<Response, Infallible> {
         let start = Instant::now();
         connection.deadline.begin_request();
@@ -235,9 +253,12 @@ impl HttpServer {
             request.extensions_mut().insert(Encrypted);
         }
         let request = request.map(|body| ObservedBody::new(body, connection.has_unread_body.clone()));
-        let mut response = if connection.is_excess {
-            let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
-            ApiError::with_unread_body(Error::new(ErrorCode::Overloaded, message)).into_response()
+        let reservation = match &connection.memory {
+            Ok(memory) => memory.begin_request(request.body().size_hint().exact()).map_err(create_overload_error),
+            Err(error) => Err(error.clone()),
+        };
+        let mut response = if let Err(error) = reservation {
+            ApiError::with_unread_body(error).into_response()
         } else if let Some(collection) = match_plain_search(&method, &uri) {
             // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
             Box::pin(serve_plain_search(&self.state, collection, request)).await.into_response()
@@ -248,11 +269,13 @@ impl HttpServer {
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
         self.log.record(&id, &method, &uri, &response, elapsed);
         response.headers_mut().insert(REQUEST_ID, id);
+        let response_bytes = response.body().size_hint().lower() as usize;
+        let lacks_memory = connection.memory.as_ref().is_ok_and(|memory| memory.begin_response(response_bytes));
         // hyper closes a connection whose request body is unread. Without this header the client would reuse it.
-        if connection.has_unread_body.load(Ordering::Relaxed) {
+        if lacks_memory || connection.has_unread_body.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        connection.deadline.begin_response(response.body().size_hint().lower() as usize);
+        connection.deadline.begin_response(response_bytes);
         Ok(response)
     }
 }

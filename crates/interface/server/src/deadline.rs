@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::connection_memory::ConnectionMemory;
+
 /// How long a connection may stay open without a request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,6 +68,7 @@ impl ConnectionDeadline {
 pub(crate) struct ObservedStream<'a, S> {
     pub stream: &'a mut S,
     pub deadline: &'a ConnectionDeadline,
+    pub memory: Option<&'a ConnectionMemory<'a>>,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<'_, S> {
@@ -74,10 +77,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<'_, S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let earlier_length = buffer.filled().len();
         ready!(Pin::new(&mut *self.stream).poll_read(context, buffer))?;
         let mut phase = self.deadline.phase.lock();
         if let Phase::Idle(_) = *phase {
             *phase = Phase::ReceivingHeaders(Instant::now() + self.deadline.client_timeout);
+        }
+        if let (Phase::ReceivingHeaders(_), Some(memory)) = (*phase, self.memory) {
+            memory.record_header_bytes(buffer.filled().len() - earlier_length)?;
         }
         Poll::Ready(Ok(()))
     }

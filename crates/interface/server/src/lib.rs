@@ -14,6 +14,7 @@ mod authorization;
 mod body;
 mod config;
 mod connection;
+mod connection_memory;
 mod deadline;
 mod extract;
 mod monitoring;

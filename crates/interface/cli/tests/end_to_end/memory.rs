@@ -1,6 +1,9 @@
 //! The memory budget, and requests whose cost once far exceeded their size.
 #![cfg(target_os = "linux")]
 
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
 use clap::Parser;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -108,4 +111,33 @@ fn requests_at_the_limits_stay_within_their_memory_and_work() {
     let report = raftsearch_extremes::run(&raftsearch_extremes::Options::parse_from(arguments)).unwrap();
     let successful_kinds = report.response_counts.values().filter(|counts| counts.contains_key(&200));
     assert!(successful_kinds.count() >= 10, "{report:?}");
+}
+
+#[test]
+fn stalled_connections_stay_within_their_share_of_memory() {
+    let cluster = start_node(&["--memory-limit=256MiB", "--client-timeout=600"]);
+    let node = cluster.connect(1);
+    let used = "raftsearch_memory_reserved_bytes{use=\"connections\"}";
+    let stalled_body = format!("POST /v1/collections/c/search HTTP/1.1\r\nContent-Length: 65536\r\n\r\n{:65000}", "");
+    let stalled_headers = format!("GET /health HTTP/1.1\r\nCookie: {}", "x".repeat(120_000));
+    // The node reads or refuses each request. Unaccounted, they would take 250 MiB.
+    let send_request = |request: &String| {
+        let mut stream = TcpStream::connect(cluster.get_http_address(1)).unwrap();
+        stream.write_all(request.as_bytes()).ok();
+        stream
+    };
+    let streams: Vec<_> = [stalled_body, stalled_headers].iter().cycle().take(900).map(send_request).collect();
+    let is_refused = |mut stream: &TcpStream| {
+        stream.set_nonblocking(true).unwrap();
+        !stream.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    let mut open_streams: Vec<_> = streams.iter().collect();
+    wait_for("all but 8 MiB of the connections to be refused", || {
+        open_streams.retain(|stream| !is_refused(stream));
+        (open_streams.len() <= 8 * 1024 / 128).then_some(())
+    });
+    assert_peak_memory(&cluster, 160);
+    drop(streams);
+    wait_for_success(|| node.get("/health"));
+    wait_for("the memory to be released", || (read_metric(&cluster, used) < 1e6).then_some(()));
 }
