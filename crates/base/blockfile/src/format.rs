@@ -42,6 +42,19 @@ pub(crate) struct Trailer {
     pub magic: [u8; 4],
 }
 
+/// Returns the encoded `directory` and the trailer, which end a file.
+pub(crate) fn encode_directory(directory: &Directory) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(directory).expect("a directory serializes");
+    let trailer = Trailer {
+        directory_length: bytes.len() as u64,
+        directory_checksum: xxh3_64(&bytes),
+        version: FORMAT_VERSION,
+        magic: MAGIC,
+    };
+    bytes.extend_from_slice(bytemuck::bytes_of(&trailer));
+    bytes
+}
+
 /// Returns the hash of a file with these block `checksums` and `sections`.
 pub(crate) fn compute_content_hash(checksums: &[u64], sections: &[SectionEntry]) -> u128 {
     let mut hasher = Xxh3::new();

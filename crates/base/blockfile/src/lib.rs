@@ -7,12 +7,13 @@
 //! A file is never mapped. Each block is copied into private memory and verified there, each time that it is read from
 //! the file. So no later change of the file or the page cache reaches a reader, and an unreadable block is an error
 //! instead of a signal. A [`BlockReader`] copies into the caller's memory, and a [`BlockFile`] into a [`BlockCache`].
-//! Numbers are little-endian.
+//! A file with [parity blocks](BlockFileWriter::with_parity) repairs itself at such a read. Numbers are little-endian.
 
 mod cache;
 mod data_reserve;
 mod file;
 mod format;
+mod parity;
 mod pins;
 mod prefetch;
 mod reader;

@@ -9,7 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Corruption;
 use crate::format::{
     BLOCK_BYTES, Directory, FORMAT_VERSION, MAGIC, SectionEntry, Trailer, compute_block_checksum, compute_content_hash,
+    encode_directory,
 };
+use crate::parity::{PARITY_SECTION, list_sibling_blocks, xor_block};
 
 /// A damaged trailer must not cause a huge allocation.
 const MAX_DIRECTORY_BYTES: u64 = 1 << 20;
@@ -24,7 +26,6 @@ pub struct BlockReader {
 }
 
 /// What follows the sections.
-#[derive(PartialEq)]
 struct Tail {
     /// That of the whole file.
     length: u64,
@@ -32,6 +33,8 @@ struct Tail {
     directory: Directory,
     /// They match the directory's content hash.
     checksums: Box<[u64]>,
+    /// Whether `checksums` had to be computed from the blocks.
+    has_damaged_checksums: bool,
 }
 
 impl BlockReader {
@@ -77,15 +80,29 @@ impl BlockReader {
 
     /// Reads every byte of the file again, and verifies it.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
-        if read_tail(&*self.file).map_err(|defect| self.create_error(defect))? != self.tail {
-            return Err(self.create_error("the file was replaced after it was opened"));
-        }
         let data_length = self.get_data_length();
         let mut buffer = vec![0; SCAN_BYTES.min(self.tail.length as usize)];
         for start in (0..data_length).step_by(SCAN_BYTES) {
             self.read_blocks(start / BLOCK_BYTES, &mut buffer[..SCAN_BYTES.min(data_length - start)])?;
         }
-        let padding = data_length + size_of_val(&*self.tail.checksums)..self.tail.directory_offset as usize;
+        self.verify_tail(&mut buffer).or_else(|error| {
+            self.find_section(PARITY_SECTION).map_err(|_| error.clone())?;
+            self.rewrite_bytes(&self.encode_tail(), data_length, &error);
+            self.verify_tail(&mut buffer)
+        })
+    }
+
+    fn verify_tail(&self, buffer: &mut [u8]) -> Result<(), Corruption> {
+        let tail = read_tail(&*self.file).map_err(|defect| self.create_error(defect))?;
+        if tail.has_damaged_checksums {
+            return Err(self.create_error("the block checksums are damaged"));
+        }
+        if (tail.length, tail.directory_offset, &tail.directory)
+            != (self.tail.length, self.tail.directory_offset, &self.tail.directory)
+        {
+            return Err(self.create_error("the file was replaced after it was opened"));
+        }
+        let padding = self.get_data_length() + size_of_val(&*tail.checksums)..tail.directory_offset as usize;
         for start in padding.clone().step_by(SCAN_BYTES) {
             let bytes = &mut buffer[..SCAN_BYTES.min(padding.end - start)];
             read_bytes(&*self.file, bytes, start as u64).map_err(|defect| self.create_error(defect))?;
@@ -94,6 +111,22 @@ impl BlockReader {
             }
         }
         Ok(())
+    }
+
+    fn encode_tail(&self) -> Vec<u8> {
+        let mut bytes = bytemuck::cast_slice(&self.tail.checksums).to_vec();
+        bytes.resize(self.tail.directory_offset as usize - self.get_data_length(), 0);
+        bytes.extend(encode_directory(&self.tail.directory));
+        bytes
+    }
+
+    /// Stores `bytes` that were damaged. After a failure, the next read of them repeats the repair.
+    fn rewrite_bytes(&self, bytes: &[u8], offset: usize, damage: &Corruption) {
+        metrics::counter!("raftsearch_parity_repairs_total").increment(1);
+        match self.file.write_all_at(bytes, offset as u64).and_then(|()| self.file.sync()) {
+            Ok(()) => tracing::warn!("repaired a file from its own redundancy: {damage}"),
+            Err(error) => tracing::error!(%error, "cannot store the repair of a file: {damage}"),
+        }
     }
 
     pub(crate) fn get_checksums(&self) -> &[u64] {
@@ -107,10 +140,34 @@ impl BlockReader {
 
     /// Fills `buffer` with the whole blocks from `first_block` on. After an error its content is arbitrary.
     pub(crate) fn read_blocks(&self, first_block: usize, buffer: &mut [u8]) -> Result<(), Corruption> {
+        self.read_stored_blocks(first_block, buffer).or_else(|error| self.repair_blocks(first_block, buffer, error))
+    }
+
+    /// Reads the blocks one by one, and reconstructs those that are damaged. Without parity blocks, it returns `error`.
+    #[cold]
+    fn repair_blocks(&self, first_block: usize, buffer: &mut [u8], error: Corruption) -> Result<(), Corruption> {
+        let parity = self.find_section(PARITY_SECTION).map_err(|_| error)?;
+        let mut sibling = [0; BLOCK_BYTES];
+        for (index, block) in (first_block..).zip(buffer.chunks_mut(BLOCK_BYTES)) {
+            let Err(error) = self.read_stored_blocks(index, block) else { continue };
+            block.fill(0);
+            for sibling_index in list_sibling_blocks(&parity, index) {
+                self.read_stored_blocks(sibling_index, &mut sibling)?;
+                xor_block(block, &sibling);
+            }
+            if compute_block_checksum(index, block) != self.tail.checksums[index] {
+                return Err(error);
+            }
+            self.rewrite_bytes(block, index * BLOCK_BYTES, &error);
+        }
+        Ok(())
+    }
+
+    fn read_stored_blocks(&self, first_block: usize, buffer: &mut [u8]) -> Result<(), Corruption> {
         read_bytes(&*self.file, buffer, (first_block * BLOCK_BYTES) as u64)
             .map_err(|defect| self.create_error(defect))?;
         for (index, block) in (first_block..).zip(buffer.chunks(BLOCK_BYTES)) {
-            if compute_block_checksum(index, block) != self.tail.checksums[index] {
+            if self.tail.checksums.get(index) != Some(&compute_block_checksum(index, block)) {
                 let offset = index * BLOCK_BYTES;
                 return Err(self.create_error(format_args!("the checksum of the block at offset {offset} differs")));
             }
@@ -140,7 +197,7 @@ pub fn locate_parts(content: &[u8]) -> Vec<(String, Range<usize>)> {
         buffer.copy_from_slice(&content[offset as usize..][..buffer.len()]);
         Ok(())
     };
-    let Ok(Tail { length, directory_offset, directory, checksums }) = decode_tail(content.len() as u64, copy_bytes)
+    let Ok(Tail { length, directory_offset, directory, checksums, .. }) = decode_tail(content.len() as u64, copy_bytes)
     else {
         return Vec::new();
     };
@@ -185,9 +242,21 @@ fn decode_tail(length: u64, read_at: impl Fn(&mut [u8], u64) -> Result<(), Strin
         return Err("the file's length does not match its directory".into());
     }
     let mut checksums = vec![0u64; block_count as usize];
-    read_at(bytemuck::cast_slice_mut(&mut checksums), data_length)?;
-    if compute_content_hash(&checksums, sections) != content_hash {
-        return Err("the block checksums do not match the content hash".into());
+    let verify = |checksums: &[u64]| match compute_content_hash(checksums, sections) == content_hash {
+        true => Ok(()),
+        false => Err("the block checksums do not match the content hash".to_owned()),
+    };
+    let result = read_at(bytemuck::cast_slice_mut(&mut checksums), data_length).and_then(|()| verify(&checksums));
+    let has_damaged_checksums = result.is_err();
+    if has_damaged_checksums && sections.iter().any(|entry| entry.name == PARITY_SECTION) {
+        let mut block = [0; BLOCK_BYTES];
+        for (index, checksum) in checksums.iter_mut().enumerate() {
+            read_at(&mut block, (index * BLOCK_BYTES) as u64)?;
+            *checksum = compute_block_checksum(index, &block);
+        }
+        verify(&checksums)?;
+    } else {
+        result?;
     }
-    Ok(Tail { length, directory_offset, directory, checksums: checksums.into() })
+    Ok(Tail { length, directory_offset, directory, has_damaged_checksums, checksums: checksums.into() })
 }

@@ -4,12 +4,12 @@ use std::io::{self, Write};
 
 use bytemuck::Pod;
 use raftsearch_runtime::File;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{
-    BLOCK_BYTES, Directory, EXTENT_BYTES, FORMAT_VERSION, MAGIC, SECTION_ALIGNMENT, SectionEntry, Trailer,
-    compute_block_checksum, compute_content_hash,
+    BLOCK_BYTES, Directory, EXTENT_BYTES, SECTION_ALIGNMENT, SectionEntry, compute_block_checksum,
+    compute_content_hash, encode_directory,
 };
+use crate::parity::{PARITY_SECTION, add_to_parity};
 
 /// The size of one write. The format pads a file of at least half this size to a multiple of it.
 const BUFFER_BYTES: usize = EXTENT_BYTES;
@@ -23,6 +23,7 @@ pub struct BlockFileWriter {
     flushed_length: u64,
     checksums: Vec<u64>,
     sections: Vec<SectionEntry>,
+    parity: Option<Vec<u8>>,
 }
 
 impl BlockFileWriter {
@@ -34,7 +35,15 @@ impl BlockFileWriter {
             flushed_length: 0,
             checksums: Vec::new(),
             sections: Vec::new(),
+            parity: None,
         }
+    }
+
+    /// If `has_parity`, adds 0.8% and at most two blocks to the file, with which a reader repairs one damaged block in
+    /// each 512 KiB. Call it before the first section.
+    #[must_use]
+    pub fn with_parity(self, has_parity: bool) -> Self {
+        Self { parity: has_parity.then(Vec::new), ..self }
     }
 
     /// Ends the current section and begins one called `name`.
@@ -70,27 +79,31 @@ impl BlockFileWriter {
     /// Completes the file without syncing it. Returns the file and a hash of its content.
     pub fn finish(mut self) -> io::Result<(Box<dyn File>, u128)> {
         self.end_section();
+        self.write_parity_section()?;
         let data_length = self.get_length();
         self.append_checksums(self.buffer.len());
         let content_hash = compute_content_hash(&self.checksums, &self.sections);
 
         let directory = Directory { data_length, content_hash, sections: std::mem::take(&mut self.sections) };
-        let directory = postcard::to_stdvec(&directory).map_err(io::Error::other)?;
-        let trailer = Trailer {
-            directory_length: directory.len() as u64,
-            directory_checksum: xxh3_64(&directory),
-            version: FORMAT_VERSION,
-            magic: MAGIC,
-        };
+        let directory = encode_directory(&directory);
         self.buffer.extend_from_slice(bytemuck::cast_slice(&self.checksums));
-        let length = self.get_length() as usize + directory.len() + size_of::<Trailer>();
+        let length = self.get_length() as usize + directory.len();
         if length >= BUFFER_BYTES / 2 {
             self.buffer.resize(self.buffer.len() + length.next_multiple_of(BUFFER_BYTES) - length, 0);
         }
         self.buffer.extend_from_slice(&directory);
-        self.buffer.extend_from_slice(bytemuck::bytes_of(&trailer));
         self.file.write_all_at(&self.buffer, self.flushed_length)?;
         Ok((self.file, content_hash))
+    }
+
+    fn write_parity_section(&mut self) -> io::Result<()> {
+        if self.parity.is_some() {
+            self.write_all(&[0; BLOCK_BYTES][..self.buffer.len().next_multiple_of(BLOCK_BYTES) - self.buffer.len()])?;
+        }
+        let Some(parity) = self.parity.take() else { return Ok(()) };
+        let (offset, length) = (self.get_length(), parity.len() as u64);
+        self.sections.push(SectionEntry { name: PARITY_SECTION.to_owned(), offset, length });
+        self.write_all(&parity)
     }
 
     fn get_length(&self) -> u64 {
@@ -108,6 +121,9 @@ impl BlockFileWriter {
     fn append_checksums(&mut self, length: usize) {
         let start = self.checksums.len() * BLOCK_BYTES - self.flushed_length as usize;
         for block in self.buffer[start..length].chunks(BLOCK_BYTES) {
+            if let Some(parity) = &mut self.parity {
+                add_to_parity(parity, self.checksums.len(), block);
+            }
             self.checksums.push(compute_block_checksum(self.checksums.len(), block));
         }
     }

@@ -50,6 +50,7 @@ impl Chunk {
         runtime: &Runtime,
         directory: &Path,
         chunks: impl Iterator<Item = &'a Self>,
+        has_parity: bool,
     ) -> io::Result<()> {
         let new_chunks: Vec<_> = chunks.filter(|chunk| !chunk.is_durable.load(Ordering::Acquire)).collect();
         if new_chunks.is_empty() {
@@ -59,7 +60,7 @@ impl Chunk {
             // A failure leaves the temporary file to the next removal of unused files.
             let temporary_path =
                 directory.join(format!("{}-{:016x}.tmp", chunk.file_name, runtime.random.generate_u64()));
-            let mut writer = BlockFileWriter::new(runtime.disk.create_file(&temporary_path)?);
+            let mut writer = BlockFileWriter::new(runtime.disk.create_file(&temporary_path)?).with_parity(has_parity);
             writer.write_section(SECTION_NAME, &chunk.records)?;
             writer.finish()?.0.sync()?;
             runtime.disk.rename(&temporary_path, &directory.join(&chunk.file_name))?;

@@ -399,6 +399,7 @@ impl StateMachine for ShardStateMachine {
         let index_job = self.index.begin_checkpoint();
         let chunks = self.list_chunks();
         let format_version = self.format_version;
+        let has_parity = format_version >= FormatVersion::V2 && self.reader.descriptor.settings.replicas == 1;
         let extension = ManifestExtension {
             running_hash: self.reader.running_hash.lock().clone(),
             deletions: self.reader.deletions.lock().create_manifest(),
@@ -413,7 +414,7 @@ impl StateMachine for ShardStateMachine {
         Box::pin(self.runtime.run_blocking(Pool::Disk, move || {
             let raftsearch_index::Checkpoint { manifest: index_manifest, mut files } = index_job.run()?;
             manifest.index = Some(index_manifest);
-            Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref))?;
+            Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref), has_parity)?;
             files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));
             Ok(Checkpoint { data: encode_extended(format_version, &manifest, &extension).into(), files })
         }))

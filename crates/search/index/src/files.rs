@@ -85,8 +85,13 @@ impl Directory {
     }
 
     /// Writes and syncs a file of one section. Returns its name, which is durable after [`Directory::sync`].
-    pub fn write_state_file(self: &Arc<Self>, section_name: &str, bytes: &[u8]) -> io::Result<String> {
-        let (temporary, mut writer) = TemporaryFile::create(self)?;
+    pub fn write_state_file(
+        self: &Arc<Self>,
+        section_name: &str,
+        bytes: &[u8],
+        has_parity: bool,
+    ) -> io::Result<String> {
+        let (temporary, mut writer) = TemporaryFile::create(self, has_parity)?;
         writer.write_section(section_name, bytes)?;
         let (file, content_hash) = writer.finish()?;
         file.sync()?;
@@ -126,9 +131,9 @@ pub(crate) struct TemporaryFile {
 }
 
 impl TemporaryFile {
-    pub fn create(directory: &Arc<Directory>) -> io::Result<(Self, BlockFileWriter)> {
+    pub fn create(directory: &Arc<Directory>, has_parity: bool) -> io::Result<(Self, BlockFileWriter)> {
         let path = directory.path.join(format!("{:016x}{TEMPORARY_SUFFIX}", directory.runtime.random.generate_u64()));
-        let writer = BlockFileWriter::new(directory.runtime.disk.create_file(&path)?);
+        let writer = BlockFileWriter::new(directory.runtime.disk.create_file(&path)?).with_parity(has_parity);
         directory.temporary_file_count.fetch_add(1, Ordering::Release);
         Ok((Self { directory: directory.clone(), path: Mutex::new(Some(path)) }, writer))
     }

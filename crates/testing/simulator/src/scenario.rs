@@ -56,7 +56,7 @@ impl Scenario {
     /// Samples a scenario.
     pub fn sample(generator: &mut Generator) -> Self {
         let founder_count = choose(generator, &[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6]);
-        let replica_count = choose(generator, &[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5]);
+        let replica_count = choose(generator, &[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5]);
         let replica_count = if replica_count <= founder_count { replica_count } else { founder_count.min(3) };
         let collection = CollectionRequest {
             metric: choose(generator, &[Metric::Cosine, Metric::Dot, Metric::L2]),

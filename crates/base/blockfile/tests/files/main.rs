@@ -1,6 +1,7 @@
 //! Round trips and damage.
 
 mod cache;
+mod parity;
 
 use std::io::Write;
 use std::path::Path;

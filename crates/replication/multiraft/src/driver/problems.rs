@@ -32,7 +32,10 @@ impl Driver {
     pub(super) fn update_problems(&mut self) {
         let context = &self.context;
         let timeout_ticks = PROBLEM_QUORUM_TIMEOUTS * context.quorum_ticks;
-        if context.writer.get_log().get_byte_count() <= LARGE_WAL_FACTOR * context.shared.tuning.retained_wal_bytes {
+        // The oldest segment may hold one large batch, of which only the end is needed.
+        let segments = context.writer.get_log().list_segments();
+        let wal_bytes: u64 = segments.iter().skip(1).map(|segment| segment.byte_count).sum();
+        if wal_bytes <= LARGE_WAL_FACTOR * context.shared.tuning.retained_wal_bytes {
             self.small_wal_tick = context.tick;
         }
         let is_wal_growing = context.tick >= self.small_wal_tick + timeout_ticks;

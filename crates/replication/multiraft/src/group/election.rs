@@ -187,7 +187,7 @@ impl Group {
         }
         let shift = (self.election.attempt_count / ATTEMPTS_PER_BACKOFF_STEP).min(3);
         self.schedule_campaign(context, interval * (2 << shift) + generate_jitter(context, interval));
-        if !self.has_quorum_contact(context) {
+        if !self.has_quorum_contact(context) && self.find_lost_partner(context).is_none() {
             return false;
         }
         self.election.attempt_count += 1;

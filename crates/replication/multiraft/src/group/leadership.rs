@@ -130,9 +130,11 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
+        let lost_partner = self.find_lost_partner(context);
         let Some(leadership) = &mut self.leadership else { return };
 
-        if !self.configuration.has_quorum(|voter| leadership.is_in_contact(context, voter.replica)) {
+        let is_following = |replica| lost_partner == Some(replica) || leadership.is_in_contact(context, replica);
+        if !self.configuration.has_quorum(|voter| is_following(voter.replica)) {
             tracing::debug!(group = %self.id, term = self.raft.term, "stepping down without a majority");
             return self.raft.become_follower(self.raft.term, INVALID_ID);
         }

@@ -14,6 +14,7 @@ mod reconfiguration;
 mod replication;
 mod requests;
 mod space;
+mod survivor;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -220,6 +221,7 @@ impl Group {
         self.active_tick = context.tick;
         self.acknowledge_durable_entries();
         self.publish_durable_vote(context);
+        self.vote_for_lost_partner(context);
         self.observe_role(context);
         self.append_proposals(context);
         self.write_changes(context);
@@ -240,6 +242,7 @@ impl Group {
             return false;
         }
         self.observe_role(context);
+        let has_committed = self.commit_without_lost_partner(context);
         if self.handle.is_halted() {
             self.tick_halted(context);
         } else if self.is_leader() {
@@ -256,7 +259,8 @@ impl Group {
         self.write_commit_index_if_idle(context);
         self.observe_role(context);
         self.publish_status(context);
-        !self.raft.msgs.is_empty()
+        has_committed
+            || !self.raft.msgs.is_empty()
             || !self.proposals.is_empty()
             || !self.reads.is_empty()
             || !self.raft.raft_log.unstable_entries().is_empty()

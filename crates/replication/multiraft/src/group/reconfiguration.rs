@@ -76,6 +76,7 @@ impl ClusterView for LeaderView<'_> {
 
     fn is_caught_up(&self, member: &Member) -> bool {
         self.group.is_caught_up(self.context, member.replica)
+            || self.group.find_lost_partner(self.context) == Some(member.replica)
     }
 }
 

@@ -48,6 +48,8 @@ pub(crate) struct Builder {
     pub format_version: FormatVersion,
     /// The collection's shard count, if the segments are those of a combined index. Their documents have no text.
     pub combined_shard_count: Option<u32>,
+    /// Whether no other replica can repair the files.
+    pub is_only_replica: bool,
 }
 
 /// A new segment.
@@ -58,6 +60,10 @@ pub(crate) struct BuiltSegment {
 }
 
 impl Builder {
+    pub fn needs_parity(&self) -> bool {
+        self.is_only_replica && self.format_version >= FormatVersion::V2
+    }
+
     /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. It calls `is_cancelled`
     /// often, which may block, and returns `None` once that is true. Fails with [`ErrorKind::OutOfMemory`] if the metadata
     /// needs more than `max_column_bytes`.
@@ -71,7 +77,7 @@ impl Builder {
         let _scope = ReadScope::enter();
         let order = RowOrder::new(inputs)?;
         let mut partitions = order.list_partitions();
-        let (temporary, mut writer) = TemporaryFile::create(&self.directory)?;
+        let (temporary, mut writer) = TemporaryFile::create(&self.directory, self.needs_parity())?;
         writer.write_section(
             section::HEADER,
             &[Header { version: self.format_version as u32, row_count: order.get_row_count() }],

@@ -162,6 +162,7 @@ impl CombinedIndex {
         }
         let View { space, analyzer, directory, .. } = view;
         let builder = Builder {
+            is_only_replica: false,
             format_version: raftsearch_model::FormatVersion::LATEST,
             directory: directory.share_path(),
             space: *space,

@@ -90,6 +90,7 @@ impl Serialize for MemtableDocuments {
 pub struct CheckpointJob {
     format_version: FormatVersion,
     directory: Arc<Directory>,
+    has_parity: bool,
     disk_budget: DiskBudget,
     /// The bytes of the files that only earlier checkpoints need.
     freed_bytes: u64,
@@ -141,7 +142,7 @@ impl CheckpointJob {
                 let message = format!("a state file of {} bytes would leave no disk space for the log", state.len());
                 return Err(io::Error::other(message).into());
             }
-            let name = self.directory.write_state_file(STATE_SECTION, &state)?;
+            let name = self.directory.write_state_file(STATE_SECTION, &state, self.has_parity)?;
             files.push(name.clone());
             Manifest::File(name)
         };
@@ -193,6 +194,7 @@ impl State {
             state: self.this.clone(),
             disk_budget: self.options.disk_budget.clone(),
             log_index: self.log_index,
+            has_parity: self.builder.needs_parity(),
             layout: self.layout.clone(),
             snapshots: self.snapshots.clone(),
             corruption: self.corruption.clone(),

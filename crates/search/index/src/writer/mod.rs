@@ -82,6 +82,7 @@ impl Index {
             space: VectorSpace::new(dimensions, settings.metric),
             directory: Directory::open(runtime, options.block_cache.clone(), directory)?,
             combined_shard_count: None,
+            is_only_replica: settings.replicas == 1,
         };
         let index = Self::create_empty(builder, settings, options);
         {

@@ -20,7 +20,7 @@ pub fn create_settings() -> CollectionSettings {
         dimensions: DIMENSIONS as u32,
         metric: Metric::Dot,
         shards: 4,
-        replicas: 1,
+        replicas: 3,
         multi_tenant: true,
         analyzer: "standard".into(),
         analyzer_version: 1,

@@ -35,7 +35,9 @@ impl FaultInjector<'_> {
 
     /// Stops a node for good. Its replicas are replaced after the delay, or sooner if the operator drains it.
     pub(super) async fn destroy_node(&self, member: &Member) -> bool {
-        let is_allowed = self.can_lose_state(member) && self.prepare_departure(member);
+        // One of two replicas is replaced only when its node returns with another disk.
+        let has_majority = self.scenario.collection.replicas >= Some(3);
+        let is_allowed = has_majority && self.can_lose_state(member) && self.prepare_departure(member);
         if is_allowed {
             self.note_state_loss();
             member.host.cut_power();

@@ -232,7 +232,7 @@ impl<'a> FaultInjector<'a> {
     fn can_lose_state(&self, member: &Member) -> bool {
         self.are_lasting_faults_allowed.get()
             && self.cluster.simulation.get_elapsed() >= self.next_state_loss_time.get()
-            && self.scenario.collection.replicas >= Some(3)
+            && self.scenario.collection.replicas >= Some(2)
             && self.cluster.list_members().iter().all(|other| other.id == member.id || !other.is_damaged.get())
             && self.cluster.check_redundancy().is_ok()
     }

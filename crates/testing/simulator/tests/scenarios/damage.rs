@@ -1,10 +1,13 @@
 //! Blocks that the disk cannot read, and replicas that diverge.
 
-use raftsearch_model::{Consistency, HealthCode};
-use raftsearch_shard::ShardReader;
-use raftsearch_simulator::Member;
+use std::time::Duration;
 
-use crate::harness::{create_put, create_search, list_ids, run_scenario};
+use raftsearch_model::{Consistency, HealthCode, SearchRequest, WriteOptions};
+use raftsearch_node::Tuning;
+use raftsearch_shard::ShardReader;
+use raftsearch_simulator::{Cluster, Member};
+
+use crate::harness::{create_put, create_search, list_ids, run_scenario, run_scenario_on};
 
 const SNAPSHOT_COUNTER: &str = "raftsearch_raft_snapshots_installed_total";
 
@@ -88,4 +91,76 @@ fn replicas_that_differ_without_a_majority_are_reported_and_not_rebuilt() {
             assert_eq!(harness.get_counter("raftsearch_diverged_replicas_total"), 0);
         }
     });
+}
+
+#[test]
+fn one_of_two_replicas_is_repaired_from_the_other_whichever_file_is_damaged() {
+    for (substring, is_leader, node_count) in [".segment", ".wal"].into_iter().flat_map(|substring| {
+        [(substring, true, 2), (substring, false, 2), (substring, true, 3), (substring, false, 3)]
+    }) {
+        let create_cluster = |simulation| Cluster::new(simulation, node_count, 0, Tuning::create_for_simulation());
+        run_scenario_on(0..3, create_cluster, (1, 2), async |harness| {
+            let shard = harness.get_shards(&harness.cluster.get_member(1)).await.unwrap().remove(0);
+            let replica = shard.replicas.iter().find(|replica| (Some(replica.node) == shard.leader) == is_leader);
+            let member = harness.cluster.get_member(replica.unwrap().node);
+            let token = harness.commit(&member, (0..100).map(|id| create_put(id, "open"))).await;
+            harness.cluster.purge_collection(&member).await.unwrap();
+            member.host.kill();
+            make_unreadable(&member, &[substring]);
+            harness.assert_tickets(0..100).await;
+            let search = SearchRequest { tokens: vec![token], ..create_search(Consistency::Validated) };
+            assert_eq!(list_ids(&harness.find_hits(&member, search).await), Vec::from_iter(0..100));
+            harness.commit(&member, (100..110).map(|id| create_put(id, "open"))).await;
+            harness.assert_tickets(0..110).await;
+        });
+    }
+}
+
+#[test]
+fn two_replicas_survive_the_loss_of_each_disk_in_turn() {
+    run_scenario(0..6, (1, 2), async |harness| {
+        let shard = harness.get_shards(&harness.cluster.get_member(1)).await.unwrap().remove(0);
+        let mut members: Vec<_> =
+            shard.replicas.iter().map(|replica| harness.cluster.get_member(replica.node)).collect();
+        harness.commit(&members[0], [create_put(0, "open")]).await;
+        for id in 1..5 {
+            members[0].host.cut_power();
+            members[0].host.get_disk().wipe();
+            let write = async || match harness.write(&members[1], create_put(id, "open"), WriteOptions::default()).await
+            {
+                Some(Ok(_)) => Ok(()),
+                result => Err(format!("{result:?}")),
+            };
+            harness.cluster.wait_until(Duration::from_secs(60), write).await.unwrap();
+            harness
+                .cluster
+                .wait_until(Duration::from_secs(10), async || harness.cluster.check_redundancy())
+                .await
+                .unwrap();
+            members.reverse();
+        }
+        harness.assert_tickets(0..5).await;
+    });
+}
+
+#[test]
+fn only_replica_repairs_an_unreadable_block_of_each_file_from_parity() {
+    for is_restarted in [false, true] {
+        run_scenario(0..3, (1, 1), async |harness| {
+            let [holder, ..] = harness.list_roles().await;
+            harness.commit(&holder, (0..100).map(|id| create_put(id, "open"))).await;
+            harness.cluster.purge_collection(&holder).await.unwrap();
+            make_unreadable(&holder, &[".segment", ".state"]);
+            if is_restarted {
+                holder.host.kill();
+            } else {
+                holder.disable_block_cache();
+            }
+            harness.assert_tickets(0..100).await;
+            harness.commit(&holder, (50..110).map(|id| create_put(id, "closed"))).await;
+            harness.assert_tickets(0..110).await;
+            assert!(harness.get_counter("raftsearch_parity_repairs_total") > 0);
+            assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), 0);
+        });
+    }
 }
