@@ -31,6 +31,7 @@ LOAD_FRACTION = 0.7
 EVENT_SECOND = 5
 JOINED_NODE_COUNT = 9
 REPAIR_SECOND = 11
+RECOVERY_END_SECOND = 17
 OVERLOAD_END_SECOND = 15
 LARGEST_TENANT_SHARE = 0.1
 WRITES_PER_SEARCH = 6 / 25
@@ -108,9 +109,24 @@ def limit_growth(metric: str, limit: float) -> Target:
     return Target(f"{NODE_METRICS[metric]}, times the usual", limit, measure)
 
 
-def compute_leader_spread(phase: Json) -> float:
-    counts = list_node_values(phase, LEADER_METRIC)[-1]
-    return max(counts) - min(counts)
+def limit_leader_spread(first_second: int) -> Target:
+    """Covers every second from the one that ends at `first_second`, however long the run continues."""
+
+    def measure(phase: Json) -> float:
+        seconds = list_node_values(phase, LEADER_METRIC)[first_second - 1 :]
+        return max(max(counts) - min(counts) for counts in seconds)
+
+    return Target(f"spread of the leader counts from second {first_second}", 3, measure)
+
+
+def limit_recovery_time(end_second: int) -> Target:
+    """A recovery ends with the last event and the last installed snapshot. A longer run does not extend the limit."""
+
+    def measure(phase: Json) -> float:
+        seconds = (second + 1 for second, counts in enumerate(list_node_values(phase, SNAPSHOT_METRIC)) if any(counts))
+        return float(max([*seconds, *(event["end_seconds"] for event in phase["events"])]))
+
+    return Target("second at which the recovery ends", end_second, measure)
 
 
 def count_slow_node_leaders(phase: Json) -> float:
@@ -186,10 +202,14 @@ def create_scenarios(capacity: float, arguments: argparse.Namespace) -> dict[str
         Target("worst 1 s search p99 from 1 s afterward, ms", 25, get_recovered_p99),
     ]
     no_failovers = Target("failovers", 0, lambda phase: phase["summary"]["failover_count"])
-    rebalanced = Target("final spread of the leader counts", 3, compute_leader_spread)
-    failover = [*invisible, limit_growth(SYNC_METRIC, 1.5), limit_growth(FRAME_METRIC, 1.5), rebalanced]
+    recovered = [limit_recovery_time(RECOVERY_END_SECOND), limit_leader_spread(RECOVERY_END_SECOND)]
+    failover = [*invisible, limit_growth(SYNC_METRIC, 1.5), limit_growth(FRAME_METRIC, 1.5)]
     silent_failover = [*failover, limit_write_stall(500)]
-    slow_disk = [*silent_failover, Target("leaders on the slow disk", 0, count_slow_node_leaders)]
+    slow_disk = [
+        *silent_failover,
+        Target("leaders on the slow disk", 0, count_slow_node_leaders),
+        limit_leader_spread(26),
+    ]
     burst_targets = [
         Target("errors other than 429", 0, count_other_errors),
         Target("worst 1 s write p99, ms", 1000, lambda phase: phase["summary"]["worst_second_p99_ms"]["write"]),
@@ -210,26 +230,29 @@ def create_scenarios(capacity: float, arguments: argparse.Namespace) -> dict[str
     def keep_nodes(seconds: int, events: str, targets: list[Target]) -> Scenario:
         return Scenario(3, seconds, events, targets)
 
-    restart_time = limit_event_time("start", 5)
+    restarted = [*failover, limit_write_stall(100), limit_event_time("start", 5), *recovered]
+    replaced = [*invisible, limit_recovery_time(25)]
     return {
-        "kill": lose_node(25, list_events("kill", "start"), [*failover, limit_write_stall(100), restart_time]),
-        "pause": lose_node(17, list_events("pause", "resume"), silent_failover),
-        "partition": lose_node(17, list_events("isolate", "heal"), silent_failover),
+        "kill": lose_node(25, list_events("kill", "start"), restarted),
+        "pause": lose_node(17, list_events("pause", "resume"), [*silent_failover, *recovered]),
+        "partition": lose_node(17, list_events("isolate", "heal"), [*silent_failover, *recovered]),
         "starve": lose_node(17, list_events("starve", "heal"), [*invisible, limit_write_stall(500)]),
         "slow-disk": lose_node(26, list_events("slow-disk", "heal"), slow_disk),
         "zone": Scenario(
             node_count,
             28,
             list_events("kill", "start", zone_nodes),
-            [*invisible, rebalanced],
+            [*invisible, *recovered],
             {"zones": "a,b,c"},
             zone_nodes,
         ),
-        "replace": lose_node(25, f"{start}:replace:1,{start}:wait", [*invisible, rebalanced]),
-        "dead": lose_node(40, f"{start}:kill:1,{start}:wait", invisible, **{"node-argument": "--replacement-delay=3"}),
-        "rolling-restart": lose_node(65, restarts, [*invisible, no_failovers, rebalanced]),
-        "drain": lose_node(40, f"{start}:drain:{node_count}", [*invisible, no_failovers]),
-        "join": keep_nodes(70, f"{start}:join:{JOINED_NODE_COUNT - 3},69:wait", [*invisible, no_failovers]),
+        "replace": lose_node(25, f"{start}:replace:1,{start}:wait", [*invisible, *recovered]),
+        "dead": lose_node(40, f"{start}:kill:1,{start}:wait", replaced, **{"node-argument": "--replacement-delay=3"}),
+        "rolling-restart": lose_node(65, restarts, [*invisible, no_failovers, *recovered]),
+        "drain": lose_node(40, f"{start}:drain:{node_count}", [*invisible, no_failovers, limit_recovery_time(20)]),
+        "join": keep_nodes(
+            70, f"{start}:join:{JOINED_NODE_COUNT - 3},34:wait", [*invisible, no_failovers, limit_recovery_time(35)]
+        ),
         "write-burst": keep_nodes(
             20,
             f"{start}:writes:{9 * write_rate:.0f},{REPAIR_SECOND}:writes:{29 * write_rate:.0f},{end}:writes:0",
@@ -286,7 +309,7 @@ def main() -> None:
     command = [str(arguments.binary), "bench", *bench_arguments]
     usual_options = {name: vars(arguments)[name] for name in ["shards", "documents", "cpus"]}
     usual_options["cpus-per-node"] = arguments.cpus_per_node
-    usual_options["metrics"] = ",".join([SYNC_METRIC, FRAME_METRIC, LEADER_METRIC, COLD_METRIC])
+    usual_options["metrics"] = ",".join([SYNC_METRIC, FRAME_METRIC, LEADER_METRIC, COLD_METRIC, SNAPSHOT_METRIC])
 
     def measure_capacity(scenario: Scenario) -> float:
         """The nodes die during the phase `mixed`, because their shards do not fall evenly on the survivors."""
