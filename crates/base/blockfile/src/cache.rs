@@ -15,6 +15,8 @@ use crate::spare_pages::SparePages;
 
 /// Preloading leaves the capacity divided by this to misses, so that it causes no evictions.
 const MISS_RESERVE_DIVISOR: u64 = 8;
+/// A new file may take the capacity divided by this from other files.
+const FORCED_PRELOAD_DIVISOR: u64 = 3;
 /// An eviction gives up after meeting this many extents that are in use, and leaves the excess to the next.
 const MAX_PINNED_VISITS: usize = 256;
 /// The pages of closed files are kept for new ones up to this size, and only in unused capacity.
@@ -215,6 +217,10 @@ impl CacheState {
     pub fn has_spare_capacity(&self, byte_count: u64) -> bool {
         let capacity_bytes = self.capacity_bytes.load(Relaxed);
         self.used_bytes.load(Relaxed) + byte_count < capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
+    }
+
+    pub fn count_forced_extents(&self) -> usize {
+        (self.capacity_bytes.load(Relaxed) / FORCED_PRELOAD_DIVISOR / EXTENT_BYTES as u64) as usize
     }
 
     pub fn limit_spare_pages(&self) {

@@ -40,6 +40,15 @@ impl BlockFile {
             .try_for_each(|priority| self.0.preload_extents(priority, false, &mut should_continue).map(drop))
     }
 
+    /// Preloads a file that was just written and is about to replace others. The blocks of [`Priority::High`] are loaded
+    /// even without spare capacity, because all readers would otherwise miss them at once. It blocks.
+    pub fn preload_replacement(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
+        self.0.is_new.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.preload_blocks(&mut should_continue)?;
+        let _guard = self.0.preload_lock.lock();
+        self.0.force_preload(should_continue)
+    }
+
     /// Verifies every byte of the file itself, whatever the cache holds. It blocks.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
         self.0.idle_interval_count.store(0, std::sync::atomic::Ordering::Relaxed);

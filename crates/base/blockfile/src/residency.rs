@@ -71,6 +71,8 @@ pub(crate) struct Residency {
     pub preload_lock: Mutex<()>,
     /// Whether the file was read outside of a scope, so that it is unknown when that borrow ends.
     pub is_pinned: AtomicBool,
+    /// Whether the file was just written. Its misses then hit the kernel's page cache, and cost far less than an extent.
+    pub is_new: AtomicBool,
     /// The maintenance intervals since the file was last read in bulk.
     pub idle_interval_count: AtomicU32,
     /// The first failed read.
@@ -93,6 +95,7 @@ impl Residency {
             complete_extent_count: AtomicUsize::new(0),
             preload_lock: Mutex::new(()),
             is_pinned: AtomicBool::new(false),
+            is_new: AtomicBool::new(false),
             idle_interval_count: AtomicU32::new(0),
             damage: OnceLock::new(),
             cache: cache.clone(),
@@ -131,7 +134,10 @@ impl Residency {
             self.cache.miss_count.fetch_add(1, Relaxed);
             self.fill_absent_blocks(extent, state, first_absent..requested.end)?;
             state.miss_count = state.miss_count.saturating_add(1);
-            if state.miss_count >= MAX_EXTENT_MISSES && self.cache.has_spare_capacity(EXTENT_BYTES as u64) {
+            if state.miss_count >= MAX_EXTENT_MISSES
+                && !self.is_new.load(Relaxed)
+                && self.cache.has_spare_capacity(EXTENT_BYTES as u64)
+            {
                 self.complete_extent(extent, state).ok();
                 continue;
             }
@@ -178,6 +184,19 @@ impl Residency {
             }
         }
         Ok(true)
+    }
+
+    /// Loads the incomplete extents of [`Priority::High`] while `should_continue` returns true, and evicts others for them.
+    pub fn force_preload(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
+        let is_missing = |(_, extent): &(usize, &Extent)| {
+            extent.priority.load(Relaxed) == Priority::High as u8 && !extent.state.lock().is_complete
+        };
+        let extents = self.extents.iter().enumerate().filter(is_missing).take(self.cache.count_forced_extents());
+        for (index, extent) in extents.take_while(|_| should_continue()) {
+            self.complete_extent(index, &mut extent.state.lock())?;
+            self.cache.evict_excess();
+        }
+        Ok(())
     }
 
     fn complete_extent(&self, extent: usize, state: &mut ExtentState) -> Result<(), Corruption> {

@@ -154,6 +154,19 @@ fn preload_takes_high_priorities_first_and_closing_frees_the_memory() {
 }
 
 #[test]
+fn replacement_evicts_other_files_for_its_high_priority_and_loads_the_rest_by_block() {
+    let old = Fixture::with_capacity(FILE_BYTES);
+    old.file.preload_blocks(|| true).unwrap();
+    let new = Fixture::new(old.cache.clone());
+    new.section.slice(2 * EXTENT_BYTES, 6 * EXTENT_BYTES).unwrap().set_priority(Priority::Medium);
+    new.file.preload_replacement(|| true).unwrap();
+    assert!(new.get_used_bytes() <= FILE_BYTES);
+    drop(old);
+    assert_eq!(new.count_misses((0..2 * EXTENT_BYTES).step_by(BLOCK_BYTES)), 0);
+    assert_eq!(new.count_misses((2 * EXTENT_BYTES..3 * EXTENT_BYTES).step_by(16 * BLOCK_BYTES)), 32);
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn pages_of_a_closed_file_serve_the_next_one_within_the_capacity() {
     let Fixture { cache, file, section, .. } = Fixture::with_capacity(4 * FILE_BYTES);

@@ -18,6 +18,8 @@ use crate::{BoxFuture, Pool, Tasks};
 
 /// Jobs of [`Pool::Disk`] mostly wait for `fdatasync`, so its size does not depend on the core count.
 const DISK_THREAD_COUNT: usize = 8;
+/// With one thread, the seals that writes wait for would queue behind a merge of many seconds.
+const MIN_BACKGROUND_THREAD_COUNT: usize = 2;
 
 static CORE_COUNT: OnceLock<usize> = OnceLock::new();
 /// The shared worker threads of the process, which start with its first task.
@@ -65,7 +67,9 @@ impl SystemTasks {
             disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
             compute_jobs: start_pool("compute", parallelism, || ()),
             bulk_jobs: start_pool("bulk", parallelism, || lower_thread_priority(10)),
-            background_jobs: start_pool("background", parallelism, || lower_thread_priority(10)),
+            background_jobs: start_pool("background", parallelism.max(MIN_BACKGROUND_THREAD_COUNT), || {
+                lower_thread_priority(10)
+            }),
             search_jobs: LazyLock::new(|| {
                 start_pool("search", count_cores() + Pool::RESERVE_SEARCH_THREAD_COUNT, || lower_thread_priority(5))
             }),

@@ -141,7 +141,7 @@ impl Builder {
         }
         let segment = Segment::open(file, self.space)?;
         // Every search of the index turns to the segment at once, and all would wait for this work.
-        segment.blocks.preload_blocks(|| !is_cancelled())?;
+        segment.blocks.preload_replacement(|| !is_cancelled())?;
         if let Some(shard_count) = self.combined_shard_count {
             segment.load_row_shards(shard_count)?;
         }
