@@ -4,6 +4,7 @@
 //! itself if the owner is late, fails or covers only some shards.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
@@ -19,7 +20,7 @@ use crate::{CollectionRoutes, Coordinator, SlotMode};
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
 /// A search with a larger page gains little from shared frames, and its response would be costly to pass on.
 const MAX_PAGE_END: usize = 100;
-/// A search joins a later slot if an owner is unsuitable, and is not forwarded if this many in a row are.
+/// A search joins a later slot if an owner is unsuitable, but only among this many.
 const MAX_SLOT_COUNT: u64 = 4;
 /// The hedge delay is the latency that this fraction of the forwarded searches exceed.
 const HEDGED_FRACTION: f64 = 0.01;
@@ -27,9 +28,14 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// How often a late search whose hedge is unaffordable is examined again.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A search that has waited for half of its time is hedged for this many credits, and each timely one earns one. So one
+/// slow owner in a zone costs no search, but a stall of all owners does not double the load.
+const LATE_HEDGE_COST: u32 = 8;
+const MAX_CREDITS: u32 = 64 * LATE_HEDGE_COST;
 
 pub(crate) struct Forwarding {
     hedge_delay: Quantile,
+    credits: AtomicU32,
     forwarded_searches: Counter,
     hedges: Counter,
 }
@@ -38,9 +44,18 @@ impl Forwarding {
     pub fn new() -> Self {
         Self {
             hedge_delay: Quantile::new(HEDGED_FRACTION, MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
+            credits: AtomicU32::new(MAX_CREDITS),
             forwarded_searches: counter!("raftsearch_search_forwarded_total"),
             hedges: counter!("raftsearch_search_forward_hedges_total"),
         }
+    }
+
+    fn record_timely_response(&self) {
+        self.credits.fetch_update(Relaxed, Relaxed, |credits| (credits < MAX_CREDITS).then_some(credits + 1)).ok();
+    }
+
+    fn try_acquire_late_hedge(&self) -> bool {
+        self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(LATE_HEDGE_COST)).is_ok()
     }
 }
 
@@ -79,17 +94,24 @@ impl Coordinator {
         ForwardReply { clock: self.slots.read_clock(self.runtime.now()), result }
     }
 
-    /// Returns the first slot from `now` on whose owner is responsive and not too busy, unless slots do not pay.
+    /// Returns the first slot from `now` on whose owner is responsive and not too busy, unless slots do not pay. When
+    /// most owners seem slow the whole zone is, and needs shared frames most, so any live owner will do.
     fn choose_owner(&self, routes: &CollectionRoutes, now: Instant) -> Option<(NodeId, Slot)> {
         let (cover, shares) = (routes.get_cover(now), routes.shares.get_table());
         let owners = if self.slots.mode == SlotMode::Always { &cover.nodes } else { &cover.zone_nodes };
-        if owners.is_empty() || !self.slots.should_forward(owners.len(), now, || self.cluster.count_search_calls()) {
+        let is_bypassed = || cover.assignments.binary_search_by_key(&self.node_id, |&(node, _)| node).is_err();
+        let count_calls = || self.cluster.count_search_calls();
+        if owners.is_empty() || !self.slots.should_forward(owners.len(), now, is_bypassed, count_calls) {
             return None;
         }
         let Slot(first) = self.slots.get_current_slot(now);
-        (first..first + MAX_SLOT_COUNT)
-            .map(|number| (owners[(number % owners.len() as u64) as usize], Slot(number)))
-            .find(|&(owner, slot)| self.is_responsive(owner, now) && !shares.is_skipped(owner, slot))
+        let slots = (first..first + MAX_SLOT_COUNT)
+            .map(|number| (owners[(number % owners.len() as u64) as usize], Slot(number)));
+        let is_suitable = |&(owner, slot): &_| self.is_responsive(owner, now) && !shares.is_skipped(owner, slot);
+        slots.clone().find(is_suitable).or_else(|| {
+            let live_slots = slots.filter(|&(owner, _)| self.cluster.is_node_alive(owner));
+            live_slots.min_by_key(|&(owner, _)| !self.is_responsive(owner, now))
+        })
     }
 
     async fn forward_search(
@@ -100,20 +122,22 @@ impl Coordinator {
         request: &SearchRequest,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        let (Forwarding { hedge_delay, forwarded_searches, hedges }, now) = (&self.forwarding, self.runtime.now());
+        let (Forwarding { hedge_delay, forwarded_searches, hedges, .. }, now) = (&self.forwarding, self.runtime.now());
         forwarded_searches.increment(1);
         let (collection, clock) = (routes.first_group, self.slots.read_clock(now));
         let call = ForwardCall { collection, request: request.clone(), clock, slot: slot.0 };
         let mut forwarded = pin!(self.call_owner(owner, call, deadline));
-        let latest_hedge_at = now + (deadline - now) / 2;
+        let half_time = now + (deadline - now) / 2;
         let mut outcome =
-            self.runtime.timeout_at(latest_hedge_at.min(now + hedge_delay.get_estimate()), &mut forwarded).await;
+            self.runtime.timeout_at(half_time.min(now + hedge_delay.get_estimate()), &mut forwarded).await;
         hedge_delay.record_sample(outcome.is_err());
-        while outcome.is_err() && !self.should_hedge(owner, routes, latest_hedge_at) {
-            outcome = self
-                .runtime
-                .timeout_at(latest_hedge_at.min(self.runtime.now() + RECHECK_INTERVAL), &mut forwarded)
-                .await;
+        while outcome.is_err() && !self.should_hedge(owner, routes, half_time, deadline) {
+            let now = self.runtime.now();
+            let recheck_at = (now + RECHECK_INTERVAL).min(if now < half_time { half_time } else { deadline });
+            outcome = self.runtime.timeout_at(recheck_at, &mut forwarded).await;
+        }
+        if outcome.is_ok() && self.runtime.now() < half_time {
+            self.forwarding.record_timely_response();
         }
         let search_locally =
             || -> BoxFuture<'_, _> { Box::pin(self.coordinate_search(routes, request, None, deadline)) };
@@ -137,13 +161,15 @@ impl Coordinator {
         }
     }
 
-    /// Decides on a late search. When the whole cluster stalls, all are late, and hedges would double its load. So until
-    /// `latest_hedge_at`, a hedge of a live owner pays for all of its calls.
-    fn should_hedge(&self, owner: NodeId, routes: &CollectionRoutes, latest_hedge_at: Instant) -> bool {
+    /// Decides on a late search. When the whole cluster stalls, all are late, and hedges would double its load. So the
+    /// hedge of a live owner pays for all of its calls, or from `half_time` on with the credits of timely searches. At
+    /// `deadline`, the hedge only reports the failure.
+    fn should_hedge(&self, owner: NodeId, routes: &CollectionRoutes, half_time: Instant, deadline: Instant) -> bool {
         let now = self.runtime.now();
         self.cluster.probe_node(owner);
-        now >= latest_hedge_at
+        now >= deadline
             || !self.cluster.is_node_alive(owner)
+            || (now >= half_time && self.forwarding.try_acquire_late_hedge())
             || self.health.try_acquire_hedges(routes.get_cover(now).assignments.len())
     }
 

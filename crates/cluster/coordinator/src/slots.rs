@@ -24,6 +24,9 @@ const MIN_SEARCH_RATE: f64 = 2000.0;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// How often the two are examined.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// Slots start as soon as an interval has this many searches at a sufficient rate. Until then each search sends four
+/// times the frames, which can stall a network.
+const MIN_STARTING_SEARCH_COUNT: u64 = 100;
 
 /// Whether a node forwards searches to the owners of time slots. Every node serves as an owner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,7 +62,7 @@ pub(crate) struct Batch {
 #[derive(Default)]
 struct Review {
     time: Instant,
-    call_count: u64,
+    search_count: u64,
 }
 
 pub(crate) struct TimeSlots {
@@ -72,6 +75,8 @@ pub(crate) struct TimeSlots {
     /// The median latency of the calls that need no search, which is mostly the network's.
     round_trip: Quantile,
     review: Mutex<Review>,
+    /// An estimate of the zone's searches that have not called this node.
+    bypassing_search_count: AtomicU64,
     is_active: AtomicBool,
     late_searches: Counter,
 }
@@ -85,6 +90,7 @@ impl TimeSlots {
             late_send_time_ns: AtomicU64::new(0),
             round_trip: Quantile::new(0.5, MIN_ROUND_TRIP / 4, MIN_ROUND_TRIP * 4),
             review: Mutex::default(),
+            bypassing_search_count: AtomicU64::new(0),
             is_active: AtomicBool::new(false),
             late_searches: counter!("raftsearch_search_late_total"),
         }
@@ -108,17 +114,32 @@ impl TimeSlots {
     }
 
     /// Returns whether slots pay in a zone of `owner_count` nodes. Each search of the zone calls this node once, so
-    /// `count_calls` gives the zone's rate, whichever nodes its clients use.
-    pub fn should_forward(&self, owner_count: usize, now: Instant, count_calls: impl FnOnce() -> u64) -> bool {
+    /// `count_calls` gives the zone's rate, whichever nodes its clients use. While `is_bypassed`, as in a zone that has
+    /// just restarted, searches avoid this node's replicas, and its own clients stand for those of every node.
+    pub fn should_forward(
+        &self,
+        owner_count: usize,
+        now: Instant,
+        is_bypassed: impl FnOnce() -> bool,
+        count_calls: impl FnOnce() -> u64,
+    ) -> bool {
         if self.mode != SlotMode::Automatic || owner_count < MIN_OWNER_COUNT {
             return self.mode == SlotMode::Always;
         }
-        if let Some(mut review) = self.review.try_lock().filter(|review| now - review.time >= REVIEW_INTERVAL) {
-            let previous = std::mem::replace(&mut *review, Review { time: now, call_count: count_calls() });
-            let search_rate = (review.call_count - previous.call_count) as f64 / (now - previous.time).as_secs_f64();
-            let ratio =
-                (search_rate / MIN_SEARCH_RATE).min(self.round_trip.get_estimate().div_duration_f64(MIN_ROUND_TRIP));
-            self.is_active.store(ratio >= if self.is_active.load(Relaxed) { 0.5 } else { 1.0 }, Relaxed);
+        if is_bypassed() {
+            self.bypassing_search_count.fetch_add(owner_count as u64, Relaxed);
+        }
+        if let Some(mut review) = self.review.try_lock() {
+            let search_count = count_calls() + self.bypassing_search_count.load(Relaxed);
+            let (new_count, elapsed) = (search_count - review.search_count, now - review.time);
+            let ratio = (new_count as f64 / elapsed.as_secs_f64() / MIN_SEARCH_RATE)
+                .min(self.round_trip.get_estimate().div_duration_f64(MIN_ROUND_TRIP));
+            if elapsed >= REVIEW_INTERVAL {
+                *review = Review { time: now, search_count };
+                self.is_active.store(ratio >= if self.is_active.load(Relaxed) { 0.5 } else { 1.0 }, Relaxed);
+            } else if new_count >= MIN_STARTING_SEARCH_COUNT && ratio >= 1.0 {
+                self.is_active.store(true, Relaxed);
+            }
         }
         self.is_active.load(Relaxed)
     }
@@ -153,6 +174,24 @@ mod tests {
         slots.advance_clock(get_instant(900).as_nanos(), get_instant(100));
         slots.advance_clock(get_instant(500).as_nanos(), get_instant(101));
         assert_eq!(slots.read_clock(get_instant(102)), get_instant(902).as_nanos());
+    }
+
+    /// Returns the milliseconds after which slots start in a zone of 30 nodes that was idle, if that is within a second.
+    /// The node has a search every 4 ms, and `calls_per_ms` calls.
+    fn measure_start_delay(calls_per_ms: u64, is_bypassed: bool) -> Option<u64> {
+        let slots = TimeSlots::new(SlotMode::Automatic);
+        (0..100).for_each(|_| slots.record_round_trip(2 * MIN_ROUND_TRIP));
+        let should_forward = |&delay: &u64| {
+            slots.should_forward(30, get_instant(60_000 + delay), || is_bypassed, || delay * calls_per_ms)
+        };
+        (0..1000).step_by(4).find(should_forward)
+    }
+
+    #[test]
+    fn slots_start_with_the_first_searches_of_a_high_rate_even_if_those_bypass_the_node() {
+        assert_eq!(measure_start_delay(8, false), Some(16));
+        assert_eq!(measure_start_delay(0, true), Some(16));
+        assert_eq!(measure_start_delay(1, false), None);
     }
 
     #[test]

@@ -100,6 +100,19 @@ fn sudden_delay_of_all_searches_causes_few_hedges() {
 }
 
 #[test]
+fn stall_beyond_half_of_the_timeout_does_not_double_the_searches() {
+    run_scenario_on(0..1, create_cluster(12, 1, SlotMode::Always), (12, 1), async |harness| {
+        harness.load_tickets().await;
+        let entry = &harness.cluster.list_members()[..1];
+        harness.offer_searches(entry, 100, 1000, FORWARDED).await;
+        harness.cluster.simulation.get_network().set_conditions(create_link(85_000));
+        let hedge_count = harness.offer_searches(entry, 400, 50, FORWARD_HEDGES).await;
+        assert!(hedge_count < 200, "hedge_count is {hedge_count}");
+        harness.cluster.simulation.get_network().set_conditions(create_link(100));
+    });
+}
+
+#[test]
 fn search_whose_response_is_too_large_to_pass_on_succeeds() {
     run_scenario_on(0..1, create_cluster(3, 0, SlotMode::Always), (2, 3), async |harness| {
         let entry = &harness.cluster.list_members()[..1];
