@@ -53,10 +53,12 @@ pub enum Hedge {
 
 impl NodeHealth {
     /// Decides on the late call that was sent to the live `node` at `sent_at`. Calls `probe_node` if it is an outlier.
+    /// `share` is the fraction of the collection that the call searches.
     pub fn decide_hedge(
         &self,
         node: NodeId,
         sent_at: Instant,
+        share: f64,
         step: &StepProgress,
         now: Instant,
         probe_node: impl FnOnce(),
@@ -66,7 +68,9 @@ impl NodeHealth {
         }
         self.record_late_call(node, now);
         probe_node();
-        if self.try_acquire_hedge() { Hedge::Now } else { Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2) }
+        // A node that still answers is busy, and the other replicas probably are too.
+        let is_affordable = (self.is_silent(node, now) || self.try_repeat_work(share)) && self.try_acquire_hedge();
+        if is_affordable { Hedge::Now } else { Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2) }
     }
 }
 

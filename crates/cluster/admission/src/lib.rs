@@ -1,6 +1,7 @@
 //! Load control: which work a node starts, delays, duplicates or refuses.
 //!
-//! - [`Admission`] limits the requests in progress that a node coordinates, fairly by tenant.
+//! - [`Admission`] limits the requests in progress that a node coordinates, fairly by tenant, and holds back a burst
+//!   of writes while searches wait for the cores.
 //! - [`Throttle`] delays bulk writes and flooding tenants while they raise the latency of searches.
 //! - [`SearchExecutor`] shares the cores between tenants, and moves costly searches off the shared workers.
 //! - [`NodeHealth`] and [`Penalty`] steer calls away from slow peers, and limit the hedges.
@@ -19,6 +20,7 @@ mod requests;
 mod scheduler;
 mod throttle;
 mod tuning;
+mod write_limiter;
 
 pub use controller::Access;
 pub use executor::{ExecutionError, SearchExecutor, StepRunner};

@@ -24,12 +24,19 @@ pub struct NodeHealth {
     nodes: Vec<Observations>,
     mean_latency_ns: AtomicU64,
     spent_credits: AtomicI64,
+    /// The same for the hedges of searches that responsive nodes are still working on.
+    spent_work_credits: AtomicI64,
 }
 
 impl Default for NodeHealth {
     fn default() -> Self {
         let nodes = std::iter::repeat_with(Observations::default).take(NODE_SLOT_COUNT).collect();
-        Self { nodes, mean_latency_ns: AtomicU64::new(0), spent_credits: AtomicI64::new(0) }
+        Self {
+            nodes,
+            mean_latency_ns: AtomicU64::new(0),
+            spent_credits: AtomicI64::new(0),
+            spent_work_credits: AtomicI64::new(0),
+        }
     }
 }
 
@@ -90,6 +97,20 @@ impl NodeHealth {
     pub fn get_hedge_delay(&self) -> Duration {
         Duration::from_nanos(self.mean_latency_ns.load(Relaxed) * HEDGE_LATENCY_FACTOR)
             .clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+    }
+
+    /// Records that a node has searched the fraction `share` of a collection.
+    pub fn record_work(&self, share: f64) {
+        if self.spent_work_credits.load(Relaxed) > 0 {
+            self.spent_work_credits.fetch_sub((share * WORK_CREDITS_PER_SEARCH) as i64, Relaxed);
+        }
+    }
+
+    /// Pays for searching the fraction `share` of a collection a second time, or returns false.
+    pub(crate) fn try_repeat_work(&self, share: f64) -> bool {
+        let cost = (share * WORK_CREDITS_PER_SEARCH * REPEATED_WORK_COST) as i64;
+        let pay = |spent| (spent + cost <= MAX_WORK_CREDITS).then_some(spent + cost);
+        self.spent_work_credits.fetch_update(Relaxed, Relaxed, pay).is_ok()
     }
 
     /// Pays for one hedge, or returns false if the budget is used up.

@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::controller::{AdmissionController, Class, Flow};
 use crate::tuning::requests::*;
+use crate::write_limiter::WriteLimiter;
 use crate::{Access, Throttle, ThrottlePermit};
 
 /// One node's entry point for the admission of its clients' requests.
@@ -15,10 +16,12 @@ pub struct Admission {
     runtime: Runtime,
     controller: Mutex<AdmissionController>,
     flood_throttle: Throttle,
+    write_limiter: WriteLimiter,
     bulk_permits: Semaphore,
     request_refusals: Counter,
     flood_refusals: Counter,
     bulk_refusals: Counter,
+    write_refusals: Counter,
     throttled_requests: Counter,
 }
 
@@ -33,16 +36,19 @@ pub struct Permit<'a> {
 }
 
 impl Admission {
-    /// Starts with no request in progress.
-    pub fn new(runtime: Runtime) -> Self {
+    /// Starts with no request in progress. `get_last_backlog` returns when a search last met a backlog on a node
+    /// that this node's writes may burden.
+    pub fn new(runtime: Runtime, get_last_backlog: impl Fn() -> Option<Instant> + Send + Sync + 'static) -> Self {
         Self {
             controller: Mutex::new(AdmissionController::new()),
             flood_throttle: Throttle::new(runtime.clone()),
+            write_limiter: WriteLimiter::new(runtime.clone(), Box::new(get_last_backlog)),
             runtime,
             bulk_permits: Semaphore::new(MAX_BULK_REQUESTS),
             request_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "request"),
             flood_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "flood"),
             bulk_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "bulk"),
+            write_refusals: counter!("raftsearch_admission_refusals_total", "kind" => "write"),
             throttled_requests: counter!("raftsearch_admission_throttled_requests_total"),
         }
     }
@@ -50,11 +56,15 @@ impl Admission {
     /// Refuses a request that [`Admission::admit_request`] would refuse at once.
     pub fn check_request(&self, collection: &str, tenant: &str, access: Access) -> Result<()> {
         let (flow, now) = (Flow::new(collection, tenant, access), self.runtime.now());
+        if matches!(access, Access::Write) && self.write_limiter.refuses_write(now) {
+            return Err(self.refuse_write());
+        }
         let class = self.controller.lock().check_request(flow, now);
         class.map(drop).map_err(|class| self.refuse_request(class))
     }
 
-    /// Admits a search, a read or a single write. Only a flooding tenant's request waits, for a part of its time.
+    /// Admits a search, a read or a single write. Only a flooding tenant's request and a write of a burst wait, for a part
+    /// of their time.
     pub async fn admit_request(
         &self,
         collection: &str,
@@ -62,9 +72,19 @@ impl Admission {
         access: Access,
         deadline: Instant,
     ) -> Result<Permit<'_>> {
-        let (flow, start) = (Flow::new(collection, tenant, access), self.runtime.now());
+        let (flow, mut start) = (Flow::new(collection, tenant, access), self.runtime.now());
+        if matches!(access, Access::Write) && !self.write_limiter.try_start_write(start) {
+            self.throttled_requests.increment(1);
+            if !Box::pin(self.write_limiter.wait_for_start(deadline)).await {
+                return Err(self.refuse_write());
+            }
+            start = self.runtime.now();
+        }
         let class = self.controller.lock().begin_request(flow, start);
         let class = class.map_err(|class| self.refuse_request(class))?;
+        if matches!(access, Access::Read) {
+            self.write_limiter.record_read();
+        }
         let mut permit = Permit { admission: self, flow, class, start, throttle_permit: None };
         if class == Class::Flood {
             self.throttled_requests.increment(1);
@@ -83,6 +103,11 @@ impl Admission {
             self.bulk_refusals.increment(1);
             Error::new(ErrorCode::Overloaded, format!("the node has {MAX_BULK_REQUESTS} bulk requests in progress"))
         })
+    }
+
+    fn refuse_write(&self) -> Error {
+        self.write_refusals.increment(1);
+        Error::new(ErrorCode::Overloaded, "the node has no CPU time for more writes; the write was not applied")
     }
 
     /// The messages have no counts, which would tell a tenant the load of the others.

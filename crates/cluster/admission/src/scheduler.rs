@@ -73,6 +73,8 @@ pub struct Scheduler {
 pub struct Slot<'a> {
     scheduler: &'a Scheduler,
     kind: SlotKind,
+    /// For how long searches had been waiting without a break when this one arrived.
+    backlog_time: Duration,
     /// Set while the slot is only requested.
     grant: Option<oneshot::Receiver<SlotKind>>,
 }
@@ -113,10 +115,15 @@ impl Scheduler {
         let mut queue = self.queue.lock();
         if queue.free_slots > 0 {
             queue.free_slots -= 1;
-            return Ok(Slot { scheduler: self, kind: SlotKind::Shared, grant: None });
+            return Ok(Slot { scheduler: self, kind: SlotKind::Shared, backlog_time: Duration::ZERO, grant: None });
         }
         if queue.reserve_holders.len() < queue.reserve_slot_count && queue.reserve_holders.insert(tenant) {
-            return Ok(Slot { scheduler: self, kind: SlotKind::Reserve(tenant), grant: None });
+            return Ok(Slot {
+                scheduler: self,
+                kind: SlotKind::Reserve(tenant),
+                backlog_time: Duration::ZERO,
+                grant: None,
+            });
         }
         let Queue { waiters, waiter_count, rotation, busy_since, .. } = &mut *queue;
         let Some(next_tenant) = rotation.front() else {
@@ -147,7 +154,7 @@ impl Scheduler {
         tenant_queue.waiters.push_back(Waiter { enqueued_at: now, grant });
         tenant_queue.join_rotation(tenant, &mut queue.rotation);
         queue.waiter_count += 1;
-        Slot { scheduler: self, kind: SlotKind::Shared, grant: Some(receiver) }
+        Slot { scheduler: self, kind: SlotKind::Shared, backlog_time: now - queue.busy_since, grant: Some(receiver) }
     }
 }
 
@@ -184,6 +191,13 @@ impl Queue {
             self.waiters.remove(&tenant);
         }
         waiter
+    }
+}
+
+impl Slot<'_> {
+    /// Returns whether the search arrived at a queue that no short burst explains.
+    pub fn has_met_backlog(&self) -> bool {
+        self.backlog_time >= MIN_BACKLOG_TIME
     }
 }
 

@@ -43,6 +43,23 @@ pub(crate) mod controller {
     pub const TENANT_BUCKET_COUNT: usize = 16384;
 }
 
+pub(crate) mod write_limiter {
+    use super::Duration;
+
+    /// Writes are limited for this long after a search has met a backlog.
+    pub const BACKLOG_MEMORY_TIME: Duration = Duration::from_millis(20);
+    /// Each read earns one credit, and a write that pays this many is never limited.
+    pub const WRITE_COST: u32 = 2;
+    pub const MAX_CREDITS: u32 = 64 * WRITE_COST;
+    /// The first waiting write starts after this time even without credits.
+    pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
+    /// The longest wait, and the most writes that wait.
+    pub const MAX_WAIT: Duration = Duration::from_millis(400);
+    pub const MAX_WAITERS: usize = 512;
+    /// For this long after a refusal, only one write waits.
+    pub const OVERFLOW_TIME: Duration = Duration::from_millis(500);
+}
+
 pub(crate) mod throttle {
     use super::Duration;
 
@@ -84,6 +101,8 @@ pub(crate) mod budget {
 }
 
 pub(crate) mod scheduler {
+    /// A queue that has been non-empty for this long is a backlog.
+    pub const MIN_BACKLOG_TIME: super::Duration = super::Duration::from_millis(10);
     /// A queue refuses searches only after it has been non-empty for this multiple of its wait limit, so that a stall of
     /// the machine or a burst fails nothing.
     pub const BURST_FACTOR: u32 = 10;
@@ -136,6 +155,11 @@ pub(crate) mod node_health {
     pub const BUSY_HEDGE_COST: i64 = 10 * HEDGE_COST;
     /// The credits that can be saved for a burst of hedges.
     pub const MAX_CREDITS: i64 = 1000 * HEDGE_COST;
+    /// Searching a whole collection earns this many credits of work. Repeating it while its node still answers other
+    /// calls costs this multiple, so such hedges add at most 2% to the work, after 20 searches that can be saved.
+    pub const WORK_CREDITS_PER_SEARCH: f64 = 65536.0;
+    pub const REPEATED_WORK_COST: f64 = 50.0;
+    pub const MAX_WORK_CREDITS: i64 = (20.0 * REPEATED_WORK_COST * WORK_CREDITS_PER_SEARCH) as i64;
     /// A node whose mean latency is this multiple of the overall mean is persistently slow.
     pub const SLOW_LATENCY_FACTOR: u64 = 3;
     /// Nodes whose ids are equal modulo this share their observations, which can only misdirect a request.

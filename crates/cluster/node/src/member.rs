@@ -43,6 +43,8 @@ impl Member {
         let catalog = Arc::new(Catalog::default());
         catalog.raise_cluster_version(multiraft.get_recovery().get_cluster_version());
         let executor = SearchExecutor::new(runtime.clone(), config.tuning.search_time_slice);
+        let peers = multiraft.clone();
+        let admission = Admission::new(runtime.clone(), move || peers.get_last_read_backlog());
         let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone(), executor));
         let member = Arc::new(Self {
             coordinator: Coordinator::new(
@@ -51,7 +53,7 @@ impl Member {
                 config.id,
                 config.tuning.slot_mode,
             ),
-            admission: Admission::new(runtime.clone()),
+            admission,
             runtime,
             config,
             multiraft,

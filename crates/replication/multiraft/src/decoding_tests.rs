@@ -49,8 +49,15 @@ fn create_envelopes() -> Vec<Envelope> {
 
 fn create_frame() -> Vec<u8> {
     let mut frame = vec![0; FRAME_HEADER_BYTES];
-    FrameHeader { watermark: [3; _], health: Default::default(), is_idle: true, hears_nothing: false, is_probe: true }
-        .encode_into(&mut frame);
+    FrameHeader {
+        watermark: [3; _],
+        health: Default::default(),
+        is_idle: true,
+        hears_nothing: false,
+        is_probe: true,
+        has_read_backlog: true,
+    }
+    .encode_into(&mut frame);
     create_envelopes().iter().for_each(|envelope| envelope.encode_into(&mut frame));
     frame
 }

@@ -79,6 +79,8 @@ impl Startup {
             queued_proposals: ByteBudget::new(MAX_QUEUED_BYTES),
             unapplied_bytes: AtomicU64::new(0),
             read_count: AtomicU64::new(0),
+            own_backlog_time_ns: AtomicU64::new(0),
+            any_backlog_time_ns: AtomicU64::new(0),
             subscribers: Subscribers::default(),
         });
         let registry = Arc::<Registry>::default();
@@ -87,7 +89,8 @@ impl Startup {
         register_snapshot_service(shared.clone(), recovery.get_transport());
         forward_peer_traffic(&recovery, &shared.commands);
         recovery.get_transport().spawn_on_io_thread(driver.run(inbox));
-        Ok(MultiRaft { shared, registry, recovery })
+        let scratch_group = GroupId(u64::MAX - (shared.runtime.random.generate_u64() >> 32));
+        Ok(MultiRaft { shared, registry, recovery, scratch_group })
     }
 }
 
@@ -123,6 +126,8 @@ pub struct MultiRaft {
     shared: Arc<Shared>,
     registry: Arc<Registry>,
     recovery: Recovery,
+    /// A group id that no group has.
+    scratch_group: GroupId,
 }
 
 impl MultiRaft {
@@ -143,6 +148,12 @@ impl MultiRaft {
     /// Returns the transport, on which further services may be registered.
     pub fn get_transport(&self) -> &Transport {
         self.recovery.get_transport()
+    }
+
+    /// Returns the path of a directory for derived files. It is that of a group that does not exist, so the next start
+    /// removes it, also if that is of an earlier release.
+    pub fn get_scratch_directory(&self) -> std::path::PathBuf {
+        self.shared.get_group_directory(self.scratch_group)
     }
 
     /// Returns the source of the genesis, disk ids and peer addresses.
@@ -270,6 +281,17 @@ impl MultiRaft {
     /// Counts one read of the node's state machines. While reads are frequent, writes are batched to leave them the CPU.
     pub fn record_read(&self) {
         self.shared.read_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Records that reads wait for this node's cores at `now`. The next frames tell the peers.
+    pub fn record_read_backlog(&self, now: Instant) {
+        self.shared.own_backlog_time_ns.store(now.as_nanos(), Ordering::Relaxed);
+        self.shared.any_backlog_time_ns.store(now.as_nanos(), Ordering::Relaxed);
+    }
+
+    /// Returns the last time at which this node or a peer reported that reads wait for its cores.
+    pub fn get_last_read_backlog(&self) -> Option<Instant> {
+        Some(self.shared.any_backlog_time_ns.load(Ordering::Relaxed)).filter(|&time| time > 0).map(Instant::from_nanos)
     }
 
     /// Returns what was wrong on this node at most one quorum timeout ago.

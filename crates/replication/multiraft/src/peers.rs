@@ -50,6 +50,7 @@ pub(crate) struct Peers {
     timeouts: Timeouts,
     /// What this node reports about itself.
     pub own_health: NodeHealth,
+    pub has_read_backlog: bool,
     pub has_liveness_changed: bool,
     frame_counter: metrics::Counter,
     message_counter: metrics::Counter,
@@ -66,6 +67,7 @@ impl Peers {
             clock_tick: 0,
             timeouts: Timeouts::new(tuning),
             own_health: NodeHealth::default(),
+            has_read_backlog: false,
             has_liveness_changed: false,
             frame_counter: metrics::counter!("raftsearch_raft_frames_sent_total"),
             message_counter: metrics::counter!("raftsearch_raft_messages_sent_total"),
@@ -230,7 +232,8 @@ impl Peers {
         {
             let hears_nothing = self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
             let is_probe = std::mem::take(&mut outbox.is_probing);
-            FrameHeader { watermark, health: self.own_health, is_idle, hears_nothing, is_probe }.encode_into(frame);
+            let Self { own_health: health, has_read_backlog, .. } = *self;
+            FrameHeader { watermark, health, is_idle, hears_nothing, is_probe, has_read_backlog }.encode_into(frame);
             // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
             if self.recovery.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
                 self.frame_counter.increment(1);

@@ -37,6 +37,9 @@ pub(crate) struct Shared {
     pub unapplied_bytes: AtomicU64,
     /// The reads that the node has reported.
     pub read_count: AtomicU64,
+    /// The last time at which reads waited for the cores of this node, and of this node or a peer. It is 0 if they never did.
+    pub own_backlog_time_ns: AtomicU64,
+    pub any_backlog_time_ns: AtomicU64,
     pub subscribers: Subscribers,
 }
 

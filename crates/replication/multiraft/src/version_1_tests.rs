@@ -35,6 +35,7 @@ fn frame_headers_keep_their_bytes() {
         is_idle: flag == 2,
         hears_nothing: flag == 3,
         is_probe: flag == 4,
+        has_read_backlog: false,
     });
     let encode = |header: &FrameHeader| {
         let mut frame = vec![0; FRAME_HEADER_BYTES];

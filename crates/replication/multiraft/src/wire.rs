@@ -44,6 +44,8 @@ pub(crate) struct FrameHeader {
     pub hears_nothing: bool,
     /// Whether the recipient must answer with a frame at once, even if it is idle.
     pub is_probe: bool,
+    /// Whether reads wait for the sender's cores. Version 1 ignores this bit.
+    pub has_read_backlog: bool,
 }
 
 impl FrameHeader {
@@ -56,7 +58,8 @@ impl FrameHeader {
             | u8::from(self.is_idle) << 2
             | u8::from(self.hears_nothing) << 3
             | u8::from(self.is_probe) << 4
-            | u8::from(self.health.delays_bulk_writes) << 5;
+            | u8::from(self.health.delays_bulk_writes) << 5
+            | u8::from(self.has_read_backlog) << 6;
     }
 
     /// Returns the header and the encoded envelopes.
@@ -69,8 +72,8 @@ impl FrameHeader {
             is_disk_full: status & 2 != 0,
             delays_bulk_writes: status & 32 != 0,
         };
-        let [is_idle, hears_nothing, is_probe] = [4, 8, 16].map(|bit| status & bit != 0);
-        Ok((Self { watermark, health, is_idle, hears_nothing, is_probe }, envelopes))
+        let [is_idle, hears_nothing, is_probe, has_read_backlog] = [4, 8, 16, 64].map(|bit| status & bit != 0);
+        Ok((Self { watermark, health, is_idle, hears_nothing, is_probe, has_read_backlog }, envelopes))
     }
 }
 

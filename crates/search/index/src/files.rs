@@ -53,20 +53,15 @@ pub(crate) struct Directory {
 impl Directory {
     /// Opens the directory at `path`, and removes the temporary files of its earlier users.
     pub fn open(runtime: Runtime, cache: BlockCache, path: &Path) -> io::Result<Arc<Self>> {
-        runtime.disk.create_directory(path)?;
-        let directory = Self { runtime, cache, path: path.to_owned(), temporary_file_count: AtomicUsize::new(0) };
+        let directory = Self::open_shared(runtime, cache, path)?;
         directory.remove_files(|name| name.ends_with(TEMPORARY_SUFFIX))?;
-        Ok(Arc::new(directory))
+        Ok(directory)
     }
 
-    /// Returns a second user of the directory, which counts its temporary files separately.
-    pub fn share_path(&self) -> Arc<Self> {
-        Arc::new(Self {
-            runtime: self.runtime.clone(),
-            cache: self.cache.clone(),
-            path: self.path.clone(),
-            temporary_file_count: AtomicUsize::new(0),
-        })
+    /// Opens the directory at `path` beside its other users, whose temporary files it neither removes nor counts.
+    pub fn open_shared(runtime: Runtime, cache: BlockCache, path: &Path) -> io::Result<Arc<Self>> {
+        runtime.disk.create_directory(path)?;
+        Ok(Arc::new(Self { runtime, cache, path: path.to_owned(), temporary_file_count: AtomicUsize::new(0) }))
     }
 
     /// Removes the checkpoint files that are not in `retained_names`.

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, ReadScope, prefetch, prefetch_lines};
 use raftsearch_columns::ParsedRow;
-use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata};
+use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::changes::{Changes, Patch};
-use crate::hashing::HashedKey;
+use crate::hashing::{HashedKey, HashedTenant};
 use crate::memory::MemoryCharge;
 use crate::memtable::{InsertBuffers, Memtable};
 use crate::segment::Segment;
@@ -197,6 +197,21 @@ impl Snapshot {
             }
             Some((row, _)) => Lookup::Live(row),
         })
+    }
+
+    /// Returns the shard of each row, in a collection of `shard_count` shards.
+    pub fn list_row_shards(&self, shard_count: u32) -> Result<Cow<'_, [ShardId]>, Corruption> {
+        match &self.source {
+            Source::Segment(segment) => segment.rows.load_row_shards(shard_count).map(Cow::Borrowed),
+            Source::Memtable(memtable) => {
+                let compute_shard = |row| {
+                    let row = memtable.rows.get_row(row);
+                    let tenant = HashedTenant::new(memtable.rows.get_tenant_name(row.tenant));
+                    HashedKey::new(tenant, &row.id).compute_shard(shard_count)
+                };
+                Ok((0..self.counts.rows).map(compute_shard).collect())
+            }
+        }
     }
 
     /// Returns for each row whether it is live.

@@ -32,6 +32,8 @@ pub(super) struct Call<T> {
     /// What the step needs to interpret the response.
     pub work: T,
     sent_at: Instant,
+    /// The fraction of the collection that the call searches.
+    share: f64,
     /// When the node returned a result. A quick refusal is no sign of speed.
     answered_at: Option<Instant>,
 }
@@ -52,16 +54,18 @@ pub(super) struct HedgedCalls<'a, T> {
     /// In the order of sending.
     pub sent: Vec<Call<T>>,
     coordinator: &'a Coordinator,
+    shard_count: u32,
     times: CallTimes,
     progress: StepProgress,
     responses: FuturesUnordered<BoxFuture<'a, Completion>>,
 }
 
 impl<'a, T> HedgedCalls<'a, T> {
-    pub fn new(coordinator: &'a Coordinator, now: Instant, times: CallTimes) -> Self {
+    pub fn new(coordinator: &'a Coordinator, routes: &CollectionRoutes, now: Instant, times: CallTimes) -> Self {
         Self {
             sent: Vec::new(),
             coordinator,
+            shard_count: routes.settings.shards,
             times,
             progress: StepProgress::new(now.max(times.send_by)),
             responses: FuturesUnordered::new(),
@@ -74,11 +78,14 @@ impl<'a, T> HedgedCalls<'a, T> {
         let sent_at = now.max(times.send_by);
         health.record_request(node, sent_at);
         self.progress.record_call();
+        let searched_count = if let Request::Search(call) = &request { call.shards.len() } else { 0 };
+        let share = searched_count as f64 / f64::from(self.shard_count);
         self.sent.push(Call {
             node,
             state: CallState::Active(sent_at + hedge_delay),
             work,
             sent_at,
+            share,
             answered_at: None,
         });
         self.responses.push(Box::pin(async move { (index, cluster.call_within(node, request, times).await) }));
@@ -107,6 +114,7 @@ impl<'a, T> HedgedCalls<'a, T> {
         self.progress.record_response(now);
         if response.is_ok() && call.node != *node_id {
             health.record_response(call.node, call.sent_at, now);
+            health.record_work(call.share);
         }
         Some(((index, response), now))
     }
@@ -136,9 +144,9 @@ impl<'a, T> HedgedCalls<'a, T> {
             self.sent.iter_mut().filter(|call| matches!(call.state, CallState::Active(late_at) if late_at <= now))
         {
             let hedge = match cluster.is_node_alive(call.node) {
-                true => {
-                    health.decide_hedge(call.node, call.sent_at, &self.progress, now, || cluster.probe_node(call.node))
-                }
+                true => health.decide_hedge(call.node, call.sent_at, call.share, &self.progress, now, || {
+                    cluster.probe_node(call.node)
+                }),
                 false => Hedge::Now,
             };
             call.state = match hedge {

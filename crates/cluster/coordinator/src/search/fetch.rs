@@ -92,7 +92,7 @@ impl Search<'_> {
             search: self,
             page,
             contents: PageContents { documents: vec![None; page.len()], shards, lost_parts: Vec::new() },
-            calls: HedgedCalls::new(self.coordinator, now, CallTimes::new(self.deadline)),
+            calls: HedgedCalls::new(self.coordinator, self.routes, now, CallTimes::new(self.deadline)),
             planned: Vec::new(),
         };
         fetching.plan_first_calls(now);

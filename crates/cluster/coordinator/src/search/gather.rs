@@ -59,7 +59,12 @@ impl Search<'_> {
         let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
         let send_by = self.batch.map_or(AT_ONCE, |batch| batch.send_time);
         let mut gathering = Gathering {
-            calls: HedgedCalls::new(self.coordinator, runtime.now(), CallTimes { send_by, deadline: self.deadline }),
+            calls: HedgedCalls::new(
+                self.coordinator,
+                self.routes,
+                runtime.now(),
+                CallTimes { send_by, deadline: self.deadline },
+            ),
             search: self,
             has_unassigned_shards: true,
             diverted_nodes: SmallVec::new(),
@@ -270,6 +275,7 @@ impl Gathering<'_, '_> {
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             response => {
                 self.was_interrupted |= now >= self.search.deadline && coordinator.cluster.is_node_alive(node);
+                self.search.was_refused |= matches!(response, Ok(Response::Overloaded)) && now < self.search.deadline;
                 if !matches!(response, Ok(Response::Overloaded)) {
                     coordinator.health.penalize(node, now);
                 } else if now < self.search.deadline && !self.search.routes.shares.get_table().is_outlier(node) {

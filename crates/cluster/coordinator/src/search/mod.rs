@@ -111,6 +111,8 @@ struct Search<'a> {
     failures: BTreeMap<ShardId, ShardFailures>,
     /// How often fetching or validating has made the search repeat.
     repeat_count: u32,
+    /// Whether a node has refused one of its calls as overloaded.
+    was_refused: bool,
 }
 
 impl Drop for Search<'_> {
@@ -147,7 +149,7 @@ impl Coordinator {
             search.page_grouping = Box::pin(self.fetch_page_grouping(routes, hash, deadline)).await;
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
-        let mut response = search.find_hits().await?;
+        let mut response = search.find_hits().await.map_err(|error| search.attribute_to_overload(error))?;
         if let Some(hash) = search_hash {
             let assignments = search.parts.iter().map(|part| (part.node, &part.shards));
             self.page_groupings.record_grouping(hash, assignments, self.runtime.now());
@@ -183,6 +185,7 @@ impl Coordinator {
             abandoned_shards: BTreeSet::new(),
             failures: BTreeMap::new(),
             repeat_count: 0,
+            was_refused: false,
         })
     }
 }
@@ -292,6 +295,19 @@ impl Search<'_> {
         let failures = self.failures.entry(shard).or_default();
         failures.nodes.push(node);
         failures.is_lagging |= omission == Omission::Lagging;
+    }
+
+    /// Reports a search as refused if it has spent its time on overloaded nodes, and the missing shards have no dead one.
+    fn attribute_to_overload(&self, error: Error) -> Error {
+        let is_alive = |&node: &NodeId| self.coordinator.cluster.is_node_alive(node);
+        let has_live_nodes = |&shard: &ShardId| self.routes.get_group(shard).get_placement().nodes.iter().all(is_alive);
+        if self.was_refused
+            && error.code == ErrorCode::ShardsUnreachable
+            && error.unreachable_shards.iter().all(has_live_nodes)
+        {
+            return Error::new(ErrorCode::Overloaded, "the search has waited for overloaded nodes until its deadline");
+        }
+        error
     }
 
     /// Returns the slot that decides which slow nodes the search avoids.

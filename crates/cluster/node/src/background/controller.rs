@@ -10,17 +10,16 @@ use raftsearch_multiraft::{Configuration, GroupId};
 use raftsearch_runtime::Instant;
 
 use super::PROPOSAL_TIMEOUT;
+use super::move_pace::MovePace;
 use crate::member::Member;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
-/// The replicas that start to move in one interval. Small ones move at once, and each costs several nodes milliseconds
-/// of CPU time at the priority of searches.
-const MAX_MOVES_PER_INTERVAL: usize = 2;
 
 pub(super) async fn control_cluster(member: &Member) -> Infallible {
     let mut down_since = BTreeMap::<NodeId, Instant>::new();
     // The inputs of the last plan that was empty. Planning is skipped until one of them changes.
     let mut idle_inputs = None;
+    let mut pace = MovePace::new();
     loop {
         member.runtime.sleep(CONTROL_INTERVAL).await;
         let Some(handle) = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| handle.is_leader()) else {
@@ -30,8 +29,9 @@ pub(super) async fn control_cluster(member: &Member) -> Infallible {
         let state = member.catalog.get_state();
         let liveness = observe_liveness(member, &state, &mut down_since);
         if idle_inputs.as_ref() != Some(&(state.index, liveness.clone())) {
-            let commands = plan_commands(member, &state, &liveness, &handle.get_configuration());
-            idle_inputs = commands.is_empty().then_some((state.index, liveness));
+            let move_count = pace.count_moves(member.runtime.now(), member.multiraft.get_last_read_backlog());
+            let commands = plan_commands(member, &state, &liveness, move_count, &handle.get_configuration());
+            idle_inputs = (commands.is_empty() && move_count > 0).then_some((state.index, liveness));
             for command in commands {
                 tracing::debug!(?command, "changing the cluster");
                 // A failed proposal is planned again from the state that follows it.
@@ -64,10 +64,11 @@ fn plan_commands(
     member: &Member,
     state: &ClusterState,
     liveness: &Liveness,
+    move_count: usize,
     configuration: &Configuration,
 ) -> Vec<Command> {
     let mut commands = Vec::new();
-    let moves = plan_moves(state, liveness, member.config.tuning.max_incoming_replicas, MAX_MOVES_PER_INTERVAL);
+    let moves = plan_moves(state, liveness, member.config.tuning.max_incoming_replicas, move_count);
     if !moves.is_empty() {
         commands.push(Command::ApplyMoves(moves));
     }

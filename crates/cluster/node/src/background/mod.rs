@@ -7,6 +7,7 @@ mod controller;
 mod formats;
 mod maintenance;
 mod memory;
+mod move_pace;
 mod readiness;
 mod reclamation;
 mod reconciler;

@@ -138,7 +138,8 @@ fn create_entry(member: &Member, collection: &Collection) -> Option<Arc<Collecti
     let Collection { id, name, first_group, settings, .. } = collection;
     let routes = CollectionRoutes::new(*id, name.clone(), *first_group, settings.clone());
     let routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
-    let combined = Arc::new(CombinedIndex::new(settings.clone(), member.config.tuning.index.clone()));
+    let directory_path = member.multiraft.get_scratch_directory();
+    let combined = Arc::new(CombinedIndex::new(settings.clone(), member.config.tuning.index.clone(), directory_path));
     Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default(), combined }))
 }
 

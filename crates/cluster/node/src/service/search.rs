@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftsearch_admission::search_cost::*;
-use raftsearch_admission::{ExecutionError, StepRunner};
+use raftsearch_admission::{ExecutionError, Slot, StepRunner};
 use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
 use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply, ViewSet};
@@ -76,7 +76,11 @@ impl Service {
     ) -> Result<(PinnedViews, Omissions, Findings), SearchError> {
         let runner = self.executor.create_runner(call.collection, &call.query.tenant, deadline);
         loop {
-            let slot = runner.acquire_inline_slot().await.map_err(SearchError::Execution)?;
+            let slot = runner.acquire_inline_slot().await;
+            if slot.as_ref().map_or_else(|&error| error == ExecutionError::Overloaded, Slot::has_met_backlog) {
+                self.multiraft.record_read_backlog(self.runtime.now());
+            }
+            let slot = slot.map_err(SearchError::Execution)?;
             let (views, omissions) = match call.pin.as_ref().and_then(|pin| self.pins.get_views(pin)) {
                 Some(views) => (views, Vec::new()),
                 None => take_views(replicas, call).map_err(|DroppedError| SearchError::Dropped)?,

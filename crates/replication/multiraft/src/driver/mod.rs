@@ -12,6 +12,8 @@ mod wal_limits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use raftsearch_model::NodeId;
 use raftsearch_recovery::Recovery;
@@ -37,6 +39,8 @@ use crate::{GroupId, Member, ProposeError};
 
 /// The commands of one iteration. The limit keeps a flood from delaying ticks and finished WAL batches.
 const MAX_COMMANDS_PER_ITERATION: usize = 1024;
+/// Frames report a backlog of reads for this long.
+const BACKLOG_REPORT_TIME: Duration = Duration::from_millis(20);
 
 struct Shutdown {
     deadline: Instant,
@@ -273,6 +277,9 @@ impl Driver {
     fn receive_frame(&mut self, node: NodeId, frame: &[u8]) -> anyhow::Result<()> {
         let (header, mut envelopes) = FrameHeader::decode(frame)?;
         let Some(disk) = self.context.peers.accept_frame(node, &header) else { return Ok(()) };
+        if header.has_read_backlog {
+            self.context.shared.any_backlog_time_ns.store(self.context.now.as_nanos(), Relaxed);
+        }
         while !envelopes.is_empty() {
             let envelope = Envelope::decode(&mut envelopes)?;
             self.receive_message(Member { replica: envelope.from, node, disk }, envelope);
@@ -342,7 +349,10 @@ impl Driver {
 
     /// In a round, the replication frames leave when its batch is durable, so that they include the acknowledgements.
     fn flush_output(&mut self, has_synced: bool) {
-        let Context { writer, peers, now, .. } = &mut self.context;
+        let Context { writer, peers, now, shared, .. } = &mut self.context;
+        let backlog_time_ns = shared.own_backlog_time_ns.load(Relaxed);
+        peers.has_read_backlog =
+            backlog_time_ns > 0 && *now < Instant::from_nanos(backlog_time_ns) + BACKLOG_REPORT_TIME;
         let mut may_replicate = has_synced;
         if self.pacing.get_round_end().is_none() {
             let has_started_batch = writer.flush();

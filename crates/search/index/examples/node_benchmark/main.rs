@@ -247,9 +247,13 @@ impl Benchmark {
         Ok(())
     }
 
+    fn create_combined_index(&self) -> CombinedIndex {
+        CombinedIndex::new(self.get_settings(), IndexOptions::default(), self.arguments.directory.join("combined"))
+    }
+
     /// Returns a combined index that has finished its builds. It has no rows unless there are many small shards.
     fn build_combined_index(&self) -> Arc<CombinedIndex> {
-        let combined = Arc::new(CombinedIndex::new(self.get_settings(), IndexOptions::default()));
+        let combined = Arc::new(self.create_combined_index());
         let (start_time, mut previous_time, mut idle_count) = (get_process_time(), 0.0, 0);
         while (idle_count < 5 || combined.get_vector_copy_status().1) && !self.arguments.no_combined_index {
             let get_view = |shard: &Shard| (shard.number, shard.index.get_reader().get_view());
@@ -275,7 +279,7 @@ impl Benchmark {
         let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
         let filter = self.arguments.filter.as_deref().map(decode_filter).transpose()?;
         let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
-        let empty = CombinedIndex::new(self.get_settings(), IndexOptions::default());
+        let empty = self.create_combined_index();
         for index in first_search..first_search + self.arguments.searches {
             let mut query =
                 self.workload.generate_query(kind, index, self.arguments.joined_searches, self.arguments.limit);

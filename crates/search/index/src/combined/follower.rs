@@ -17,11 +17,6 @@ use crate::{Backlog, Index, IndexOptions, Result, View};
 
 /// The index seals and merges like one of this many shards, which suits an index that receives every write.
 const POLICY_SHARD_COUNT: u32 = 12;
-/// The index is rebuilt when its shards divided by this were reopened, or have changed more than their histories
-/// retain. Each costs a direct search.
-const LOST_SHARD_DIVISOR: usize = 16;
-/// It is also rebuilt when its shards divided by this have left the node. Each costs only its masked rows.
-const DEPARTED_SHARD_DIVISOR: usize = 2;
 
 pub(super) struct Follower {
     index: Index,
@@ -119,17 +114,32 @@ impl Follower {
         Ok(change_count)
     }
 
-    /// Returns whether too many shards have left the node, or can never be brought to the revisions of `views`.
-    pub fn needs_rebuild(&self, views: &[(ShardId, Arc<View>)]) -> bool {
-        let (mut present_count, mut lost_count) = (0, 0);
-        for (shard, view) in views {
-            if let Some(revision) = self.revisions[*shard as usize] {
-                present_count += 1;
-                lost_count += usize::from(!view.history.as_ref().is_some_and(|history| history.has_revision(revision)));
+    /// Returns the shards that can never be brought to the revisions of `views`, because they were reopened or have
+    /// changed more than their histories retain.
+    pub fn list_lost_shards(&self, views: &[(ShardId, Arc<View>)]) -> Vec<ShardId> {
+        let is_lost = |(shard, view): &&(ShardId, Arc<View>)| {
+            let is_retained = |revision| view.history.as_ref().is_some_and(|history| history.has_revision(revision));
+            self.revisions[*shard as usize].is_some_and(|revision| !is_retained(revision))
+        };
+        views.iter().filter(is_lost).map(|(shard, _)| *shard).collect()
+    }
+
+    /// Deletes the rows of those of `shards` that the index has. [`Self::add_shards`] may add them again.
+    pub fn remove_shards(&mut self, shards: &[ShardId]) -> Result<()> {
+        let mut is_removed = vec![false; self.revisions.len()];
+        for &shard in shards {
+            if self.revisions[shard as usize].take().is_some() {
+                is_removed[shard as usize] = true;
+                self.added_shard_count -= 1;
             }
         }
-        lost_count * LOST_SHARD_DIVISOR > views.len()
-            || (self.added_shard_count - present_count) * DEPARTED_SHARD_DIVISOR > self.added_shard_count
+        if is_removed.contains(&true) {
+            self.compacted_shard_count = self.compacted_shard_count.min(self.added_shard_count);
+            self.index.delete_shards(&is_removed)?;
+            self.entry_count += 1;
+            self.index.finish_entry(self.entry_count);
+        }
+        Ok(())
     }
 
     pub fn publish(&mut self) -> CombinedView {

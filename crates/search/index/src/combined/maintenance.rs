@@ -10,6 +10,7 @@ use super::CombinedIndex;
 use super::follower::Follower;
 use crate::View;
 use crate::build::Builder;
+use crate::files::Directory;
 use crate::history::Revision;
 use crate::source::Snapshot;
 use crate::writer::MAX_SMALL_SHARD_ROWS;
@@ -20,6 +21,8 @@ const SHARDS_PER_CHANGE: u64 = 10;
 const MIN_FOLLOWED_CHANGES: u64 = 1000;
 /// The maintenance intervals from the start of one build to that of the next.
 const MIN_BUILD_INTERVALS: u32 = 10;
+/// An index that does not pay off is discarded when its shards divided by this can no longer be followed.
+const LOST_SHARD_DIVISOR: usize = 16;
 /// The shards that are merged into one of the first segments, which bounds the memory of merging their vocabularies.
 const SHARDS_PER_SEGMENT: usize = 32;
 /// One such segment is built at a time for each this many cores.
@@ -39,6 +42,12 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
+    /// Returns the shards that are neither in `revisions` nor were there at the last maintenance. A replica that is not
+    /// ready for a moment thus keeps its rows.
+    fn list_departed_shards(&self, revisions: &HashMap<ShardId, Revision>, shard_count: u32) -> Vec<ShardId> {
+        (0..shard_count).filter(|shard| !revisions.contains_key(shard) && !self.revisions.contains_key(shard)).collect()
+    }
+
     /// Returns the changes since the last call, if there was one. A shard that was opened meanwhile starts at a random
     /// revision, and has none.
     fn count_new_changes(&mut self, revisions: HashMap<ShardId, Revision>) -> Option<u64> {
@@ -95,15 +104,17 @@ impl CombinedIndex {
             this.run_maintenance(views, is_warmup);
             this.schedule.lock().is_running = false;
         };
-        runtime.tasks.spawn_blocking(Pool::Background, Box::new(job));
+        // While the job holds the follower's lock, searches search the changed shards directly. So it must not starve.
+        runtime.tasks.spawn_blocking(Pool::Disk, Box::new(job));
     }
 
     fn run_maintenance(self: &Arc<Self>, views: ShardViews, is_warmup: bool) {
         let revisions = views.iter().map(|(shard, view)| (*shard, view.revision)).collect();
-        let (change_count, may_build) = {
+        let (departed_shards, change_count, may_build) = {
             let mut schedule = self.schedule.lock();
             schedule.intervals_until_build = schedule.intervals_until_build.saturating_sub(1);
-            (schedule.count_new_changes(revisions), schedule.intervals_until_build == 0)
+            let departed_shards = schedule.list_departed_shards(&revisions, self.settings.shards);
+            (departed_shards, schedule.count_new_changes(revisions), schedule.intervals_until_build == 0)
         };
         let saved_changes = self.search_count.swap(0, Ordering::Relaxed) * views.len() as u64 / SHARDS_PER_CHANGE;
         let pays_off = is_warmup || change_count.is_some_and(|count| count <= MIN_FOLLOWED_CHANGES + saved_changes);
@@ -111,12 +122,7 @@ impl CombinedIndex {
         let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
         // With larger shards, the cost per shard is too small a part of a search to justify a copy.
         let max_row_count = views.len() as u64 * MAX_SMALL_SHARD_ROWS;
-        // The files are in the directory of one replica. If that has left the node, there is no space. Rebalancing moves
-        // the lowest shards first, so the highest one stays longest.
-        let host_view = &views[views.len() - 1].1;
-        let directory = self.follower.lock().as_ref().map(|follower| follower.builder.directory.clone());
-        let has_directory = directory.as_ref().unwrap_or(&host_view.directory).get_space().is_ok();
-        let spare_bytes = if has_directory { self.options.disk_budget.get_status().get_spare_bytes() } else { 0 };
+        let spare_bytes = self.options.disk_budget.get_status().get_spare_bytes();
         // The merge of the first segments needs their space again.
         let fits = || {
             let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);
@@ -126,20 +132,26 @@ impl CombinedIndex {
         if is_warmup && !fits() {
             self.schedule.lock().is_oversized = true;
         }
-        let needs_rebuild = self.follower.lock().as_ref().map(|follower| follower.needs_rebuild(&views));
-        match needs_rebuild {
-            Some(needs_rebuild) if needs_rebuild || row_count > 2 * max_row_count || spare_bytes == 0 => {
-                return self.discard(&mut self.follower.lock());
+        let lost_shards = self.follower.lock().as_ref().map(|follower| follower.list_lost_shards(&views));
+        match lost_shards {
+            Some(lost_shards) => {
+                let is_outdated = !pays_off && lost_shards.len() * LOST_SHARD_DIVISOR > views.len();
+                if is_outdated || row_count > 2 * max_row_count || spare_bytes == 0 {
+                    return self.discard(&mut self.follower.lock());
+                }
+                let shards = [departed_shards, lost_shards].concat();
+                self.update_follower(&mut self.follower.lock(), |follower| follower.remove_shards(&shards));
+                self.follow_views(if pays_off { &views } else { &[] });
             }
-            Some(_) => self.follow_views(if pays_off { &views } else { &[] }),
             None if pays_off && may_build && fits() => {
                 self.schedule.lock().intervals_until_build = MIN_BUILD_INTERVALS;
-                self.create_follower(host_view);
+                self.create_follower(&views[0].1);
             }
             None => return,
         }
         if pays_off && fits() {
-            self.start_builds(views);
+            // Searches cost several times as much without the index, and may leave no idle time for its builds.
+            self.start_builds(views, if saved_changes > 0 && !is_warmup { Pool::Search } else { Pool::Background });
         }
     }
 
@@ -161,10 +173,16 @@ impl CombinedIndex {
             return;
         }
         let View { space, analyzer, directory, .. } = view;
+        let directory =
+            Directory::open_shared(directory.runtime.clone(), directory.cache.clone(), &self.directory_path);
+        let directory = match directory {
+            Ok(directory) => directory,
+            Err(error) => return self.discard_after_error(&mut slot, &error.into()),
+        };
         let builder = Builder {
             is_only_replica: false,
             format_version: raftsearch_model::FormatVersion::LATEST,
-            directory: directory.share_path(),
+            directory,
             space: *space,
             analyzer: *analyzer,
             combined_shard_count: Some(self.settings.shards),
@@ -176,14 +194,14 @@ impl CombinedIndex {
     }
 
     /// Starts to add the shards that the index lacks: all of them at first, and later those that the node receives.
-    fn start_builds(self: &Arc<Self>, views: ShardViews) {
+    fn start_builds(self: &Arc<Self>, views: ShardViews, pool: Pool) {
         let mut slot = self.follower.lock();
         let Some(follower) = slot.as_mut() else { return };
         let views = follower.request_new_shards(views);
         let job_count = (follower.builder.directory.runtime.tasks.get_parallelism() / CORES_PER_BUILD).max(1);
         for views in views.chunks(views.len().div_ceil(job_count).max(SHARDS_PER_SEGMENT)) {
             let (builder, is_cancelled) = (follower.builder.clone(), follower.is_cancelled.clone());
-            SegmentJob { combined: Arc::downgrade(self), builder, is_cancelled, views: views.to_vec() }.spawn();
+            SegmentJob { combined: Arc::downgrade(self), builder, is_cancelled, views: views.to_vec(), pool }.spawn();
         }
     }
 }
@@ -194,12 +212,13 @@ struct SegmentJob {
     builder: Builder,
     is_cancelled: Arc<AtomicBool>,
     views: ShardViews,
+    pool: Pool,
 }
 
 impl SegmentJob {
     fn spawn(self) {
         let runtime = self.builder.directory.runtime.clone();
-        runtime.tasks.spawn_blocking(Pool::Background, Box::new(move || self.run()));
+        runtime.tasks.spawn_blocking(self.pool, Box::new(move || self.run()));
     }
 
     /// The index is disposable, so a build that does not fit the memory budget fails.

@@ -12,6 +12,7 @@ mod maintenance;
 mod search;
 mod shared_tenant;
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -41,6 +42,7 @@ struct CombinedView {
 pub struct CombinedIndex {
     settings: CollectionSettings,
     options: IndexOptions,
+    directory_path: PathBuf,
     /// It is replaced only under the lock of `follower`.
     published: ArcSwapOption<CombinedView>,
     /// Searches never wait for the lock.
@@ -57,12 +59,14 @@ pub struct CombinedIndex {
 }
 
 impl CombinedIndex {
-    /// Creates an index that has no rows until [`CombinedIndex::start_maintenance`] finds that they pay off.
-    pub fn new(settings: CollectionSettings, options: IndexOptions) -> Self {
+    /// Creates an index that has no rows until [`CombinedIndex::start_maintenance`] finds that they pay off. Its files
+    /// go to `directory_path`, which other combined indexes may share, and which the caller removes after a crash.
+    pub fn new(settings: CollectionSettings, options: IndexOptions, directory_path: PathBuf) -> Self {
         Self {
             vector_copy: Arc::new(VectorCopy::new(options.min_copied_segment_rows)),
             settings,
             options,
+            directory_path,
             published: ArcSwapOption::empty(),
             follower: Mutex::new(None),
             schedule: Mutex::default(),

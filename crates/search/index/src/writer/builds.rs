@@ -24,6 +24,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
 /// By this much the metadata of a build may exceed its estimate.
 const COLUMN_SLACK_BYTES: u64 = 8 << 20;
+/// The sealed memtables from which the builds of a combined index have the priority of costly searches.
+const MIN_URGENT_MEMTABLES: usize = 3;
 
 impl State {
     pub(super) fn start_build(&self, build: &PendingBuild) {
@@ -33,8 +35,16 @@ impl State {
             retry_delay: RETRY_DELAY,
             sample_factor: 2,
             waiting_step: None,
+            pool: if self.is_delaying_searches() { Pool::Search } else { Pool::Background },
         }
         .spawn(&self.builder.directory.runtime);
+    }
+
+    /// Returns whether this is a combined index whose seals have fallen behind. With a backlog it would stop following
+    /// its shards, and the direct searches of those would leave its builds even less CPU time.
+    fn is_delaying_searches(&self) -> bool {
+        self.builder.combined_shard_count.is_some()
+            && self.snapshots.iter().filter_map(Snapshot::as_memtable).count() >= MIN_URGENT_MEMTABLES
     }
 
     /// Returns the index of the logical segment that `job` builds, and its build, unless that is cancelled.
@@ -124,11 +134,12 @@ struct BuildJob {
     sample_factor: u64,
     /// The step that has not been admitted yet. Planning it has read every patch and memtable row of the inputs.
     waiting_step: Option<Step>,
+    pool: Pool,
 }
 
 impl BuildJob {
     fn spawn(self, runtime: &Runtime) {
-        runtime.tasks.spawn_blocking(Pool::Background, Box::new(move || self.run()));
+        runtime.tasks.spawn_blocking(self.pool, Box::new(move || self.run()));
     }
 
     fn spawn_after(self, runtime: &Runtime, delay: Duration) {
@@ -199,7 +210,8 @@ impl BuildJob {
             return self.wait_for_admission(runtime, step);
         }
         // Writes wait for the builds of memtables once those accumulate.
-        let may_pause = !is_bulk && inputs.iter().filter_map(Snapshot::as_memtable).count() <= 1;
+        let may_pause =
+            !is_bulk && self.pool == Pool::Background && inputs.iter().filter_map(Snapshot::as_memtable).count() <= 1;
         let is_cancelled = || {
             if may_pause {
                 runtime.tasks.pause_during_backlog();

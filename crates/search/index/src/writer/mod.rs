@@ -127,9 +127,14 @@ impl Index {
         Self { state }
     }
 
-    /// Adds the rows of `segment`, none of whose keys the index has ever had.
+    /// Adds the rows of `segment`, none of whose keys is live in the index.
     pub(crate) fn add_segment(&mut self, segment: Segment) -> Result<()> {
         Ok(self.lock_intact_state()?.add_segment(segment)?)
+    }
+
+    /// Deletes the documents of the shards that are true in `is_deleted`, which has a flag for each of the collection's.
+    pub(crate) fn delete_shards(&mut self, is_deleted: &[bool]) -> Result<()> {
+        Ok(self.lock_intact_state()?.delete_shards(is_deleted)?)
     }
 
     /// Replaces the metadata of the document with `key`, if it exists, and sets its version to 0.

@@ -143,10 +143,28 @@ impl State {
 
     pub fn delete(&mut self, key: HashedKey<'_>) -> Result<bool> {
         let Some((index, row)) = find_live_row(&self.snapshots, key)? else { return Ok(false) };
-        let length = self.snapshots[index].delete_row(row)?;
-        self.get_size(index).record_deletion(length);
-        self.record_change();
+        self.delete_row(index, row)?;
         Ok(true)
+    }
+
+    pub fn delete_shards(&mut self, is_deleted: &[bool]) -> Result<(), Corruption> {
+        for index in 0..self.snapshots.len() {
+            let snapshot = self.snapshots[index].clone();
+            let row_shards = snapshot.list_row_shards(is_deleted.len() as u32)?;
+            for ((row, is_live), &shard) in (0..).zip(snapshot.list_live_flags()).zip(row_shards.iter()) {
+                if is_live && is_deleted[shard as usize] {
+                    self.delete_row(index, row)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn delete_row(&mut self, snapshot_index: usize, row: u32) -> Result<(), Corruption> {
+        let length = self.snapshots[snapshot_index].delete_row(row)?;
+        self.get_size(snapshot_index).record_deletion(length);
+        self.record_change();
+        Ok(())
     }
 
     /// Appends a coming change of `key` to the history.
@@ -162,6 +180,10 @@ impl State {
         let _scope = ReadScope::enter();
         let lengths = segment.iterate_tenants().map(|partition| Ok(partition?.total_length));
         let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
+        // A deleted row of the memtable would hide the segment's row of the same key from lookups.
+        if self.layout.memtable.is_some_and(|usage| usage.size.live_rows < usage.row_count) {
+            self.seal_memtable(None);
+        }
         let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;
         self.layout.segments.push(LogicalSegment { size, build: None, format_version: self.builder.format_version });
         self.snapshots.insert(snapshot_index, Snapshot::from_segment(segment));

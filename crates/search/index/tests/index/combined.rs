@@ -22,6 +22,7 @@ use crate::replica::{Replica, apply_entry, create_settings};
 
 /// More than one first segment holds.
 const SHARD_COUNT: u32 = 40;
+const DIRECTORY: &str = "/combined";
 
 /// The shards of one collection on one host, each with the model of its documents.
 struct Node {
@@ -44,7 +45,7 @@ impl Node {
         let settings = CollectionSettings { shards: SHARD_COUNT, ..create_settings() };
         let mut node = Self {
             host: Replica::new(seed, &options),
-            combined: Arc::new(CombinedIndex::new(settings.clone(), options)),
+            combined: Arc::new(CombinedIndex::new(settings.clone(), options, DIRECTORY.into())),
             settings,
             shards: Vec::new(),
             generator: Generator::new(seed, 300),
@@ -107,7 +108,7 @@ impl Node {
     }
 
     fn count_temporary_files(&self) -> usize {
-        let names = self.host.runtime.disk.list_directory(Path::new(&format!("/{}", SHARD_COUNT - 1))).unwrap();
+        let names = self.host.runtime.disk.list_directory(Path::new(DIRECTORY)).unwrap();
         names.iter().filter(|name| name.ends_with(".building")).count()
     }
 }
@@ -152,7 +153,7 @@ fn searches_of_any_shards_and_revisions_match_the_model() {
 }
 
 #[test]
-fn reopened_shards_are_searched_directly_until_the_index_is_rebuilt() {
+fn reopened_shards_are_searched_directly_until_their_rows_are_replaced() {
     let mut node = Node::new(7);
     for shard in 0..4 {
         let checkpoint = node.shards[shard as usize].0.begin_checkpoint().run().unwrap();
@@ -161,25 +162,26 @@ fn reopened_shards_are_searched_directly_until_the_index_is_rebuilt() {
         let current = node.pin_shards(1.0);
         node.check_searches(&current);
     }
-    node.run_maintenance(1);
-    assert_eq!(node.combined.count_shards(), 0);
-    node.run_maintenance(15);
-    assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize);
-    let current = node.pin_shards(1.0);
-    node.check_searches(&current);
+    for _ in 0..3 {
+        node.run_maintenance(1);
+        assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize);
+        node.apply_writes(300);
+        let current = node.pin_shards(1.0);
+        node.check_searches(&current);
+    }
 }
 
 #[test]
 fn shards_arrive_and_depart_without_a_rebuild() {
     let mut node = Node::new(9);
     let (mut views, _) = node.pin_shards(1.0);
-    node.combined = Arc::new(CombinedIndex::new(node.settings.clone(), node.host.options.clone()));
-    for (shards, expected_count) in [(0..20, 20), (0..23, 23), (10..40, 40), (21..40, 0)] {
+    node.combined = Arc::new(CombinedIndex::new(node.settings.clone(), node.host.options.clone(), DIRECTORY.into()));
+    for shards in [0..20, 0..23, 10..40, 30..40, 0..40, 5..15, 0..40].into_iter().cycle().take(21) {
         for _ in 0..2 {
             node.combined.start_maintenance(|| views[shards.clone()].to_vec());
             node.host.advance_time(Duration::from_secs(1));
         }
-        assert_eq!(node.combined.count_shards(), expected_count);
+        assert_eq!(node.combined.count_shards(), shards.len());
         node.apply_writes(100);
         let current = node.pin_shards(1.0);
         node.check_searches(&current);
@@ -189,8 +191,7 @@ fn shards_arrive_and_depart_without_a_rebuild() {
 
 #[test]
 fn suspension_removes_the_files_and_prevents_builds() {
-    let mut node = Node::new(8);
-    node.shards[SHARD_COUNT as usize - 1].0.begin_checkpoint().run().unwrap();
+    let node = Node::new(8);
     assert!(node.combined.has_files() && node.count_temporary_files() > 0);
     let combined = node.combined.clone();
     let suspension = combined.suspend();

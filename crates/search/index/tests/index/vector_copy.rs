@@ -46,7 +46,7 @@ impl Node {
         };
         let mut node = Self {
             shards: (0..SHARD_COUNT).map(|shard| open_shard(shard).unwrap()).collect(),
-            combined: Arc::new(CombinedIndex::new(settings, options)),
+            combined: Arc::new(CombinedIndex::new(settings, options, "/combined".into())),
             generator: Generator::new(seed, TENANT_SIZES[0]),
             host,
             log_index: 0,
