@@ -20,6 +20,8 @@ pub enum Action {
     Monitor,
     /// Create, describe and drop collections. Without a list of collections, also manage nodes, aliases and keys.
     Admin,
+    /// Export shards, and read the settings of collections. Without a list of collections, also list aliases.
+    Backup,
 }
 
 impl fmt::Display for Action {
@@ -66,7 +68,7 @@ impl Grant {
         if self.filter.is_some() && self.actions.iter().any(|&action| action != Action::Search) {
             return Err(Error::invalid_request("a key with `filter` may have only the action `search`"));
         }
-        if self.tenants.is_some() && self.actions.iter().any(|action| matches!(action, Action::Monitor | Action::Admin))
+        if self.tenants.is_some() && self.actions.iter().any(|action| !matches!(action, Action::Search | Action::Write))
         {
             return Err(Error::invalid_request("a key with `tenants` may have only the actions `search` and `write`"));
         }

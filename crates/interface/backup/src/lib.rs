@@ -8,6 +8,7 @@
 //! ```text
 //! manifests/<id>.json       one backup
 //! objects/<SHA-256>         gzipped JSON Lines of documents, or sorted fingerprints
+//! excluded-tenants/<SHA-256> a tenant that restores leave out
 //! ```
 //!
 //! Invariants:
@@ -21,6 +22,7 @@
 
 mod chunk;
 mod create;
+mod exclusions;
 mod manifest;
 mod read;
 mod repository;
@@ -32,10 +34,11 @@ use raftsearch_client::Client;
 use raftsearch_client::model::ErrorCode;
 
 pub use create::{BackupOptions, create_backup};
+pub use exclusions::ExcludedTenants;
 pub use manifest::{CollectionBackup, Manifest};
 pub use read::check_backup;
 pub use repository::Repository;
-pub use restore::{RestoreOptions, restore_aliases, restore_collection};
+pub use restore::{RestoreCounts, RestoreOptions, restore_aliases, restore_collection};
 
 /// Receives the number of documents that have just been processed.
 pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);

@@ -32,7 +32,7 @@ pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
 
 /// The place of a series of backups. Only one process at a time may add or delete backups there.
 pub struct Repository {
-    store: Arc<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
     location: String,
 }
 
@@ -176,7 +176,7 @@ impl Repository {
         .await
     }
 
-    async fn list_directory(&self, name: &str) -> Result<HashMap<String, u64>> {
+    pub(crate) async fn list_directory(&self, name: &str) -> Result<HashMap<String, u64>> {
         let listing = self.store.list_with_delimiter(Some(&name.into())).await;
         let objects = listing.with_context(|| format!("cannot list {}", self.location))?.objects;
         Ok(objects.iter().filter_map(|object| Some((object.location.filename()?.to_owned(), object.size))).collect())

@@ -1,5 +1,6 @@
 //! Restoring a collection or a tenant.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +10,7 @@ use raftsearch_client::model::{
 use raftsearch_client::{Client, Collection};
 
 use crate::read::read_collection;
-use crate::{CollectionBackup, Progress, Repository, list_aliases, run_blocking};
+use crate::{CollectionBackup, ExcludedTenants, Progress, Repository, list_aliases, run_blocking};
 
 /// A bulk request ends before it would exceed this size, unless it has only one document.
 const BULK_BYTES: usize = 4 << 20;
@@ -20,6 +21,8 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct RestoreOptions {
     /// The only tenant to restore.
     pub tenant: Option<String>,
+    /// The tenants to leave out.
+    pub excluded_tenants: ExcludedTenants,
     /// The shard count of the new collection. By default that of the backup.
     pub shards: Option<u32>,
     /// Its replicas per shard. By default those of the backup, or the node count if that is smaller.
@@ -30,8 +33,17 @@ pub struct RestoreOptions {
     pub concurrency: usize,
 }
 
+/// The documents of a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestoreCounts {
+    /// Those that were written.
+    pub restored: u64,
+    /// Those of excluded tenants.
+    pub excluded: u64,
+}
+
 /// Writes the documents of `backup` to the collection `name`, which is created in a later epoch than the backup's, and
-/// returns their number. After an error the collection may hold some of them.
+/// counts them. After an error the collection may hold some of them.
 pub async fn restore_collection(
     client: &Client,
     repository: &Repository,
@@ -39,9 +51,12 @@ pub async fn restore_collection(
     name: &str,
     options: &RestoreOptions,
     progress: Progress<'_>,
-) -> Result<u64> {
+) -> Result<RestoreCounts> {
     let tenant = options.tenant.as_deref();
     ensure!(tenant.is_none() || backup.settings.multi_tenant, "the collection is not multi-tenant");
+    if let Some(tenant) = tenant.filter(|tenant| options.excluded_tenants.contains_tenant(tenant)) {
+        bail!("tenant \"{tenant}\" is excluded from restores; `exclude-tenant --undo` allows it again");
+    }
     match client.get_collection(name).await {
         Ok(_) if !options.may_merge => bail!("it exists; drop it, restore under another name, or pass --merge"),
         Ok(existing) => {
@@ -68,13 +83,20 @@ pub async fn restore_collection(
         Err(error) => return Err(error.into()),
     }
     let collection = client.open_collection(name);
-    let write = async |documents| write_documents(&collection, documents, progress).await;
+    let excluded_count = AtomicU64::new(0);
+    let write = async |mut documents: Vec<Document>| {
+        let excluded = options.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
+        let removed = documents.extract_if(.., |document| excluded.contains(&document.key.tenant));
+        excluded_count.fetch_add(removed.count() as u64, Ordering::Relaxed);
+        write_documents(&collection, documents, progress).await
+    };
     let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
     let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
     if let Some(tenant) = tenant {
         ensure!(document_count > 0, "the backup has no document of tenant \"{tenant}\"");
     }
-    Ok(document_count)
+    let excluded = excluded_count.into_inner();
+    Ok(RestoreCounts { restored: document_count - excluded, excluded })
 }
 
 /// Points the aliases of `backup` to the collection `name`. Returns those that it left alone, because they name

@@ -1,12 +1,13 @@
-//! `raftsearch backup`, `list-backups`, `check-backup` and `restore`.
+//! `raftsearch backup`, `list-backups`, `check-backup`, `restore` and `exclude-tenant`.
 
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use raftsearch_backup::{
-    BackupOptions, Manifest, Repository, RestoreOptions, check_backup, create_backup, restore_aliases,
+    BackupOptions, Manifest, Repository, RestoreCounts, RestoreOptions, check_backup, create_backup, restore_aliases,
     restore_collection,
 };
 
@@ -70,6 +71,9 @@ pub struct RestoreArguments {
     /// Restore only this tenant of the collection.
     #[arg(long, requires = "collection")]
     tenant: Option<String>,
+    /// Leave out this tenant, besides those of `raftsearch exclude-tenant`. It may be repeated.
+    #[arg(long, value_name = "TENANT", conflicts_with = "tenant", value_parser = NonEmptyStringValueParser::new())]
+    exclude_tenant: Vec<String>,
     /// The shard count [default: that of the backup].
     #[arg(long, value_name = "COUNT")]
     shards: Option<u32>,
@@ -81,6 +85,18 @@ pub struct RestoreArguments {
     merge: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ExclusionArguments {
+    #[command(flatten)]
+    repository: ListArguments,
+    /// The tenant, in all collections and in earlier and later backups.
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    tenant: String,
+    /// Let restores write the tenant again.
+    #[arg(long)]
+    undo: bool,
 }
 
 impl CheckArguments {
@@ -132,21 +148,41 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { source, collection, new_name, tenant, shards, replicas, merge: may_merge, connection } =
-        arguments;
+    let RestoreArguments {
+        source,
+        collection,
+        new_name,
+        tenant,
+        exclude_tenant,
+        shards,
+        replicas,
+        merge: may_merge,
+        connection,
+    } = arguments;
     let (repository, mut manifest) = source.open_backup(collection.as_deref()).await?;
     manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
     let client = connection.create_client(RETRY_TIMEOUT)?;
-    let options =
-        RestoreOptions { tenant, shards, replicas, may_merge, concurrency: source.transfer.concurrency.get() };
+    let mut excluded_tenants = repository.read_excluded_tenants().await?;
+    exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
+    let options = RestoreOptions {
+        tenant,
+        excluded_tenants,
+        shards,
+        replicas,
+        may_merge,
+        concurrency: source.transfer.concurrency.get(),
+    };
     for (name, backup) in &manifest.collections {
         let (name, progress_bar) = (new_name.as_ref().unwrap_or(name), create_progress_bar()?);
-        let document_count =
+        let RestoreCounts { restored: document_count, excluded } =
             restore_collection(&client, &repository, backup, name, &options, &|count| progress_bar.inc(count))
                 .await
                 .with_context(|| format!("cannot restore collection \"{name}\""))?;
         drop(progress_bar);
         print_line(format_args!("Restored {document_count} documents of backup {} to \"{name}\".", manifest.id))?;
+        if excluded > 0 {
+            print_line(format_args!("Left out {excluded} documents of excluded tenants."))?;
+        }
         if new_name.is_none() && options.tenant.is_none() {
             for alias in restore_aliases(&client, backup, name).await? {
                 print_line(format_args!(
@@ -156,6 +192,19 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         }
     }
     Ok(())
+}
+
+pub async fn run_exclusion(arguments: ExclusionArguments) -> Result<()> {
+    let ExclusionArguments { repository: ListArguments { location }, tenant, undo } = arguments;
+    let repository = Repository::open(&location, false).await?;
+    // A mistyped location would record the exclusion where no restore reads it.
+    ensure!(!repository.list_backups().await?.is_empty(), "{location} has no backup");
+    if undo {
+        ensure!(repository.include_tenant(&tenant).await?, "tenant \"{tenant}\" is not excluded in {location}");
+        return Ok(print_line(format_args!("Restores from {location} write tenant \"{tenant}\" again."))?);
+    }
+    repository.exclude_tenant(&tenant).await?;
+    Ok(print_line(format_args!("Restores from {location} leave out tenant \"{tenant}\". The backups still hold it."))?)
 }
 
 /// Returns a progress line that disappears when it is dropped.

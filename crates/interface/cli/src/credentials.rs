@@ -1,10 +1,10 @@
-//! `raftsearch create-credentials`.
+//! `raftsearch create-credentials` and `rotate-admin-key`.
 
 use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use raftsearch_credentials::{ADMIN_KEY_FILE, AUTHORITY_FILE, NODE_DIRECTORY, create_credentials};
+use raftsearch_credentials::{ADMIN_KEY_FILE, AUTHORITY_FILE, Credentials, NODE_DIRECTORY, create_credentials};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,6 +15,29 @@ pub struct Arguments {
     /// always included [default: those of the certificate that is renewed].
     #[arg(long, value_name = "HOST", value_delimiter = ',')]
     host: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RotationArguments {
+    /// The directory that `create-credentials` wrote.
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Replace the admin key with the next one, once all clients use that.
+    #[arg(long)]
+    finish: bool,
+}
+
+pub fn run_rotation(arguments: RotationArguments) -> Result<()> {
+    let credentials = Credentials::new(arguments.directory);
+    let (path, effect) = match arguments.finish {
+        true => (credentials.finish_admin_key_rotation()?, "refuses the old key."),
+        false => (
+            credentials.begin_admin_key_rotation()?,
+            "accepts it beside the old key.\nThen give it to all clients, and run this command with --finish.",
+        ),
+    };
+    let path = path.display();
+    Ok(writeln!(std::io::stdout(), "Copy {path} to every node's credentials. Within 2 s, each node {effect}")?)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

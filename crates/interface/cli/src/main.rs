@@ -45,6 +45,8 @@ enum Command {
     Demo,
     /// Create or renew the certificates and keys of a cluster.
     CreateCredentials(credentials::Arguments),
+    /// Replace the admin key in two steps, without a restart.
+    RotateAdminKey(credentials::RotationArguments),
     /// Show the nodes and collections of a cluster.
     Status(status::Arguments),
     /// Show the progress of a rolling upgrade, or finish it.
@@ -67,6 +69,8 @@ enum Command {
     CheckBackup(backup::CheckArguments),
     /// Restore collections, or one tenant, from a backup.
     Restore(backup::RestoreArguments),
+    /// Make every later restore from a directory or S3 leave out a tenant.
+    ExcludeTenant(backup::ExclusionArguments),
     /// Write a collection's documents as JSON Lines, which `import` reads.
     Export(export::Arguments),
 }
@@ -93,6 +97,8 @@ fn run_command() -> Result<()> {
         Command::Verify(arguments) => raftsearch_verify::run(&arguments),
         Command::Demo => run_async(demo::run()),
         Command::CreateCredentials(arguments) => credentials::run(arguments),
+        Command::RotateAdminKey(arguments) => credentials::run_rotation(arguments),
+        Command::ExcludeTenant(arguments) => run_async(backup::run_exclusion(arguments)),
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Upgrade(arguments) => run_async(upgrade::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),

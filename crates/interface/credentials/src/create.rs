@@ -6,9 +6,8 @@ use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use base64::Engine;
-use raftsearch_runtime::system::{TlsNetwork, create_crypto_provider};
+use anyhow::{Context, Result, ensure};
+use raftsearch_runtime::system::TlsNetwork;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
@@ -26,7 +25,7 @@ const PEER_VALIDITY: Duration = Duration::days(20 * 365);
 const HTTP_VALIDITY: Duration = Duration::days(823);
 /// Allows for a machine whose clock is behind.
 const BACKDATING: Duration = Duration::days(1);
-const SECRET_MODE: u32 = 0o600;
+pub(crate) const SECRET_MODE: u32 = 0o600;
 const PUBLIC_MODE: u32 = 0o644;
 
 /// Writes a cluster's credentials to `directory`. Clients can reach the nodes under `hosts` and on loopback.
@@ -67,11 +66,7 @@ pub fn create_credentials(directory: &Path, hosts: &[String]) -> Result<BTreeSet
 
     let admin_key_path = node_directory.join(ADMIN_KEY_FILE);
     if !admin_key_path.exists() {
-        let mut secret = [0; 30];
-        let random = create_crypto_provider().secure_random;
-        random.fill(&mut secret).map_err(|_| anyhow!("the operating system has no random numbers"))?;
-        let admin_key = format!("rs_{}\n", base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(secret));
-        write_file(&admin_key_path, &admin_key, SECRET_MODE)?;
+        crate::admin_key::write_random_key(&admin_key_path)?;
     }
     Ok(http_hosts)
 }
@@ -108,7 +103,7 @@ fn create_parameters(common_name: &str, hosts: Vec<String>, validity: Duration) 
 }
 
 /// Replaces the file at `path` atomically. The content is never readable with wider permissions than `mode`.
-fn write_file(path: &Path, content: &str, mode: u32) -> Result<()> {
+pub(crate) fn write_file(path: &Path, content: &str, mode: u32) -> Result<()> {
     let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&temporary_path)?;

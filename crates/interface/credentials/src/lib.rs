@@ -9,10 +9,12 @@
 //! node/peer.pem, peer-key.pem   authenticate a node to its peers
 //! node/http.pem, http-key.pem   authenticate a node to its clients
 //! node/admin-key                the API key that may do everything
+//! node/admin-key.next           its successor, during a rotation
 //! ```
 //!
 //! Only the owner can read a file that holds a secret, and no error message contains one.
 
+mod admin_key;
 mod create;
 mod load;
 
@@ -25,6 +27,8 @@ pub const NODE_DIRECTORY: &str = "node";
 pub const AUTHORITY_FILE: &str = "ca.pem";
 /// The file of the API key that may do everything.
 pub const ADMIN_KEY_FILE: &str = "admin-key";
+/// The file of its successor, which nodes accept too.
+pub const NEXT_ADMIN_KEY_FILE: &str = "admin-key.next";
 
 /// The file names of a certificate chain and its private key.
 struct KeyPairFiles {

@@ -10,7 +10,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{RootCertStore, ServerConfig};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
-use crate::{ADMIN_KEY_FILE, AUTHORITY_FILE, HTTP_FILES, KeyPairFiles, NODE_DIRECTORY, PEER_FILES};
+use crate::{
+    ADMIN_KEY_FILE, AUTHORITY_FILE, HTTP_FILES, KeyPairFiles, NEXT_ADMIN_KEY_FILE, NODE_DIRECTORY, PEER_FILES,
+};
 
 /// A shorter admin key could be guessed.
 const MIN_ADMIN_KEY_LENGTH: usize = 16;
@@ -18,7 +20,7 @@ const MIN_ADMIN_KEY_LENGTH: usize = 16;
 /// The directory of a node's credentials. Each part is read when it is loaded.
 #[derive(Clone, Debug)]
 pub struct Credentials {
-    directory: PathBuf,
+    pub(crate) directory: PathBuf,
 }
 
 impl Credentials {
@@ -57,11 +59,21 @@ impl Credentials {
 
     /// Returns the API key that may do everything.
     pub fn load_admin_key(&self) -> Result<String> {
-        let key = self.read_text(ADMIN_KEY_FILE)?.trim().to_owned();
+        self.read_admin_key(ADMIN_KEY_FILE)
+    }
+
+    /// Returns the successor of the admin key, if a rotation has begun.
+    pub fn load_next_admin_key(&self) -> Result<Option<String>> {
+        let exists = self.directory.join(NEXT_ADMIN_KEY_FILE).exists();
+        exists.then(|| self.read_admin_key(NEXT_ADMIN_KEY_FILE)).transpose()
+    }
+
+    fn read_admin_key(&self, name: &str) -> Result<String> {
+        let key = self.read_text(name)?.trim().to_owned();
         ensure!(
             key.len() >= MIN_ADMIN_KEY_LENGTH && key.bytes().all(|byte| byte.is_ascii_graphic()),
             "{} must hold one key of at least {MIN_ADMIN_KEY_LENGTH} printable ASCII characters",
-            self.directory.join(ADMIN_KEY_FILE).display(),
+            self.directory.join(name).display(),
         );
         Ok(key)
     }

@@ -8,6 +8,7 @@ use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
+use parking_lot::RwLock;
 use raftsearch_model::{ApiKey, Error, ErrorCode, Grant, Result};
 use ring::digest::{SHA256, digest};
 use ring::rand::SystemRandom;
@@ -19,6 +20,17 @@ use crate::state::ServerState;
 
 /// A secret is this prefix, the key's id, `_` and 128 random bits.
 const SECRET_PREFIX: &str = "rsk_";
+
+/// The hashes of the admin keys. Clones share them, so that they can be replaced while the server runs.
+#[derive(Clone, Default)]
+pub struct AdminKeys(Arc<RwLock<Vec<[u8; 32]>>>);
+
+impl AdminKeys {
+    /// Accepts exactly `secrets` from now on.
+    pub fn replace_secrets<'a>(&self, secrets: impl Iterator<Item = &'a String>) {
+        *self.0.write() = secrets.map(|secret| hash_secret(secret)).collect();
+    }
+}
 
 /// Marks a request that arrived over TLS.
 #[derive(Clone)]
@@ -33,7 +45,7 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
 }
 
 async fn authenticate(parts: &Parts, state: &ServerState) -> Result<Caller> {
-    let Security::Credentials { admin_key, allows_plain_http, .. } = &state.config.security else {
+    let Security::Credentials { admin_keys, allows_plain_http, .. } = &state.config.security else {
         check_origin(&parts.headers, matches!(state.config.security, Security::Loopback))?;
         return Ok(Caller::Unrestricted);
     };
@@ -46,7 +58,7 @@ async fn authenticate(parts: &Parts, state: &ServerState) -> Result<Caller> {
         .ok_or_else(|| refuse("the header `Authorization: Bearer KEY` is missing"))?;
     // Only hashes are compared, so the time of a comparison says nothing about a secret.
     let (secret, secret_hash) = (secret.trim(), hash_secret(secret.trim()));
-    if secret_hash == hash_secret(admin_key) {
+    if admin_keys.0.read().contains(&secret_hash) {
         return Ok(Caller::Unrestricted);
     }
     let key = match secret.strip_prefix(SECRET_PREFIX).and_then(|rest| rest.split_once('_')) {

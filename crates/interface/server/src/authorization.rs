@@ -9,6 +9,8 @@ use raftsearch_node::Node;
 
 /// The actions that may read the state of nodes and collections.
 pub(crate) const INSPECTION: &[Action] = &[Action::Monitor, Action::Admin];
+/// The actions that may read what a backup stores besides documents: settings and aliases.
+pub(crate) const DESCRIPTION: &[Action] = &[Action::Monitor, Action::Admin, Action::Backup];
 
 /// The authenticated sender of a request. Every handler of `/v1` extracts it first, before the body is read.
 pub(crate) enum Caller {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::AdminKeys;
+
 /// How the server protects and reports its requests.
 pub struct ServerConfig {
     /// Who may send requests.
@@ -26,8 +28,8 @@ pub enum Security {
     Credentials {
         /// The server's certificate.
         tls: Arc<rustls::ServerConfig>,
-        /// The secret that may do everything.
-        admin_key: String,
+        /// The secrets that may do everything.
+        admin_keys: AdminKeys,
         /// Whether keys are also accepted without TLS, from a proxy that has terminated it.
         allows_plain_http: bool,
     },

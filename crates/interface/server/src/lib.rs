@@ -23,6 +23,7 @@ mod response;
 mod routes;
 mod state;
 
+pub use authentication::AdminKeys;
 pub use config::{Security, ServerConfig};
 pub use connection::{bind_listener, serve};
 pub use monitoring::MetricsRecorder;

@@ -7,11 +7,11 @@ use std::future::Future;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionRequest, CollectionSettings, Document, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result,
-    SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
+    ChangesRequest, CollectionRequest, CollectionSettings, Document, DocumentKey, Error, ErrorCode, LogIndex,
+    Operation, Result, SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
 };
 use raftsearch_node::Node;
-use raftsearch_oracle::{Call, Event, History, check_history};
+use raftsearch_oracle::{Call, Event, FeedReader, History, check_history};
 
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::{Cluster, Member};
@@ -148,6 +148,29 @@ impl<'a> Client<'a> {
             }
         };
         self.send(member, PROGRESS_TIMEOUT, request, |result| create_reads(keys, result)).await;
+    }
+
+    /// Reads the next page of `reader` through `member`, and records the reads of `keys` that it amounts to.
+    pub(crate) async fn read_changes(
+        &self,
+        member: &Member,
+        reader: &mut FeedReader,
+        request: ChangesRequest,
+        keys: &[DocumentKey],
+    ) -> Option<Result<bool>> {
+        let timeout = request.timeout;
+        let call = |node: Node| async move { node.read_changes(COLLECTION_NAME, request).await };
+        // Version 1 has no feed.
+        let is_refusal = |error: &Error| self.cluster.held_version.is_some() && error.code == ErrorCode::InvalidRequest;
+        let create_calls = |result: Option<Result<_>>| {
+            let result = result.filter(|result| !result.as_ref().is_err_and(is_refusal));
+            let reads = result.map_or(Ok(Vec::new()), |result| reader.apply_response(result, keys));
+            let reads = reads.inspect_err(|message| self.cluster.report_violation("feed", message.clone()));
+            reads
+                .inspect(|reads| metrics::counter!("simulator_feed_reads_total").increment(reads.len() as u64))
+                .unwrap_or_default()
+        };
+        Some(self.send(member, timeout, call, create_calls).await?.map(|page| page.has_more))
     }
 
     /// Searches through `member`, and asks for the positions and vectors that the checker needs.

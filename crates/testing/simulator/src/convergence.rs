@@ -65,12 +65,20 @@ impl Client<'_> {
 }
 
 impl Workload<'_> {
-    /// Waits for convergence, then reads every key, writes to every shard, and searches through every node. A
+    /// Waits for convergence, then reads every key and the change feed, writes to every shard, and searches through every node. A
     /// rebalancing step may still be under way, so each request may be repeated.
     pub async fn check_progress(&self) -> Result<(), String> {
         let (client, cluster) = (self.client, self.client.cluster);
         client.wait_until_converged().await?;
         self.read_documents().await?;
+        // Each of the two readers checks its whole copy.
+        for _ in 0..2 {
+            let read = async || match self.read_changes(&cluster.choose_member(), 1000, REQUEST_TIMEOUT).await {
+                Some(Err(error)) if error.code == ErrorCode::InvalidRequest => Ok(false),
+                result => require_success(result),
+            };
+            cluster.wait_until(PROGRESS_TIMEOUT, read).await?;
+        }
         for member in cluster.list_members() {
             self.write_to_every_shard(&member).await?;
             for consistency in [Consistency::Linearizable, Consistency::Validated] {

@@ -1,13 +1,14 @@
 //! Random requests on a small set of keys, a few of which are far busier than the rest.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata, Operation, Predicate,
-    Result, Scalar, SearchRequest, Text, Token, WriteEffect, WriteOptions, WriteResult,
+    Change, ChangesRequest, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata, Operation,
+    Predicate, Result, Scalar, SearchRequest, Text, Token, WriteEffect, WriteOptions, WriteResult,
 };
+use raftsearch_oracle::FeedReader;
 use raftsearch_simulation::Generator;
 use rand::Rng;
 use serde_json::json;
@@ -33,6 +34,8 @@ pub(crate) struct Workload<'a> {
     versions: RefCell<BTreeMap<DocumentKey, LogIndex>>,
     /// In order of acknowledgement.
     tokens: RefCell<Vec<Token>>,
+    /// The readers of the change feed that have no request in progress.
+    feed_readers: RefCell<VecDeque<FeedReader>>,
 }
 
 /// Returns an index below `count`. Low ones are far more likely.
@@ -72,7 +75,10 @@ impl<'a> Workload<'a> {
             (0..key_count).zip(tenants.iter().cycle()).map(|(id, &tenant)| DocumentKey::new(tenant, id.to_string()));
         let generator = RefCell::new(client.cluster.simulation.create_generator());
         let (write_count, versions, tokens) = Default::default();
+        let feed_tenants = [None, client.settings.multi_tenant.then(|| tenants[0].to_owned())];
+        let feed_readers = feed_tenants.map(|tenant| FeedReader::new(tenant, scenario.faults.contains(&Fault::Purge)));
         Self {
+            feed_readers: RefCell::new(feed_readers.into()),
             client,
             keys: keys.collect(),
             expects_availability,
@@ -189,10 +195,19 @@ impl<'a> Workload<'a> {
         if self.expects_availability { default } else { Duration::from_millis(timeout_ms) }
     }
 
+    /// Reads a page of the change feed with the reader that has waited longest. Returns whether more changes follow.
+    pub async fn read_changes(&self, member: &Member, limit: usize, timeout: Duration) -> Option<Result<bool>> {
+        let mut reader = self.feed_readers.borrow_mut().pop_front()?;
+        let request = ChangesRequest { limit, timeout, ..reader.create_request() };
+        let result = self.client.read_changes(member, &mut reader, request, &self.keys).await;
+        self.feed_readers.borrow_mut().push_back(reader);
+        result
+    }
+
     /// Sends one random request through `member`, and returns its errors.
     async fn send_random_request(&self, member: &Member) -> Vec<Error> {
         let timeout = self.choose_timeout(WriteOptions::default().timeout);
-        let kind = self.generator.borrow_mut().random_range(0..100);
+        let kind = self.generator.borrow_mut().random_range(0..108);
         let error = match kind {
             0..48 => return self.send_write(member, timeout, kind >= 40).await,
             48..50 => {
@@ -211,6 +226,10 @@ impl<'a> Workload<'a> {
             58..60 => {
                 drop(self.client.get_shards(member).await);
                 None
+            }
+            100.. => {
+                let limit = choose(&mut self.generator.borrow_mut(), &[1, 4, 100]);
+                self.read_changes(member, limit, timeout).await.and_then(Result::err)
             }
             _ => {
                 let mut request = self.create_search();

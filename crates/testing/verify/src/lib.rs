@@ -16,6 +16,8 @@ mod arguments;
 mod background;
 mod data_checks;
 mod data_client;
+mod edit_checks;
+mod feed;
 mod findings;
 mod generator;
 mod health;

@@ -7,10 +7,10 @@ use std::time::Duration;
 use hyper::Method;
 use parking_lot::Mutex;
 use raftsearch_model::{
-    Change, CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
-    WriteResult, json,
+    Change, ChangesRequest, CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest,
+    SearchResponse, WriteOptions, WriteResult, json,
 };
-use raftsearch_oracle::{Call, Event, History, check_history};
+use raftsearch_oracle::{Call, Event, FeedReader, History, check_history};
 
 use crate::health::Cluster;
 use crate::history_file::{Attempt, HistoryFile};
@@ -73,6 +73,34 @@ impl Recorder {
         request.timeout = search.timeout + RESPONSE_MARGIN;
         let create_call = |result| Call::Search { request: search, result };
         self.send(url, "search", &request, json::decode_search_response, create_call).await
+    }
+
+    /// Reads a page of `reader`. Each read that it amounts to is an event, whose line refers to that of the first.
+    /// Returns whether it was the last page.
+    pub async fn read_changes(
+        &self,
+        url: &str,
+        changes: &ChangesRequest,
+        reader: &mut FeedReader,
+        keys: &[DocumentKey],
+    ) -> bool {
+        let body = json::encode_changes_request(changes);
+        let mut request = Request::new(Method::POST, format!("{}/changes", self.path), body);
+        request.timeout = changes.timeout + RESPONSE_MARGIN;
+        let attempt = Attempt::send(&self.cluster, url, "changes", &request, json::decode_changes_page).await;
+        let Some(Attempt { start, end, result: Some(result), line }) = attempt else { return false };
+        let is_last = result.as_ref().is_ok_and(|page| !page.has_more);
+        let reads = reader.apply_response(result, keys);
+        let reads = reads.inspect_err(|message| self.cluster.report_violation(format!("at {end:?}: {message}")));
+        let reads = reads.unwrap_or_default();
+        self.cluster.findings.lock().add_count("checks", "reads of the change feed", reads.len() as u64);
+        let mut history = self.history.lock();
+        let reference = format!(r#"{{"request_of_event":{}}}"#, history.events.len());
+        for (index, call) in reads.into_iter().enumerate() {
+            history.push(Event { start, end, call });
+            self.file.append_line(if index == 0 { &line } else { &reference });
+        }
+        is_last
     }
 
     /// Checks the record, and adds the verdict to the cluster's findings.

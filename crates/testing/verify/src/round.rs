@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use hyper::Method;
 use raftsearch_model::{CollectionRequest, Metric};
+use raftsearch_oracle::FeedReader;
 use rand::Rng;
 use tokio::runtime::Runtime;
 
@@ -17,6 +18,7 @@ use crate::Arguments;
 use crate::background::{churn_collections, purge_periodically, write_filler};
 use crate::data_checks::run_data_client;
 use crate::data_client::DataClient;
+use crate::edit_checks::run_edit_client;
 use crate::findings::Findings;
 use crate::generator::{DIMENSIONS, Generator};
 use crate::health::{Cluster, format_collection_path};
@@ -100,7 +102,19 @@ impl Round<'_> {
         let workload = Workload::new(recorder, self.arguments.resolve_writes);
 
         let has_purges = generator.0.random();
+        // The previous release has neither the change feed nor appends.
+        let is_latest_release = self.arguments.upgrade_from.is_none();
+        let tenants = [None, Some("tenant0".to_owned())].into_iter().filter(|_| is_latest_release);
+        let mut readers: Vec<_> = tenants.map(|tenant| FeedReader::new(tenant, has_purges)).collect();
         let result = thread::scope(|scope| {
+            for (reader, stream) in readers.iter_mut().zip(5..) {
+                let follow = workload.follow_changes(reader, Generator::new(self.seed, stream));
+                scope.spawn(|| self.runtime.block_on(follow));
+            }
+            if is_latest_release {
+                let client = DataClient::new(cluster, data_history, Generator::new(self.seed, 7));
+                scope.spawn(|| self.runtime.block_on(run_edit_client(client)));
+            }
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
             let run_client = |number| {
                 let generator = Generator::new(self.seed, 10 + number);
@@ -123,7 +137,7 @@ impl Round<'_> {
         let result = result.and_then(|()| {
             self.runtime.block_on(async {
                 cluster.wait_until(async || cluster.check_health(true).await).await?;
-                workload.read_back(generator, shard_count).await
+                workload.read_back(generator, shard_count, &mut readers).await
             })
         });
         // A crashed node explains other failures, so it is reported first.

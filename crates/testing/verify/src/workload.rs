@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use raftsearch_model::{
     Change, Consistency, DocumentKey, ErrorCode, LogIndex, Operation, SearchRequest, Token, WriteEffect, WriteOptions,
 };
+use raftsearch_oracle::FeedReader;
 use rand::Rng;
 
 use crate::generator::Generator;
@@ -45,6 +46,10 @@ pub struct Workload {
 impl Workload {
     pub fn new(recorder: Recorder, resolves_writes: bool) -> Self {
         Self { recorder, resolves_writes, knowledge: Mutex::default(), request_count: 0.into(), write_count: 0.into() }
+    }
+
+    pub fn get_newest_tenant(&self) -> u64 {
+        self.request_count.load(Ordering::Relaxed) / REQUESTS_PER_TENANT
     }
 
     /// Sends requests until the cluster's clients are stopped. Client `number` keeps to one node, so that a paused
@@ -84,8 +89,13 @@ impl Workload {
         }
     }
 
-    /// Writes to every shard, reads every key, and searches all of each tenant through every node.
-    pub async fn read_back(&self, mut generator: Generator, shard_count: u32) -> Result<()> {
+    /// Writes to every shard, reads every key, also from the copies of `readers`, and searches all of each tenant through every node.
+    pub async fn read_back(
+        &self,
+        mut generator: Generator,
+        shard_count: u32,
+        readers: &mut [FeedReader],
+    ) -> Result<()> {
         let (recorder, cluster) = (&self.recorder, &self.recorder.cluster);
         let urls = cluster.list_urls();
         for (shard, url) in (0..shard_count).zip(urls.iter().cycle()) {
@@ -114,6 +124,13 @@ impl Workload {
         let reads = stream::iter(keys.iter().zip(urls.iter().cycle())).map(read_key);
         reads.buffer_unordered(READ_BACK_CONCURRENCY).try_collect::<()>().await?;
         cluster.findings.lock().add_count("checks", "keys read back", keys.len() as u64);
+        for reader in readers {
+            let read = async || {
+                ensure!(self.read_page(reader, &keys, &mut generator).await, "the change feed has not ended");
+                Ok(())
+            };
+            cluster.wait_until(read).await?;
+        }
 
         for tenant in keys.into_iter().map(|key| key.tenant).collect::<BTreeSet<_>>() {
             for url in &urls {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_columns::DocumentFilter;
 use raftsearch_metadata::{Command, Outcome};
-use raftsearch_model::{ApiKey, Filter, Result};
+use raftsearch_model::{Action, ApiKey, Filter, FormatVersion, Result};
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
@@ -21,6 +21,10 @@ impl Node {
         let coordinator = &context.member.coordinator;
         if let Some(filter) = &key.grant.filter {
             coordinator.resolve_filter(filter, coordinator.get_cluster_version())?;
+        }
+        if key.grant.actions.contains(&Action::Backup) {
+            context.sync_catalog().await?;
+            coordinator.get_cluster_version().check_feature(FormatVersion::V2, "the action `backup`")?;
         }
         super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
         loop {

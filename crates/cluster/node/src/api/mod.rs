@@ -92,7 +92,9 @@ impl<'a> Context<'a> {
                 if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
                     return result;
                 }
-                let is_dropped = result.as_ref().is_err_and(|error| error.code == ErrorCode::CollectionNotFound);
+                let is_dropped = result
+                    .as_ref()
+                    .is_err_and(|error| matches!(error.code, ErrorCode::CollectionNotFound | ErrorCode::CursorExpired));
                 if !self.try_sync_catalog().await {
                     return if is_dropped { Err(self.create_metadata_error()) } else { result };
                 }

@@ -23,7 +23,8 @@ impl Service {
         }
         let (reader, runtime) = (replica.reader.clone(), self.runtime.clone());
         let read = move || if runtime.now() < deadline { reader.read_changes(&call.query) } else { Ok(None) };
-        let result = self.runtime.run_blocking(Pool::Compute, read).await;
+        let job = self.runtime.run_blocking(Pool::Compute, read);
+        let result = self.runtime.timeout_at(deadline, job).await.unwrap_or(Ok(None));
         if replica.reader.is_dropped() {
             return Err(DroppedError);
         }

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use raftsearch_credentials::Credentials;
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_node::{NodeConfig, SlotMode, Tuning};
-use raftsearch_server::{Security, ServerConfig};
+use raftsearch_server::{AdminKeys, Security, ServerConfig};
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 
@@ -96,11 +96,15 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub fn create_server_config(&self, credentials: Option<&Credentials>) -> Result<ServerConfig> {
+    pub fn create_server_config(
+        &self,
+        credentials: Option<&Credentials>,
+        admin_keys: &AdminKeys,
+    ) -> Result<ServerConfig> {
         let security = match credentials {
             Some(credentials) => Security::Credentials {
                 tls: Arc::new(credentials.load_http_config()?),
-                admin_key: credentials.load_admin_key()?,
+                admin_keys: admin_keys.clone(),
                 allows_plain_http: self.allow_plain_http,
             },
             None => self.check_exposure()?,

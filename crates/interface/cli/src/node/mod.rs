@@ -1,5 +1,6 @@
 //! `raftsearch node`.
 
+mod admin_keys;
 mod arguments;
 mod logging;
 mod permissions;
@@ -15,7 +16,7 @@ use anyhow::{Context, Result, bail};
 use raftsearch_credentials::Credentials;
 use raftsearch_node::{BlockCache, Node, StopReason};
 use raftsearch_runtime::system::{LogOutput, create_limited_runtime, set_core_count};
-use raftsearch_server::MetricsRecorder;
+use raftsearch_server::{AdminKeys, MetricsRecorder};
 
 pub use self::arguments::Arguments;
 pub use self::settings_file::apply_settings_file;
@@ -27,7 +28,13 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn run(arguments: Arguments) -> Result<()> {
     logging::install_panic_hook();
     let credentials = arguments.credentials.as_ref().map(Credentials::new);
-    let server_config = arguments.create_server_config(credentials.as_ref())?;
+    let admin_keys = AdminKeys::default();
+    let server_config = arguments.create_server_config(credentials.as_ref(), &admin_keys)?;
+    if let Some(credentials) = &credentials {
+        let secrets = [credentials.load_next_admin_key()?, Some(credentials.load_admin_key()?)];
+        admin_keys.replace_secrets(secrets.iter().flatten());
+        tokio::spawn(admin_keys::reload_admin_keys(credentials.clone(), admin_keys, secrets));
+    }
     let node_config = arguments.create_node_config()?;
     if let Some(core_count) = arguments.cores.and_then(|count| NonZero::new(count.into())) {
         set_core_count(core_count);

@@ -227,6 +227,66 @@ fn keys_work_on_every_node_until_they_expire_or_are_revoked() {
 }
 
 #[test]
+fn backup_key_takes_a_whole_backup_and_changes_nothing() {
+    let cluster = SecureCluster::start_with_arguments(1, &["--hold-cluster-version=1"]);
+    let grant = json!({"actions": ["backup"]});
+    cluster.send(&cluster.admin_key, Method::POST, "/v1/keys", &grant).expect_invalid("cluster version 2");
+    cluster.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
+    let tenant_grant = json!({"actions": ["backup"], "tenants": ["acme"]});
+    cluster.send(&cluster.admin_key, Method::POST, "/v1/keys", tenant_grant).expect_invalid("`tenants`");
+    let key = cluster.create_key(grant);
+    cluster.load_tickets();
+    cluster.send_as_admin(Method::PUT, "/v1/aliases/current", json!({"collection": "tickets"}));
+    for (method, path) in cluster.list_routes("acme") {
+        let is_allowed = method == Method::GET
+            && (["/v1/collections", "/v1/aliases", TICKETS].contains(&path.as_str()) || path.ends_with("/export"));
+        assert_eq!(cluster.send(&key, method, &path, "{}").status != 403, is_allowed, "{path}");
+    }
+
+    let directory = cluster.credentials.path().display();
+    std::fs::write(format!("{directory}/backup-key"), key).unwrap();
+    let run_with_key = |command, key_file| {
+        let options = [format!("--ca-file={directory}/node/ca.pem"), format!("--api-key-file={directory}/{key_file}")];
+        run_command(&[command, &format!("{directory}/backups"), "--url", &cluster.get_url(1), &options[0], &options[1]])
+    };
+    run_with_key("backup", "backup-key").unwrap();
+    cluster.send_as_admin(Method::DELETE, TICKETS, "");
+    assert!(run_with_key("restore", "backup-key").unwrap_err().contains("does not allow"));
+    assert!(run_with_key("restore", "node/admin-key").unwrap().contains("Restored 3 documents"));
+    assert_eq!(cluster.send_as_admin(Method::GET, "/v1/aliases", "")["aliases"]["current"], "tickets");
+}
+
+#[test]
+fn admin_key_rotates_without_a_restart_or_a_refused_request() {
+    let cluster = SecureCluster::start(1);
+    let directory = cluster.credentials.path().to_str().unwrap();
+    let is_accepted = |key: &str| cluster.send(key, Method::GET, "/v1/keys", "").status == 200;
+    assert!(run_command(&["rotate-admin-key", directory, "--finish"]).unwrap_err().contains("no rotation has begun"));
+    let begin_rotation = || {
+        let output = run_command(&["rotate-admin-key", directory]).unwrap();
+        let key = std::fs::read_to_string(format!("{directory}/node/admin-key.next")).unwrap().trim().to_owned();
+        assert!(!output.contains(&key));
+        key
+    };
+    let new_key = begin_rotation();
+    assert_eq!(begin_rotation(), new_key);
+    wait_for("the new key to be accepted", || {
+        assert!(is_accepted(&cluster.admin_key));
+        is_accepted(&new_key).then_some(())
+    });
+
+    // A copy first truncates the file.
+    std::fs::write(format!("{directory}/node/admin-key"), "").unwrap();
+    wait_for("a warning", || cluster.cluster.read_log_tail(1).contains("stays as it was").then_some(()));
+    assert!(is_accepted(&cluster.admin_key) && !is_accepted(""));
+    run_command(&["rotate-admin-key", directory, "--finish"]).unwrap();
+    wait_for("the old key to be refused", || {
+        assert!(is_accepted(&new_key));
+        (!is_accepted(&cluster.admin_key)).then_some(())
+    });
+}
+
+#[test]
 fn web_pages_of_other_origins_are_refused_without_credentials() {
     let cluster = TestCluster::get_shared();
     let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];

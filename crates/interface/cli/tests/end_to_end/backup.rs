@@ -328,3 +328,34 @@ fn export_refuses_wrong_arguments_and_ends_with_its_node() {
     let directory = tempfile::tempdir().unwrap();
     assert!(run_on(&cluster, &["backup", directory.path().to_str().unwrap()]).unwrap().contains("3001"));
 }
+
+#[test]
+fn a_restore_leaves_out_excluded_tenants() {
+    let (cluster, directory) = (TestCluster::get_shared(), tempfile::tempdir().unwrap());
+    let (collection, location) = (create_tickets(&cluster, 2, 30), directory.path().to_str().unwrap());
+    let name = collection.get_name();
+    assert!(run_command(&["exclude-tenant", location, "acme"]).unwrap_err().contains("has no backup"));
+    run_on(&cluster, &["backup", location, "--collection", name]).unwrap();
+    run_command(&["exclude-tenant", location, "acme"]).unwrap();
+    run_on(&cluster, &["backup", location, "--collection", name, "--keep=1"]).unwrap();
+    let restore_tenants = |options: &[&str]| {
+        let new_name = generate_name();
+        let output =
+            run_on(&cluster, &[&["restore", location, "--collection", name, "--as", &new_name], options].concat())?;
+        let tenants = cluster.open_collection(1, &new_name).get("/tenants").expect_success()["tenants"].take();
+        Ok::<_, String>((
+            tenants.as_array().unwrap().iter().map(|entry| entry["tenant"].clone()).collect::<Value>(),
+            output,
+        ))
+    };
+    assert_eq!(restore_tenants(&[]).unwrap().0, json!(["globex", "initech"]));
+    let (tenants, output) = restore_tenants(&["--exclude-tenant=initech"]).unwrap();
+    assert!(
+        tenants == json!(["globex"]) && output.contains("Restored 10 ") && output.contains("Left out 20 "),
+        "{output}"
+    );
+    assert!(restore_tenants(&["--tenant=acme"]).unwrap_err().contains("is excluded"));
+    run_command(&["exclude-tenant", location, "acme", "--undo"]).unwrap();
+    assert!(run_command(&["exclude-tenant", location, "acme", "--undo"]).unwrap_err().contains("is not excluded"));
+    assert_eq!(restore_tenants(&[]).unwrap().0, json!(TENANTS));
+}

@@ -1,13 +1,16 @@
 //! Routes of collection aliases.
 
+use axum::extract::State;
 use raftsearch_model::json::{self, AliasJson, AliasListJson, SuccessJson};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::access::{ClusterAdmin, ClusterMonitor};
+use super::access::ClusterAdmin;
+use crate::authorization::{Caller, DESCRIPTION};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
+use crate::state::SharedState;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -19,7 +22,8 @@ pub(super) struct AliasPath {
 /// Lists all aliases.
 #[utoipa::path(get, path = "/v1/aliases", tag = "aliases",
     responses((status = 200, description = "The aliases.", body = AliasListJson)))]
-pub(super) async fn list_aliases(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
+pub(super) async fn list_aliases(State(state): SharedState, caller: Caller) -> ApiResult {
+    caller.authorize_cluster(DESCRIPTION)?;
     Ok(JsonBody::encode(&AliasListJson { aliases: state.node.list_aliases().await? }))
 }
 

@@ -6,7 +6,7 @@ use raftsearch_model::{Action, CollectionInfo, CollectionRequest, check_collecti
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::authorization::{Caller, INSPECTION};
+use crate::authorization::{Caller, DESCRIPTION, INSPECTION};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
@@ -62,7 +62,7 @@ pub(super) async fn get_collection(
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
-    caller.authorize_collection(INSPECTION, &collection)?;
+    caller.authorize_collection(DESCRIPTION, &collection)?;
     let CollectionInfo { settings, document_count } = state.node.get_collection(&collection).await?;
     Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: Some(document_count) }))
 }

@@ -43,8 +43,8 @@ pub(super) async fn export_shard(
     PathParameters(ShardPath { collection, shard }): PathParameters<ShardPath>,
     QueryParameters(query): QueryParameters<ExportQuery>,
 ) -> ApiResult {
-    caller.authorize_collection(&[Action::Admin], &collection)?;
-    caller.authorize_collection(&[Action::Search], &collection)?;
+    caller.authorize_collection(&[Action::Backup, Action::Admin], &collection)?;
+    caller.authorize_collection(&[Action::Backup, Action::Search], &collection)?;
     let shard =
         shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
     let since = query.since.map(|token| token.parse()).transpose()?;

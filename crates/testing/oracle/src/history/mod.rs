@@ -8,6 +8,7 @@
 //! response reveals, may therefore take effect at any unused log index after its invocation. Such a write may explain
 //! more than one observation.
 
+mod feed;
 mod order;
 mod reads;
 mod register;
@@ -21,6 +22,8 @@ use std::time::Duration;
 use raftsearch_model::{
     CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteResult,
 };
+
+pub use feed::FeedReader;
 
 /// Every request that one collection received, from its creation on.
 ///

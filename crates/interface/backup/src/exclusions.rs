@@ -1,0 +1,59 @@
+//! The tenants that no restore from a repository writes.
+//!
+//! Each is an empty file, named by a hash, so that the repository need not keep the tenant's name.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::Result;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use crate::Repository;
+use crate::repository::compute_checksum;
+
+const EXCLUSIONS: &str = "excluded-tenants";
+
+/// The tenants to leave out of one restore.
+#[derive(Clone, Debug, Default)]
+pub struct ExcludedTenants(HashSet<String>);
+
+impl ExcludedTenants {
+    /// Adds `tenant`.
+    pub fn insert_tenant(&mut self, tenant: &str) {
+        self.0.insert(compute_checksum(tenant.as_bytes()));
+    }
+
+    pub(crate) fn contains_tenant(&self, tenant: &str) -> bool {
+        !self.0.is_empty() && self.0.contains(&compute_checksum(tenant.as_bytes()))
+    }
+
+    /// Returns those of `tenants` that are excluded.
+    pub(crate) fn select_tenants<'a>(&self, tenants: impl Iterator<Item = &'a String>) -> BTreeSet<String> {
+        BTreeSet::from_iter(tenants).into_iter().filter(|tenant| self.contains_tenant(tenant)).cloned().collect()
+    }
+}
+
+impl Repository {
+    /// Makes every later restore leave out `tenant`, from all collections and backups.
+    pub async fn exclude_tenant(&self, tenant: &str) -> Result<()> {
+        Ok(self.store.put(&get_exclusion_path(tenant), Vec::new().into()).await.map(drop)?)
+    }
+
+    /// Undoes [`Repository::exclude_tenant`]. Returns whether `tenant` was excluded.
+    pub async fn include_tenant(&self, tenant: &str) -> Result<bool> {
+        let was_excluded = self.read_excluded_tenants().await?.contains_tenant(tenant);
+        if was_excluded {
+            self.store.delete(&get_exclusion_path(tenant)).await?;
+        }
+        Ok(was_excluded)
+    }
+
+    /// Returns the tenants of [`Repository::exclude_tenant`].
+    pub async fn read_excluded_tenants(&self) -> Result<ExcludedTenants> {
+        Ok(ExcludedTenants(self.list_directory(EXCLUSIONS).await?.into_keys().collect()))
+    }
+}
+
+fn get_exclusion_path(tenant: &str) -> Path {
+    Path::from_iter([EXCLUSIONS, &compute_checksum(tenant.as_bytes())])
+}

@@ -1,0 +1,82 @@
+//! A reader of the change feed, whose pages become reads that the history checker can judge.
+
+use std::collections::BTreeMap;
+
+use raftsearch_model::{
+    ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor, FeedStart, Result,
+};
+
+use super::Call;
+
+/// Keeps a copy of a collection or a tenant.
+#[derive(Debug, Default)]
+pub struct FeedReader {
+    /// The tenant, or `None` for all.
+    pub tenant: Option<String>,
+    /// Whether a purge may expire the cursor.
+    pub has_purges: bool,
+    cursor: Option<FeedCursor>,
+    /// The cursor that has expired since the last page.
+    expired_cursor: Option<FeedCursor>,
+    changes: BTreeMap<DocumentKey, DocumentChange>,
+}
+
+impl FeedReader {
+    /// Creates a reader that begins with all documents.
+    pub fn new(tenant: Option<String>, has_purges: bool) -> Self {
+        Self { tenant, has_purges, ..Self::default() }
+    }
+
+    /// Returns the request of the next page, with the default `limit` and `timeout`.
+    pub fn create_request(&self) -> ChangesRequest {
+        let start = self.cursor.clone().map_or(FeedStart::Beginning, FeedStart::Cursor);
+        ChangesRequest { start, tenant: self.tenant.clone(), include_vector: true, ..ChangesRequest::default() }
+    }
+
+    /// Applies a response, and returns the linearizable reads that it amounts to: one of each written document and,
+    /// after the last page, one of each of `keys` from the copy. It fails with the description of a broken promise.
+    pub fn apply_response(&mut self, result: Result<ChangesPage>, keys: &[DocumentKey]) -> Result<Vec<Call>, String> {
+        let page = match result {
+            Ok(page) => page,
+            Err(error) if error.code == ErrorCode::CursorExpired && self.cursor.is_some() => {
+                self.expired_cursor = self.cursor.take();
+                self.changes.clear();
+                return Ok(Vec::new());
+            }
+            Err(Error { code: ErrorCode::ShardsUnreachable | ErrorCode::Overloaded, .. }) => return Ok(Vec::new()),
+            Err(error) => return Err(format!("the change feed returned {error:?}")),
+        };
+        let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);
+        let expired_cursor = self.expired_cursor.take().filter(|_| !self.has_purges);
+        if let Some(cursor) = expired_cursor.filter(|cursor| get_identity(cursor) == get_identity(&page.cursor)) {
+            return Err(format!("{cursor:?} has expired without a purge or a reindex"));
+        }
+        self.cursor = Some(page.cursor);
+        let mut reads = Vec::new();
+        for change in page.changes {
+            let key = change.get_key();
+            let previous_version =
+                self.changes.insert(key.clone(), change.clone()).map(|previous| previous.get_version());
+            if !self.covers_key(key) || previous_version >= Some(change.get_version()) {
+                return Err(format!("the feed of {:?} has {change:?} after version {previous_version:?}", self.tenant));
+            }
+            reads.extend(get_document(&change).map(|document| create_read(key, Some(document))));
+        }
+        let copied_keys = keys.iter().filter(|key| !page.has_more && self.covers_key(key));
+        reads.extend(copied_keys.map(|key| create_read(key, self.changes.get(key).and_then(get_document))));
+        Ok(reads)
+    }
+
+    fn covers_key(&self, key: &DocumentKey) -> bool {
+        self.tenant.as_ref().is_none_or(|tenant| *tenant == key.tenant)
+    }
+}
+
+fn get_document(change: &DocumentChange) -> Option<&Document> {
+    if let DocumentChange::Written(document) = change { Some(document) } else { None }
+}
+
+fn create_read(key: &DocumentKey, document: Option<&Document>) -> Call {
+    let result = document.cloned().ok_or_else(|| Error::new(ErrorCode::NotFound, "the feed's copy lacks it"));
+    Call::Get { key: key.clone(), result: Some(result) }
+}
