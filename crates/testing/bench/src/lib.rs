@@ -27,6 +27,7 @@ mod scenario;
 mod traffic;
 mod verification;
 
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -88,12 +89,13 @@ fn create_cluster(options: &ClusterOptions, data_directory: &Path) -> Result<Loc
 }
 
 fn publish_report(report: &Report, json_path: Option<&Path>) -> Result<()> {
-    println!("{report}");
+    // A closed output must hide neither the JSON report nor a failed check.
+    let print_result = writeln!(std::io::stdout(), "{report}");
     if let Some(path) = json_path {
         std::fs::write(path, serde_json::to_vec(report)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let failures = report.checks.list_failures();
     ensure!(failures.is_empty(), "checks failed: {}", failures.join(", "));
-    Ok(())
+    Ok(print_result?)
 }

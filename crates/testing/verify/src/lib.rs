@@ -28,6 +28,8 @@ mod recorder;
 mod round;
 mod workload;
 
+use std::io::Write;
+
 use anyhow::{Context, Result, ensure};
 
 pub use arguments::Arguments;
@@ -50,8 +52,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         total.merge(findings);
         total.write_json(&output_directory.join("verdict.json"))?;
     }
-    println!("{total}");
+    let print_result = writeln!(std::io::stdout(), "{total}");
     let (count, path) = (total.violations.len(), output_directory.display());
     ensure!(count == 0, "there are {count} violations; the histories and logs are in {path}");
-    Ok(())
+    Ok(print_result?)
 }

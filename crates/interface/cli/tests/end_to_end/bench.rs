@@ -1,11 +1,12 @@
 //! `raftsearch bench` runs, checks and reports.
 
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, generate_name, run_command};
+use crate::harness::{BINARY, TestCluster, generate_name, run_command};
 
 const SMALL_RUN: &str =
     "--documents 3000 --shards 4 --rate 100 --settle-timeout 0 --warmup 0 --step-duration 1 --threads 2";
@@ -70,6 +71,12 @@ fn instances_share_a_corpus_and_their_reports_merge() {
         run_bench(&format!("merge {} {}", get_path(0).display(), get_path(1).display()), &get_path(2)).unwrap();
     let expected: u64 = reports.iter().map(|report| count_searches(&report["phases"][0])).sum();
     assert_eq!(count_searches(&merged["phases"][0]), expected);
+
+    let mut command = Command::new(BINARY);
+    command.args(["bench", "merge"]).args([get_path(0), get_path(1)]).arg("--json").arg(get_path(3));
+    let output = command.stdout(std::io::pipe().unwrap().1).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "a closed pipe gave {output:?}");
+    assert!(get_path(3).exists());
 }
 
 #[test]

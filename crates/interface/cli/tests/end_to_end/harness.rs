@@ -275,3 +275,11 @@ pub fn run_command(arguments: &[&str]) -> Result<String, String> {
 pub fn copy_directory(source: &Path, target: &Path) {
     assert!(Command::new("cp").arg("-R").args([source, target]).status().unwrap().success());
 }
+
+/// Creates an executable with the shell commands `script` at `path`, and returns `path`.
+pub fn write_shell_script(path: &std::path::Path, script: &str) -> std::path::PathBuf {
+    // A file that this process writes may stay open in another thread's forked child, and then cannot be executed.
+    let write = r#"printf '#!/bin/sh\n%s\n' "$1" > "$0" && chmod +x "$0""#;
+    assert!(Command::new("sh").args(["-c", write]).arg(path).arg(script).status().unwrap().success());
+    path.to_owned()
+}

@@ -22,6 +22,7 @@ mod health;
 mod identifiers;
 mod import;
 mod import_formats;
+mod kubernetes;
 mod membership;
 mod memory;
 mod operation;

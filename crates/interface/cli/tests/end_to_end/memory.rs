@@ -141,3 +141,31 @@ fn stalled_connections_stay_within_their_share_of_memory() {
     wait_for_success(|| node.get("/health"));
     wait_for("the memory to be released", || (read_metric(&cluster, used) < 1e6).then_some(()));
 }
+
+/// Starts a node whose allocations fail beyond `limit_mib`, from which it also derives its budget.
+fn start_capped_node(limit_mib: u64) -> (TestCluster, tempfile::TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let script = format!("ulimit -d {}\nexec '{BINARY}' \"$@\"", limit_mib << 10);
+    let binary = write_shell_script(&directory.path().join("raftsearch"), &script);
+    let cluster = TestCluster::start_with(1, |config| {
+        (config.binary, config.node_arguments) = (binary, vec!["--cores=2".into()]);
+    });
+    (cluster, directory)
+}
+
+/// At 160 bytes for each of these 8 million distinct terms, one merge of them all would exceed the cap.
+#[test]
+fn hex_dumps_are_merged_under_a_memory_cap() {
+    let (mut cluster, _directory) = start_capped_node(1024);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    let format_word = |number: u32| format!("{:08x} ", number.wrapping_mul(0x9e37_79b9));
+    for id in 0..80 {
+        let document = json!({"text": (id * 100_000..(id + 1) * 100_000).map(format_word).collect::<String>()});
+        wait_for_success(|| collection.put(&format!("/documents/{id}?timeout_ms=60000"), document.clone()));
+    }
+    collection.delete("/documents/0").expect_success();
+    collection.send_raw(Method::POST, &format!("/purge?timeout_ms={}", TIMEOUT.as_millis()), "").expect_success();
+    restart_node(&mut cluster);
+    let search = json!({"text": format_word(7) + &format_word(4_200_007)});
+    assert_eq!(get_ids(&wait_for_success(|| collection.search(search.clone()))), ["42"]);
+}
