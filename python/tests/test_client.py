@@ -220,3 +220,15 @@ def test_search_takes_boosts_groups_buckets_and_a_shared_tenant(client: Client, 
     assert [(hit.tenant, hit.id) for hit in result.hits] == [("acme", "3"), ("acme", "1"), ("7", "0")]
     weeks = [{"value": "2024-02-26T00:00:00Z", "count": 4}, {"value": "2024-03-04T00:00:00Z", "count": 1}]
     assert result.facets == {"day": weeks}
+
+
+def test_synonyms_and_languages(cluster: LocalCluster, name: str) -> None:
+    # Only the node that stores synonyms is certain to use them at once.
+    with Client(cluster.urls[:1]) as client:
+        client.create_collection(name, 2, shards=1, multi_tenant=True, analyzer="multilingual")
+        session = client.open_collection(name).start_session()
+        session.put("1", tenant="a&b", text="Rechnungen", metadata={"language": "de"})
+        session.set_synonyms([{"terms": ["Faktura", "Rechnung"]}], tenant="a&b")
+        assert session.get_synonyms(tenant="a&b") == [{"terms": ["Faktura", "Rechnung"], "also_finds": []}]
+        assert [hit.id for hit in session.search("Faktura", tenant="a&b", language="de").hits] == ["1"]
+        assert session.count("Faktura", tenant="a&b", language="de", synonyms=False) == 0

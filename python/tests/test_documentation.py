@@ -25,7 +25,15 @@ def run_script(cluster: LocalCluster, directory: Path, interpreter: list[str], b
 
 
 @pytest.mark.parametrize(
-    "page", ["docs/api.md", "docs/search.md", "docs/ranking.md", "docs/changes.md", "docs/import-export.md"]
+    "page",
+    [
+        "docs/api.md",
+        "docs/search.md",
+        "docs/ranking.md",
+        "docs/synonyms.md",
+        "docs/changes.md",
+        "docs/import-export.md",
+    ],
 )
 def test_shell_examples_run(private_cluster: LocalCluster, tmp_path: Path, page: str) -> None:
     run_script(private_cluster, tmp_path, SHELL, list_blocks("docs/getting-started.md", "sh") + list_blocks(page, "sh"))

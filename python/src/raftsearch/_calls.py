@@ -18,6 +18,7 @@ from ._types import (
     BulkResult,
     ChangesPage,
     CollectionInfo,
+    CountOptions,
     Document,
     DocumentChange,
     Hit,
@@ -28,6 +29,7 @@ from ._types import (
     SearchOptions,
     SearchResult,
     Selection,
+    SynonymRule,
     Text,
     Vector,
     WriteOptions,
@@ -287,7 +289,7 @@ class CollectionCalls:
             documents += (yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, body))["documents"]
         return [document and parse_result(Document, document) for document in documents]
 
-    def _count(self, text: str | None = None, **selection: Unpack[Selection]) -> Call[int]:
+    def _count(self, text: str | None = None, **selection: Unpack[CountOptions]) -> Call[int]:
         """Count the documents that match `text` and the filter."""
         return int((yield from self._query("count", {"text": text, **selection}, _DEFAULT_TIMEOUT_MS))["count"])
 
@@ -347,6 +349,16 @@ class CollectionCalls:
             counts.update({item["tenant"]: item["document_count"] for item in body["tenants"]})
             after = body["next"]
         return counts
+
+    def _get_synonyms(self, *, tenant: Identifier | None = None) -> Call[list[SynonymRule]]:
+        """Return the synonym rules of `tenant`."""
+        body = yield from self._send("GET", "synonyms", _DELETION_TIMEOUT_MS, tenant=_format_tenant(tenant))
+        return list(body["rules"])
+
+    def _set_synonyms(self, rules: Iterable[SynonymRule], *, tenant: Identifier | None = None) -> Call[None]:
+        """Replace the synonym rules of `tenant`."""
+        body = encode_json({"rules": list(rules)})
+        yield from self._send("PUT", "synonyms", _DELETION_TIMEOUT_MS, body, tenant=_format_tenant(tenant))
 
     def _purge(self, *, timeout_ms: int = _DELETION_TIMEOUT_MS) -> Call[None]:
         """Remove deleted and replaced documents from the disks of all nodes."""

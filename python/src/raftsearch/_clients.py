@@ -129,6 +129,8 @@ class Collection(CollectionCalls):
     delete_by_query = _make_blocking(CollectionCalls._delete_by_query)
     delete_tenant = _make_blocking(CollectionCalls._delete_tenant)
     list_tenants = _make_blocking(CollectionCalls._list_tenants)
+    get_synonyms = _make_blocking(CollectionCalls._get_synonyms)
+    set_synonyms = _make_blocking(CollectionCalls._set_synonyms)
     purge = _make_blocking(CollectionCalls._purge)
 
 
@@ -185,6 +187,8 @@ class AsyncCollection(CollectionCalls):
     delete_by_query = _make_async(CollectionCalls._delete_by_query)
     delete_tenant = _make_async(CollectionCalls._delete_tenant)
     list_tenants = _make_async(CollectionCalls._list_tenants)
+    get_synonyms = _make_async(CollectionCalls._get_synonyms)
+    set_synonyms = _make_async(CollectionCalls._set_synonyms)
     purge = _make_async(CollectionCalls._purge)
 
 

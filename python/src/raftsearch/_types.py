@@ -71,7 +71,21 @@ class Selection(TypedDict, total=False):
     timeout_ms: int
 
 
-class ScrollOptions(Selection, total=False):
+class CountOptions(Selection, total=False):
+    """The keyword arguments of a count."""
+
+    language: str
+    synonyms: bool
+
+
+class SynonymRule(TypedDict, total=False):
+    """A search for one of `terms` finds all of them, and the words and phrases of `also_finds`."""
+
+    terms: Required[Sequence[str]]
+    also_finds: Sequence[str]
+
+
+class ScrollOptions(CountOptions, total=False):
     """The keyword arguments of a scroll. `limit` is the size of a page."""
 
     limit: int

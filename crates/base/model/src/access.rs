@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_KEY_BYTES, check_limit};
-use crate::{Error, Filter, Result, check_collection_name};
+use crate::{Error, Filter, HiddenFields, Result, check_collection_name};
 
 /// A kind of request. No action implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -46,12 +46,15 @@ pub struct Grant {
     pub filter: Option<Filter>,
     /// The Unix time, in seconds, from which the key is refused.
     pub expires_at: Option<u64>,
+    /// The parts of documents that do not exist for the key. Version 1 lacks them, so they are encoded separately.
+    #[serde(skip)]
+    pub hidden_fields: HiddenFields,
 }
 
 impl Grant {
     /// Checks that every restriction can be enforced on every action.
     pub fn check(&self) -> Result<()> {
-        let size = postcard::to_stdvec(self).expect("a grant has a known length").len();
+        let size = postcard::to_stdvec(&(self, &self.hidden_fields)).expect("a grant has a known length").len();
         check_limit("the byte size of the key's settings", size, MAX_KEY_BYTES)?;
         let lists = [
             ("actions", self.actions.is_empty()),
@@ -67,6 +70,10 @@ impl Grant {
         }
         if self.filter.is_some() && self.actions.iter().any(|&action| action != Action::Search) {
             return Err(Error::invalid_request("a key with `filter` may have only the action `search`"));
+        }
+        self.hidden_fields.check()?;
+        if !self.hidden_fields.is_empty() && self.actions.iter().any(|&action| action != Action::Search) {
+            return Err(Error::invalid_request("a key with `hidden_fields` may have only the action `search`"));
         }
         if self.tenants.is_some() && self.actions.iter().any(|action| !matches!(action, Action::Search | Action::Write))
         {

@@ -6,6 +6,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{LogIndex, MetadataEditor, ShardId};
 
+/// The metadata key that names a document's language in a collection with the analyzer `multilingual`.
+pub const LANGUAGE_KEY: &str = "language";
+
 /// A document's identity.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DocumentKey {
@@ -100,6 +103,15 @@ impl Metadata {
     /// Decodes the object, with integers beyond 64 bits rounded. [`Metadata::to_tree`] keeps them.
     pub fn to_object(&self) -> Map<String, Value> {
         serde_json::from_str(self.as_json()).expect("metadata holds a JSON object")
+    }
+
+    /// Returns the value of [`LANGUAGE_KEY`], if it is a string.
+    pub fn get_language(&self) -> Option<String> {
+        #[derive(Deserialize)]
+        struct Fields {
+            language: String,
+        }
+        serde_json::from_str::<Fields>(&self.0).ok().map(|fields| fields.language)
     }
 
     /// Returns this metadata with each top-level key of `patch` replaced, or removed if its value is null.

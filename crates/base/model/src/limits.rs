@@ -54,6 +54,12 @@ pub const MAX_QUERY_TERMS: usize = 4096;
 pub const MAX_RESULT_WINDOW: usize = 10_000;
 /// The words of a search's text that are matched by prefix or with typing errors.
 pub const MAX_EXPANDED_WORDS: usize = 32;
+/// The size of a word or phrase in a synonym rule.
+pub const MAX_SYNONYM_BYTES: usize = 256;
+/// The size of one tenant's synonyms, with 24 bytes more for each word or phrase.
+pub const MAX_SYNONYM_SET_BYTES: usize = 512 << 10;
+/// The size of all synonyms of a cluster.
+pub const MAX_CLUSTER_SYNONYM_BYTES: usize = 16 << 20;
 /// The weight of a text field.
 pub const MAX_FIELD_WEIGHT: f64 = 1000.0;
 /// The weight of a ranking in a fusion.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Boost, Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HighlightOptions, Highlights, LogIndex,
-    ShardId, SortField, TextOptions, Token,
+    Boost, Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HiddenFields, HighlightOptions, Highlights,
+    LogIndex, ShardId, SortField, TextOptions, Token,
 };
 
 /// What a search guarantees beyond its tokens and a prefix of each shard's log.
@@ -70,6 +70,12 @@ pub struct SearchRequest {
     pub include_positions: bool,
     /// How `text` is matched.
     pub text_options: TextOptions,
+    /// In a `multilingual` collection, the language of `text` and of the only documents that are searched.
+    pub language: Option<String>,
+    /// Whether the tenant's synonyms apply to `text`.
+    pub use_synonyms: bool,
+    /// The parts of documents that do not exist for the caller. Only an API key sets them.
+    pub hidden_fields: HiddenFields,
     /// The id of a document whose vector stands for `vector`. That document is no hit.
     pub similar_to: Option<String>,
     /// The lowest score in the vector ranking.
@@ -115,6 +121,9 @@ impl Default for SearchRequest {
             include_vector: false,
             include_positions: false,
             text_options: TextOptions::default(),
+            language: None,
+            use_synonyms: true,
+            hidden_fields: HiddenFields::default(),
             similar_to: None,
             min_vector_score: None,
             fusion_weights: FusionWeights::default(),

@@ -60,6 +60,9 @@ fn searches_round_trip() {
         consistency: Consistency::Local,
         include_vector: true,
         include_positions: true,
+        language: Some("de".into()),
+        use_synonyms: false,
+        hidden_fields: Default::default(),
         text_options: TextOptions {
             syntax: Syntax::Simple,
             operator: Operator::And,

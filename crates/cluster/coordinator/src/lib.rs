@@ -25,6 +25,7 @@ mod search;
 mod shares;
 mod slots;
 mod status;
+mod synonyms;
 mod write;
 
 use std::sync::Arc;
@@ -100,6 +101,7 @@ pub struct Coordinator {
     slots: slots::TimeSlots,
     forwarding: forward::Forwarding,
     page_groupings: page_groupings::PageGroupings,
+    synonym_cache: parking_lot::Mutex<synonyms::SynonymCache>,
     /// Delays the entries of bulk writes. The caller records the searches that it protects.
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
@@ -119,6 +121,7 @@ impl Coordinator {
             slots: slots::TimeSlots::new(slot_mode),
             forwarding: forward::Forwarding::new(),
             page_groupings: page_groupings::PageGroupings::new(),
+            synonym_cache: Default::default(),
             search_metrics: search::SearchMetrics::new(),
         }
     }

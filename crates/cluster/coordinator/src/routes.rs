@@ -11,6 +11,7 @@ use crate::cover::CoverCache;
 use crate::leader::GroupRoute;
 use crate::read_indexes::ReadIndexRounds;
 use crate::shares::Shares;
+use crate::synonyms::CollectionSynonyms;
 
 /// The nodes of one Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,6 +40,7 @@ pub struct CollectionRoutes {
     /// The collection's settings.
     pub settings: CollectionSettings,
     pub(crate) analyzer: Analyzer,
+    pub(crate) synonyms: CollectionSynonyms,
     pub(crate) shards: Vec<ShardRoute>,
     pub(crate) cover: CoverCache,
     pub(crate) shares: Shares,
@@ -59,6 +61,7 @@ impl CollectionRoutes {
             first_group,
             settings,
             analyzer,
+            synonyms: CollectionSynonyms::default(),
             shards,
             cover: CoverCache::default(),
             shares: Shares::default(),

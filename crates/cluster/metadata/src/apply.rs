@@ -24,6 +24,7 @@ impl ClusterState {
             Command::BeginDrop(id) => {
                 if let Some(collection) = self.collections.values_mut().find(|collection| collection.id == id) {
                     self.aliases.retain(|_, target| *target != collection.name);
+                    self.extension.synonyms.remove_collection(&collection.name);
                     Arc::make_mut(collection).is_dropping = true;
                 }
             }
@@ -32,6 +33,11 @@ impl ClusterState {
                 self.last_drop_index = index;
             }
             Command::CreateKey { key, base_index } => return self.create_key(*key, base_index),
+            Command::CreateKeyWithHiddenFields { mut key, hidden_fields, base_index } => {
+                key.grant.hidden_fields = hidden_fields;
+                return self.create_key(*key, base_index);
+            }
+            Command::SetSynonyms(change) => return self.set_synonyms(change, index),
             Command::RevokeKey(id) => self.revoke_key(&id, index),
             Command::ReportConfigurations(reports) => reports.into_iter().for_each(|report| self.record_report(report)),
             Command::SetAlias { alias, collection, base_index } => {
@@ -129,7 +135,8 @@ impl ClusterState {
         if !self.nodes.iter().all(|(&node, record)| prepared_nodes.contains(&(node, record.disk))) {
             return Outcome::Outdated;
         }
-        (self.version, self.extension) = (version, StateExtension { first_version_2_group: self.next_group });
+        (self.version, self.extension) =
+            (version, StateExtension { first_version_2_group: self.next_group, ..StateExtension::default() });
         Outcome::Done
     }
 

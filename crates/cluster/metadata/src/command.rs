@@ -3,7 +3,8 @@
 use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{
-    ApiKey, CollectionId, Error, FormatVersion, LogIndex, NodeId, Result, decode_versioned, encode_versioned,
+    ApiKey, CollectionId, Error, FormatVersion, HiddenFields, LogIndex, NodeId, Result, decode_versioned,
+    encode_versioned,
 };
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -103,6 +104,17 @@ pub enum Command {
         /// The nodes whose disks no release without `version` opens any more, so that none ever reads this entry.
         prepared_nodes: Vec<(NodeId, DiskId)>,
     },
+    /// Replaces a tenant's synonyms. It needs version 2.
+    SetSynonyms(crate::SynonymChange),
+    /// Like [`Command::CreateKey`], with the part of the grant that a key's encoding lacks. It needs version 2.
+    CreateKeyWithHiddenFields {
+        /// The key.
+        key: Box<ApiKey>,
+        /// The key's hidden fields.
+        hidden_fields: HiddenFields,
+        /// The proposer's applied index.
+        base_index: LogIndex,
+    },
 }
 
 /// The output of a command that was not an error.
@@ -117,9 +129,22 @@ pub enum Outcome {
 }
 
 impl Command {
+    /// Returns the command that stores all of `key`.
+    pub fn create_key(key: &ApiKey, base_index: LogIndex) -> Self {
+        let (hidden_fields, key) = (key.grant.hidden_fields.clone(), Box::new(key.clone()));
+        match hidden_fields.is_empty() {
+            true => Self::CreateKey { key, base_index },
+            false => Self::CreateKeyWithHiddenFields { key, hidden_fields, base_index },
+        }
+    }
+
     /// Returns the log entry. It begins with the cluster version that the command needs.
     pub fn encode(&self) -> Bytes {
-        encode_versioned(FormatVersion::V1, self).into()
+        let version = match self {
+            Self::SetSynonyms(_) | Self::CreateKeyWithHiddenFields { .. } => FormatVersion::V2,
+            _ => FormatVersion::V1,
+        };
+        encode_versioned(version, self).into()
     }
 
     /// Decodes `entry` in a cluster at `cluster_version`. Every release that supports this version refuses the same

@@ -18,6 +18,7 @@ mod placement;
 mod rebalance;
 mod state;
 mod state_machine;
+mod synonyms;
 mod topology;
 mod voters;
 
@@ -26,5 +27,6 @@ pub use creation::{check_equal_settings, plan_collection};
 pub use rebalance::{Liveness, plan_moves};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement, StateExtension};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
+pub use synonyms::{SynonymChange, SynonymStore};
 pub use topology::Topology;
 pub use voters::plan_metadata_voters;

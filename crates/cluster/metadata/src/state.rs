@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, LogIndex, NodeId, decode_extended,
-    encode_extended, get_epoch,
+    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, HiddenFields, LogIndex, NodeId,
+    decode_extended, encode_extended, get_epoch,
 };
 use raftsearch_multiraft::{DiskId, GroupId, Target};
 use serde::{Deserialize, Serialize};
@@ -130,6 +130,10 @@ pub struct ClusterState {
 pub struct StateExtension {
     /// The groups from this one on were created at version 2.
     pub first_version_2_group: u64,
+    /// The synonyms of all tenants.
+    pub synonyms: crate::SynonymStore,
+    /// By the key's id, the [`raftsearch_model::Grant::hidden_fields`] that are not empty, which a key's encoding lacks.
+    pub hidden_fields: Arc<BTreeMap<String, HiddenFields>>,
 }
 
 impl ClusterState {
@@ -152,7 +156,9 @@ impl ClusterState {
     /// Decodes the result of [`ClusterState::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         let (version, state, extension) = decode_extended(bytes)?;
-        Ok(Self { version, extension, ..state })
+        let mut state = Self { version, extension, ..state };
+        state.attach_hidden_fields();
+        Ok(state)
     }
 
     /// Returns the version at which the shards of `collection` began.

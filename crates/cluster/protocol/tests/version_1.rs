@@ -67,6 +67,7 @@ fn create_extension() -> Extension {
         is_scored: vec![true, false],
         clauses: roles.map(|role| Clause { role, words: vec![(0, 2), (1, 300)], alternatives: Vec::new() }).into(),
         field_weights: [("title".into(), 2.5)].into(),
+        ..TextQuery::default()
     };
     let fields = vec![
         SortField { key: "priority".into(), direction: Direction::Ascending },
@@ -85,6 +86,7 @@ fn create_extension() -> Extension {
 fn create_requests() -> Vec<Request> {
     let query = Query {
         options: None,
+        language_term: None,
         version: raftsearch_model::FormatVersion::V1,
         tenant: "acme".into(),
         keyword: Some(KeywordQuery {

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use raftsearch_index::{Index, Result};
 use raftsearch_model::limits::MAX_METADATA_BYTES;
 use raftsearch_model::{
-    Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, MetadataEditor,
-    Operation, Scalar, WriteEffect,
+    Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LANGUAGE_KEY, LogIndex,
+    MetadataEditor, Operation, Scalar, WriteEffect,
 };
 
 use crate::command::EncodedWrite;
@@ -115,7 +115,10 @@ impl<'a> EntryWriter<'a> {
             Change::Edit(edit) => *edit,
         };
         let Some(mut draft) = self.take_draft(&key)? else { return Ok(Outcome::PatchOfAbsentDocument) };
-        if edit.changes_row() {
+        // A new language indexes the row again, which must count as work.
+        if edit.changes_row()
+            || (edit.content.metadata.as_json().contains(LANGUAGE_KEY) && self.index.is_multilingual())
+        {
             draft.load_row(self.index, &key)?;
         }
         let outcome = draft.apply_edit(edit, if_version.is_some(), self.entry.version)?;

@@ -1,7 +1,7 @@
 //! Calls that read or delete many documents.
 //!
 //! A selection is a [`SearchRequest`] of which only `tenant`, `text`, `text_options`, `filter`, `tokens` and `timeout`
-//! are set. Its reads are linearizable. A `timeout` below the server's default for the call is raised to that default.
+//! are set, and for a count or a scroll `language` and `use_synonyms`. Its reads are linearizable. A `timeout` below the server's default for the call is raised to that default.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, SearchRequest};
+use raftsearch_model::{ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, SearchRequest, SynonymSet};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
@@ -95,6 +95,18 @@ impl Collection {
         Ok(tenants)
     }
 
+    /// Returns the synonyms of `tenant`, which is empty unless the collection is multi-tenant.
+    pub async fn get_synonyms(&self, tenant: &str) -> Result<SynonymSet> {
+        let route = format_synonym_route(tenant);
+        self.call(Method::GET, &route, Vec::new(), DEFAULT_DELETION_TIMEOUT, |body| json::decode(body)).await
+    }
+
+    /// Replaces the synonyms of `tenant`.
+    pub async fn set_synonyms(&self, tenant: &str, synonyms: &SynonymSet) -> Result<()> {
+        let route = format_synonym_route(tenant);
+        self.call(Method::PUT, &route, json::encode(synonyms), DEFAULT_DELETION_TIMEOUT, |_| Ok(())).await
+    }
+
     /// Removes deleted and replaced documents from the disks of all nodes.
     pub async fn purge(&self) -> Result<()> {
         self.call(Method::POST, "purge", Vec::new(), DEFAULT_DELETION_TIMEOUT, |_| Ok(())).await
@@ -130,4 +142,8 @@ impl Collection {
         let request = Request::new(method, format!("{}/{route}", self.path), body, timeout);
         send_idempotent(&self.transport, &request, decode_body).await
     }
+}
+
+fn format_synonym_route(tenant: &str) -> String {
+    if tenant.is_empty() { "synonyms".to_owned() } else { format!("synonyms?tenant={}", escape(tenant)) }
 }

@@ -75,7 +75,7 @@ impl Caller {
         check_permission(is_in_scope(self.get_tenants(), tenant), format_args!("`tenant` \"{tenant:.64}\""))
     }
 
-    /// Checks the tenant of `request`, and adds the key's filter to it.
+    /// Checks the tenant of `request`, and adds the key's filter and hidden fields to it.
     pub fn restrict_search(&self, mut request: SearchRequest) -> Result<SearchRequest> {
         self.authorize_tenant(&request.tenant)?;
         request.shared_tenant.iter().try_for_each(|tenant| self.authorize_tenant(tenant))?;
@@ -84,6 +84,10 @@ impl Caller {
             !request.include_positions || self.get_tenants().is_none(),
             format_args!("`include_positions`"),
         )?;
+        if let Some(grant) = self.get_grant() {
+            grant.hidden_fields.check_search(&request)?;
+            request.hidden_fields = grant.hidden_fields.clone();
+        }
         if let Some(filter) = self.get_filter() {
             // The scores would describe a document that the filter may hide.
             check_permission(request.similar_to.is_none(), format_args!("`similar_to`, because it has a filter"))?;
@@ -92,11 +96,14 @@ impl Caller {
         Ok(request)
     }
 
-    /// Returns a function that tells whether a document matches the key's filter.
-    pub fn compile_read_test(&self, node: &Node) -> Result<impl Fn(&Document) -> bool + use<>> {
+    /// Returns a function that removes the key's hidden fields from a document, and tells whether it matched its filter.
+    pub fn compile_read_restriction(&self, node: &Node) -> Result<impl Fn(&mut Document) -> bool + use<>> {
         let filter = self.get_filter().map(|filter| node.compile_filter(filter)).transpose()?;
-        Ok(move |document: &Document| {
-            filter.as_ref().is_none_or(|filter| filter.matches(&document.key.id, &document.content.metadata))
+        let hidden_fields = self.get_grant().map(|grant| grant.hidden_fields.clone()).unwrap_or_default();
+        Ok(move |Document { key, content, .. }: &mut Document| {
+            let is_match = filter.as_ref().is_none_or(|filter| filter.matches(&key.id, &content.metadata));
+            hidden_fields.remove_from(content);
+            is_match
         })
     }
 

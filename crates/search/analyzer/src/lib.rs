@@ -16,6 +16,7 @@
 mod ascii;
 mod folding;
 mod language;
+mod multilingual;
 mod normalization;
 mod token;
 mod unicode;
@@ -28,6 +29,8 @@ use std::ops::Range;
 use raftsearch_model::{Error, Result};
 
 use language::Language;
+pub use multilingual::LanguageChoice;
+use multilingual::MULTILINGUAL;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind};
 pub use version2::normalize_spelling;
@@ -42,9 +45,10 @@ pub struct Scratch {
 }
 
 /// One version of one analyzer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Analyzer {
     language: Option<Language>,
+    is_multilingual: bool,
     version: u8,
 }
 
@@ -55,8 +59,12 @@ impl Analyzer {
     /// Returns the analyzer `name` at `version`, or an error that lists the supported ones.
     pub fn new(name: &str, version: u32) -> Result<Self> {
         let language = Language::list_languages().find(|language| language.get_name() == name);
-        if language.is_none() && name != STANDARD {
-            let names = Self::list_names().collect::<Vec<_>>().join(", ");
+        let is_multilingual = name == MULTILINGUAL;
+        if is_multilingual && version == 1 {
+            return Err(Error::invalid_request("the `analyzer` \"multilingual\" needs cluster version 2"));
+        }
+        if language.is_none() && name != STANDARD && !is_multilingual {
+            let names = Self::list_names().chain([MULTILINGUAL]).collect::<Vec<_>>().join(", ");
             return Err(Error::invalid_request(format!("`analyzer` is \"{name:.64}\", but must be one of: {names}")));
         }
         if !(1..=Self::CURRENT_VERSION).contains(&version) {
@@ -65,17 +73,17 @@ impl Analyzer {
                 Self::CURRENT_VERSION
             )));
         }
-        Ok(Self { language, version: version as u8 })
+        Ok(Self { language, is_multilingual, version: version as u8 })
     }
 
-    /// Returns the names that [`Analyzer::new`] accepts.
+    /// Returns the names that [`Analyzer::new`] accepts, except `multilingual`.
     pub fn list_names() -> impl Iterator<Item = &'static str> {
         std::iter::once(STANDARD).chain(Language::list_languages().map(Language::get_name))
     }
 
     /// Returns this analyzer without stemming and stop words, which is `standard` at the same version.
     pub fn to_standard(self) -> Self {
-        Self { language: None, ..self }
+        Self { language: None, is_multilingual: false, ..self }
     }
 
     /// Returns the analyzer of the same name at [`Analyzer::CURRENT_VERSION`].
@@ -88,9 +96,9 @@ impl Analyzer {
         self.version.into()
     }
 
-    /// Returns whether the analyzer emits terms with a [`STEM_SEPARATOR`].
+    /// Returns whether the analyzer indexes terms with a [`STEM_SEPARATOR`].
     pub fn has_written_forms(self) -> bool {
-        self.version > 1 && self.language.is_some()
+        self.version > 1 && (self.language.is_some() || self.is_multilingual)
     }
 
     /// Calls `emit` for each token of `text`, in order of position. At one position, longer spans come first.

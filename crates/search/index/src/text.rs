@@ -1,7 +1,7 @@
 //! A document's text as one string and a layout, and its tokens.
 
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_model::Text;
+use raftsearch_model::{Metadata, Text};
 use serde::{Deserialize, Serialize};
 
 /// The unused positions between two fields, so that no phrase spans them.
@@ -84,15 +84,20 @@ impl TextLayout {
     }
 
     /// Calls `emit(term, position)` for each token of a `text` that fits, in order of position, and sets the
-    /// fields' token counts and first positions. Returns the text's length for BM25.
+    /// fields' token counts and first positions. Returns the text's length for BM25. `metadata` may name its language.
     #[inline]
     pub fn analyze(
         &mut self,
         analyzer: Analyzer,
         text: &str,
+        metadata: &Metadata,
         scratch: &mut Scratch,
         mut emit: impl FnMut(&str, u32),
     ) -> u32 {
+        let analyzer = analyzer.find_document_language(metadata).map_or(analyzer, |language| {
+            emit(&language.term, 0);
+            language.analyzer
+        });
         let mut plain =
             [Field { name: String::new(), byte_length: text.len() as u32, token_count: 0, first_position: 0 }];
         let fields = if let Self::Fields(fields) = self { fields.as_mut_slice() } else { &mut plain };

@@ -49,7 +49,7 @@ impl<'a> Highlighter<'a> {
     fn highlight_field(&mut self, name: &str, text: &str) -> Result<Vec<String>> {
         let matches = self.matcher.match_field(name, text);
         let (mut ranges, mut clauses, mut merged_count) = (Vec::new(), Vec::new(), 0);
-        for clause in self.query.clauses.iter().filter(|clause| clause.role != Role::Excluded) {
+        for clause in self.query.iterate_all_clauses().filter(|clause| clause.role != Role::Excluded) {
             let start = ranges.len();
             ranges.extend(matches.find_ranges(clause));
             clauses.extend(ranges.get(start).map(|first| (ranges.len() - start, Reverse(first.len()), clause)));

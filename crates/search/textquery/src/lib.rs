@@ -12,6 +12,7 @@ mod identifier;
 mod matcher;
 mod parse;
 mod pattern;
+mod synonyms;
 mod syntax;
 mod tokens;
 mod verifier;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use highlight::Highlighter;
 pub use pattern::{TermMatcher, TermPattern, TermSignature};
+pub use synonyms::{SynonymGroup, SynonymMap};
 pub use verifier::SelectionVerifier;
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.
@@ -62,21 +64,38 @@ pub struct TextQuery {
     pub clauses: Vec<Clause>,
     /// The weights that differ from 1.
     pub field_weights: FieldWeights,
+    /// The patterns that stand for words with their synonyms.
+    pub synonyms: Vec<SynonymGroup>,
+    /// The fields of weight 0 that do not count toward lengths either.
+    pub hidden_fields: Vec<String>,
 }
 
 impl TextQuery {
     /// Returns whether the query only ORs exact terms over all fields.
     pub fn is_plain(&self) -> bool {
         self.field_weights.is_empty()
+            && self.synonyms.is_empty()
             && self.patterns.iter().all(|pattern| pattern.field.is_none() && !pattern.is_expanded())
             && self.clauses.iter().all(|clause| clause.role == Role::Optional && clause.words.len() == 1)
     }
 
     /// Returns whether all indexes are in bounds, as they are after parsing. A query from a peer is checked with it.
     pub fn is_consistent(&self) -> bool {
-        let words = self.clauses.iter().flat_map(|clause| &clause.words).map(|(pattern, _)| pattern);
-        let mut indexes = words.chain(self.clauses.iter().flat_map(|clause| &clause.alternatives));
+        let words = self.iterate_all_clauses().flat_map(|clause| &clause.words).map(|(pattern, _)| pattern);
+        let alternatives = self.iterate_all_clauses().flat_map(|clause| &clause.alternatives);
+        let mut indexes = words.chain(alternatives).chain(self.synonyms.iter().map(|group| &group.pattern));
         self.is_scored.len() == self.patterns.len() && indexes.all(|&pattern| pattern < self.patterns.len())
+    }
+
+    /// Returns the clauses, and the phrases of the synonyms.
+    pub fn iterate_all_clauses(&self) -> impl Iterator<Item = &Clause> {
+        self.clauses.iter().chain(self.synonyms.iter().flat_map(|group| &group.phrases))
+    }
+
+    /// Makes the query match and score as if no document had the fields `names`.
+    pub fn hide_fields<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        self.hidden_fields = names.map(Into::into).collect();
+        self.field_weights.extend(self.hidden_fields.iter().map(|name| (name.clone(), 0.0)));
     }
 
     /// Returns whether a clause has `role`.
@@ -89,9 +108,11 @@ impl TextQuery {
         if self.field_weights.is_empty() { 1 } else { WEIGHT_UNIT }
     }
 
-    /// Returns whether occurrences of `pattern` in some field are no matches.
+    /// Returns whether the matches of `pattern` depend on positions: it is a synonym group, or some field does not count.
     pub fn restricts_fields(&self, pattern: &TermPattern) -> bool {
-        pattern.field.is_some() || self.field_weights.values().any(|&weight| weight == 0.0)
+        pattern.field.is_some()
+            || pattern.term.starts_with(synonyms::GROUP_TERM_PREFIX)
+            || self.field_weights.values().any(|&weight| weight == 0.0)
     }
 
     /// Returns an upper bound of [`TextQuery::get_occurrence_weight`].

@@ -25,7 +25,19 @@ impl TextQuery {
         }
         query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
         query.field_weights.retain(|_, weight| *weight != 1.0);
+        query.match_every_language(analyzer);
         Ok(query)
+    }
+
+    /// In a `multilingual` collection, makes each word match where it is written, whatever its stem there.
+    pub(crate) fn match_every_language(&mut self, analyzer: Analyzer) {
+        let may_have_stem =
+            |term: &str| term.bytes().all(|byte| !byte.is_ascii() || byte == b'\'' || byte.is_ascii_lowercase());
+        for pattern in self.patterns.iter_mut().take_while(|_| analyzer.is_multilingual()) {
+            if pattern.prefix.is_none() && may_have_stem(&pattern.term) {
+                pattern.prefix = Some([&pattern.term, STEM_SEPARATOR].concat());
+            }
+        }
     }
 }
 

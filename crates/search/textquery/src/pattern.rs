@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct TermPattern {
     /// The analyzed word. In a fuzzy pattern, the word as it was typed and [`STEM_SEPARATOR`] may precede it.
     pub term: String,
-    /// Every term that starts with this also matches.
+    /// Every term that starts with this also matches. A word and [`STEM_SEPARATOR`] match its written forms.
     pub prefix: Option<String>,
     /// Every term with the same first character and at most this many edits also matches. An edit is an insertion, a
     /// deletion, a substitution, or a transposition of adjacent characters.
@@ -136,7 +136,10 @@ impl<'a> TermMatcher<'a> {
     }
 
     fn has_prefix(&self, word: &str) -> bool {
-        self.pattern.prefix.as_ref().is_some_and(|prefix| word.starts_with(prefix))
+        self.pattern
+            .prefix
+            .as_ref()
+            .is_some_and(|prefix| word.starts_with(prefix) || prefix.strip_suffix(STEM_SEPARATOR) == Some(word))
     }
 
     fn matches_word(&mut self, word: &str) -> bool {

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 use super::filter::decode_filter;
 use super::filter_format::format_filter;
 use super::parse::decode;
-use crate::{Action, ApiKey, Grant, JsonTree, Result};
+use crate::{Action, ApiKey, Grant, HiddenFields, JsonTree, Result};
 
 /// What a new API key allows.
 #[derive(Debug, Deserialize, ToSchema)]
@@ -26,15 +26,18 @@ pub struct KeyRequestJson<'a> {
     #[serde(borrow)]
     #[schema(value_type = Option<Object>)]
     filter: Option<&'a RawValue>,
+    /// The parts of documents that the key can neither read nor search by: `text.NAME` and `metadata.KEY`.
+    hidden_fields: Option<Vec<String>>,
     /// The Unix time, in seconds, from which the key is refused; by default never.
     expires_at: Option<u64>,
 }
 
 /// Decodes the body that creates an API key.
 pub fn decode_grant(body: &[u8]) -> Result<Grant> {
-    let KeyRequestJson { name, actions, collections, tenants, filter, expires_at } = decode(body)?;
+    let KeyRequestJson { name, actions, collections, tenants, filter, hidden_fields, expires_at } = decode(body)?;
+    let hidden_fields = HiddenFields(hidden_fields.unwrap_or_default());
     let filter = filter.map(|filter| decode_filter(filter.get())).transpose()?;
-    Ok(Grant { name: name.unwrap_or_default(), actions, collections, tenants, filter, expires_at })
+    Ok(Grant { name: name.unwrap_or_default(), actions, collections, tenants, filter, expires_at, hidden_fields })
 }
 
 /// An API key.
@@ -51,15 +54,24 @@ pub struct KeyJson {
     tenants: Option<Vec<String>>,
     #[schema(value_type = Option<Object>)]
     filter: Option<JsonTree>,
+    hidden_fields: Vec<String>,
     expires_at: Option<u64>,
 }
 
 impl KeyJson {
     /// Describes `key`.
     pub fn new(key: &ApiKey, secret: Option<String>) -> Self {
-        let Grant { name, actions, collections, tenants, filter, expires_at } = key.grant.clone();
+        let Grant {
+            name,
+            actions,
+            collections,
+            tenants,
+            filter,
+            expires_at,
+            hidden_fields: HiddenFields(hidden_fields),
+        } = key.grant.clone();
         let filter = filter.as_ref().map(format_filter);
-        Self { id: key.id.clone(), secret, name, actions, collections, tenants, filter, expires_at }
+        Self { id: key.id.clone(), secret, name, actions, collections, tenants, filter, hidden_fields, expires_at }
     }
 }
 

@@ -42,13 +42,15 @@ pub(super) fn decode_selection(
 
 /// Decodes the body of a count, as a search without hits.
 pub fn decode_count_request(body: &[u8]) -> Result<SearchRequest> {
-    let request = decode_selection(body, &["consistency", "allow_partial"], 0, DEFAULT_SCAN_TIMEOUT)?;
+    let request =
+        decode_selection(body, &["consistency", "allow_partial", "language", "synonyms"], 0, DEFAULT_SCAN_TIMEOUT)?;
     Ok(SearchRequest { track_total_hits: true, ..request }.remove_blank_text())
 }
 
 /// Decodes the body of a scroll, as a search in order of id.
 pub fn decode_scroll_request(body: &[u8]) -> Result<SearchRequest> {
-    let other_fields = ["consistency", "limit", "search_after", "include_vector", "include_fields"];
+    let other_fields =
+        ["consistency", "limit", "search_after", "include_vector", "include_fields", "language", "synonyms"];
     let request = decode_selection(body, &other_fields, DEFAULT_SCROLL_LIMIT, DEFAULT_SCAN_TIMEOUT)?;
     if request.limit == 0 {
         return Err(Error::invalid_request("`limit` is 0, but a scroll needs at least 1"));

@@ -86,6 +86,12 @@ pub struct SearchRequestJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, f64>>)]
     field_weights: Option<FieldWeights>,
+    /// In a `multilingual` collection, the language of `text` and of the only documents that are searched, such as `de`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    language: Option<String>,
+    /// Whether the tenant's synonyms apply to `text`; by default true.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    synonyms: Option<bool>,
     /// The id of a document whose vector stands for `vector`. That document is no hit.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
@@ -177,6 +183,8 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         prefix: omit_default(request.text_options.prefix, false),
         fuzziness: omit_default(request.text_options.fuzziness, defaults.text_options.fuzziness).map(format_fuzziness),
         field_weights: request.text_options.field_weights.clone(),
+        language: request.language.clone(),
+        synonyms: omit_default(request.use_synonyms, defaults.use_synonyms),
         similar_to: request.similar_to.clone(),
         min_vector_score: request.min_vector_score,
         sort: request.sort.as_ref().map(|fields| fields.iter().map(SortFieldJson::new).collect()),
@@ -241,6 +249,9 @@ impl SearchRequestJson<'_> {
                 fuzziness: self.fuzziness.map(parse_fuzziness).transpose()?.unwrap_or_default(),
                 field_weights: self.field_weights,
             },
+            language: self.language,
+            use_synonyms: self.synonyms.unwrap_or(defaults.use_synonyms),
+            hidden_fields: defaults.hidden_fields,
             similar_to: self.similar_to,
             min_vector_score: self.min_vector_score,
             sort: self.sort.map(|fields| fields.into_iter().map(SortFieldJson::parse).collect()).transpose()?,

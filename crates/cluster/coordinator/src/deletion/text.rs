@@ -32,6 +32,7 @@ pub(super) async fn prepare_text(
     deadline: Instant,
 ) -> Result<Option<HitVerifier>> {
     let Some(text) = request.text.clone() else { return Ok(None) };
+    request.use_synonyms = false;
     if request.text_options.operator == Operator::And {
         request.text_options.operator = Operator::Whole;
     }

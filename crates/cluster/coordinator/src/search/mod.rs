@@ -35,7 +35,7 @@ use smallvec::SmallVec;
 
 use self::evaluation::{Evaluation, evaluate_parts};
 use self::paging::Pager;
-use self::query::{QueryBuilder, parse_text};
+use self::query::{QueryBuilder, parse_text, select_analyzer};
 pub(crate) use self::resources::SearchResources;
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
@@ -138,9 +138,16 @@ impl Coordinator {
             Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
             None => request.vector.clone(),
         };
-        let (analyzer, weights) = (routes.analyzer, routes.settings.field_weights.clone());
-        let parse = move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, request);
-        let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
+        let (analyzer, weights) = (select_analyzer(routes, request)?, routes.settings.field_weights.clone());
+        let resources = SearchResources::new(self, routes, request, deadline);
+        let synonyms = match routes.find_synonyms(request) {
+            Some(set) => Some(Box::pin(self.load_synonym_map(set, analyzer, &resources)).await?),
+            None => None,
+        };
+        let parse =
+            move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, synonyms.as_deref(), request);
+        let text = resources.run_step(&mut (), parse).await?;
+        drop(resources);
         let mut search =
             self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
         search.batch = batch;

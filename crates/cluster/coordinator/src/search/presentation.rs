@@ -2,16 +2,28 @@
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Content, HighlightOptions, Hit, JsonTree, Metadata, Result, Text};
+use raftsearch_model::{Content, HighlightOptions, Hit, JsonTree, Metadata, Result, SearchRequest, Text};
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
 
 use super::Search;
+use super::query::select_analyzer;
 
 impl Search<'_> {
     pub(super) async fn present_hits(&mut self, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
+        if !self.request.hidden_fields.is_empty() {
+            let remove_hidden_fields = |hits: &mut Vec<Hit>, request: &SearchRequest| {
+                let contents = hits.iter_mut().map(|hit| &mut hit.document.content);
+                contents
+                    .take_while(|content| !should_stop(500 + content.metadata.as_json().len() * 10))
+                    .for_each(|content| request.hidden_fields.remove_from(content));
+                Ok(())
+            };
+            self.resources.run_step(&mut hits, remove_hidden_fields).await?;
+        }
         if let Some(options) = self.request.highlight.clone() {
-            let (analyzer, query) = (self.routes.analyzer, self.queries.text.take().unwrap_or_default());
+            let (analyzer, query) =
+                (select_analyzer(self.routes, self.request)?, self.queries.text.take().unwrap_or_default());
             self.resources.run_step(&mut hits, move |hits, _| highlight_hits(analyzer, &query, &options, hits)).await?;
         }
         if let Some(paths) = self.request.include_fields.clone() {

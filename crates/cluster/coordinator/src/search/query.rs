@@ -7,7 +7,7 @@ use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, Ve
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, Result, SearchRequest, TextOptions};
 use raftsearch_runtime::should_stop;
-use raftsearch_textquery::TextQuery;
+use raftsearch_textquery::{SynonymMap, TextQuery};
 
 use super::rules::check_sort;
 use crate::{CollectionRoutes, Coordinator};
@@ -31,18 +31,32 @@ fn needs_summary(request: &SearchRequest) -> bool {
     request.is_sorted() || request.has_aggregations() || request.similar_to.is_some()
 }
 
+/// Returns the analyzer of the text of `request`.
+pub(super) fn select_analyzer(routes: &CollectionRoutes, request: &SearchRequest) -> Result<Analyzer> {
+    let select_language = |tag| routes.analyzer.select_search_language(tag).map(|language| language.analyzer);
+    request.language.as_deref().map_or(Ok(routes.analyzer), select_language)
+}
+
 pub(super) fn parse_text(
     analyzer: Analyzer,
     default_weights: &FieldWeights,
+    synonyms: Option<&SynonymMap>,
     request: &SearchRequest,
 ) -> Result<ParsedText> {
     let Some(text) = &request.text else { return Ok(ParsedText::default()) };
     let needs_parsing = needs_summary(request)
         || request.highlight.is_some()
         || request.text_options != TextOptions::default()
-        || !default_weights.is_empty();
-    let query =
+        || !default_weights.is_empty()
+        || !request.hidden_fields.is_empty()
+        || synonyms.is_some()
+        || analyzer.is_multilingual();
+    let mut query =
         needs_parsing.then(|| TextQuery::parse(analyzer, text, &request.text_options, default_weights)).transpose()?;
+    if let Some(query) = &mut query {
+        query.hide_fields(request.hidden_fields.iterate_text_fields());
+        synonyms.map_or(Ok(()), |map| query.add_synonyms(analyzer, text, request.text_options.syntax, map))?;
+    }
     let terms: Vec<_> = match &query {
         Some(query) => query.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
         None => analyzer.analyze_query(text),
@@ -104,6 +118,7 @@ impl QueryBuilder {
                 facet_buckets,
                 tenants: None,
             });
+        let language = request.language.as_deref().map(|tag| routes.analyzer.select_search_language(tag));
         let query = Query {
             tenant: request.tenant.clone(),
             keyword: terms.filter(|_| !is_sorted || request.sorts_by_score()).map(|terms| KeywordQuery {
@@ -113,6 +128,7 @@ impl QueryBuilder {
             }),
             vector: vector.map(|vector| VectorQuery { vector, limit: window, window, exact: request.exact }),
             filter: request.filter.as_ref().map(|filter| coordinator.resolve_filter(filter, version)).transpose()?,
+            language_term: language.transpose()?.map(|language| language.term),
             extension: extension.map(Box::new),
             version,
             options: coordinator.resolve_options(request, version)?,

@@ -99,6 +99,7 @@ impl Context<'_> {
                         FormatVersion::V1 => 1,
                         FormatVersion::V2 => Analyzer::CURRENT_VERSION,
                     };
+                    Analyzer::new(&request.analyzer, analyzer_version)?;
                     let collection = plan_collection(&state, id, name, request.clone(), analyzer_version, is_alive)?;
                     super::capacity::check_replica_memory(&member.runtime.memory, &state, &collection)?;
                     let command = Command::CreateCollection { collection, base_index: state.index };

@@ -106,7 +106,8 @@ impl Node {
     /// Deletes all documents of `tenant`.
     pub async fn delete_tenant(&self, collection: &str, tenant: String, timeout: Duration) -> Result<Deletion> {
         let filter = Some(Filter::And(Vec::new()));
-        let selection = SearchRequest { tenant, filter, timeout, ..SearchRequest::default() };
-        self.delete_by_query(collection, DeletionRequest { selection, is_dry_run: false }).await
+        let selection = SearchRequest { tenant: tenant.clone(), filter, timeout, ..SearchRequest::default() };
+        let deletion = self.delete_by_query(collection, DeletionRequest { selection, is_dry_run: false }).await?;
+        self.remove_synonyms(collection, &tenant).await.map(|()| deletion)
     }
 }

@@ -26,10 +26,14 @@ impl Node {
             context.sync_catalog().await?;
             coordinator.get_cluster_version().check_feature(FormatVersion::V2, "the action `backup`")?;
         }
+        if !key.grant.hidden_fields.is_empty() {
+            context.sync_catalog().await?;
+            coordinator.get_cluster_version().check_feature(FormatVersion::V2, "`hidden_fields`")?;
+        }
         super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
         loop {
             let base_index = context.member.catalog.get_state().index;
-            let command = Command::CreateKey { key: Box::new(key.clone()), base_index };
+            let command = Command::create_key(key, base_index);
             if context.member.propose_command(command, context.deadline).await? == Outcome::Done {
                 return Ok(());
             }

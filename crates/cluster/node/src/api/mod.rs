@@ -7,6 +7,7 @@ mod collections;
 mod data;
 mod documents;
 mod keys;
+mod synonyms;
 mod upgrade;
 
 use std::future::Future;

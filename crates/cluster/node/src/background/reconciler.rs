@@ -71,6 +71,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
             create_groups(member, &state, collection);
             follow_replicas(member, &entry, collection);
         }
+        entry.routes.set_synonyms(state.extension.synonyms.collections.get(&collection.name).cloned());
         entries.insert(collection.first_group, entry);
     }
     let snapshot = Arc::new(Snapshot { state, entries });

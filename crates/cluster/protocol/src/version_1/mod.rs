@@ -26,12 +26,12 @@ freeze_derived!(Document, DocumentKey, FacetCounts, Fingerprint);
 
 freeze_structs! {
     SearchCall { collection, shards, minimum_indexes, wait_ms, is_validated, pin, query; is_batched: false }
-    Query { tenant, keyword, vector, filter, extension; options: None, version: FormatVersion::V1 }
+    Query { tenant, keyword, vector, filter, extension; options: None, language_term: None, version: FormatVersion::V1 }
     KeywordQuery { terms, limit, statistics }
     VectorQuery { vector, limit, window, exact }
     Statistics { document_count, total_length, document_frequencies }
     Extension { text, excluded_id, sort, facet_keys, tenants; facet_buckets: Vec::new() }
-    TextQuery { patterns, is_scored, clauses, field_weights }
+    TextQuery { patterns, is_scored, clauses, field_weights; synonyms: Vec::new(), hidden_fields: Vec::new() }
     TermPattern { term, prefix, max_edits, field }
     Clause { role, words; alternatives: Vec::new() }
     SortQuery { fields, after, limit }

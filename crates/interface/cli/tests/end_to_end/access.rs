@@ -366,3 +366,97 @@ fn a_resolved_path_without_any_header_deletes_nothing_on_a_node_with_credentials
     assert_eq!(cluster.send_as_admin(Method::GET, TICKETS, "")["document_count"], 3);
     cluster.send_as_admin(Method::DELETE, TICKETS, "");
 }
+
+#[test]
+fn hidden_fields_do_not_exist_for_their_key() {
+    let cluster = SecureCluster::start(1);
+    let key = cluster.create_key(json!({"actions": ["search"], "hidden_fields": ["text.notes", "metadata.risk"]}));
+    let create_line = |number: usize, has_secrets: bool| {
+        let body =
+            ["late refund", "printer jam again", "refund refund please", "hello"][number % 4].repeat(1 + number % 3);
+        let mut line = json!({"tenant": "acme", "id": number.to_string(), "text": {"body": body, "subject": "refund ".repeat(number % 2)},
+            "vector": [50, number], "metadata": {"riskless": number % 3}});
+        if has_secrets {
+            line["text"]["notes"] = format!("ORD-77{number:03} {}", "refund fraud ".repeat(number % 13)).into();
+            (line["metadata"]["risk"], line["metadata"]["risk.level"]) = (json!({"score": number}), json!(1));
+        }
+        line
+    };
+    for shard_count in [1, 512] {
+        // The second collection is the first one without the hidden fields.
+        let paths = [true, false].map(|has_secrets| {
+            let path = format!("/v1/collections/tickets-{shard_count}-{has_secrets}");
+            let settings =
+                json!({"dimensions": 2, "shards": if has_secrets { shard_count } else { 1 }, "multi_tenant": true});
+            cluster.send_as_admin(Method::PUT, &path, settings);
+            for step in [1, 40] {
+                let lines = format_lines((0..2500).step_by(step).map(|number| create_line(number, has_secrets)));
+                assert_eq!(
+                    cluster.send_as_admin(Method::POST, &format!("{path}/bulk?timeout_ms=60000"), lines)["errors"],
+                    false
+                );
+            }
+            path
+        });
+        let requests = [
+            ("search", json!({"text": "refund fraud", "highlight": true, "track_total_hits": true, "limit": 50})),
+            ("search", json!({"text": "refund", "field_weights": {"notes": 5, "subject": 2}, "limit": 50})),
+            ("search", json!({"text": "printer ORD-77012", "vector": [1, 0], "exact": true})),
+            ("search", json!({"text": "fra", "prefix": true, "fuzziness": 1})),
+            ("search", json!({"text": "NOTES:refund", "syntax": "simple"})),
+            ("search", json!({"text": "refund -fraud -\"refund fraud\"", "syntax": "simple", "facets": ["riskless"]})),
+            ("search", json!({"text": "refund", "sort": [{"riskless": "asc"}, {"_score": "desc"}]})),
+            ("search", json!({"text": "hello", "include_fields": ["text.notes", "metadata.risk"]})),
+            ("count", json!({"text": "fraud"})),
+            ("scroll", json!({"limit": 5})),
+            ("mget", json!({"ids": ["1", "2"]})),
+        ];
+        for (route, mut body) in requests {
+            (body["tenant"], body["timeout_ms"]) = (json!("acme"), json!(60_000));
+            let [actual, expected] = [(&key, &paths[0]), (&cluster.admin_key, &paths[1])].map(|(key, path)| {
+                normalize_response(cluster.send(key, Method::POST, &format!("{path}/{route}"), &body).expect_success())
+            });
+            assert_eq!(actual, expected, "{body}");
+        }
+        for route in ["documents/7?tenant=acme", "changes?tenant=acme"] {
+            let read = |key: &str| {
+                cluster.send(key, Method::GET, &format!("{}/{route}", paths[0]), "").expect_success().to_string()
+            };
+            let has_secret =
+                |text: String| [text.contains("\"body\""), text.contains("ORD-77"), text.contains("\"risk\"")];
+            assert_eq!(
+                [has_secret(read(&key)), has_secret(read(&cluster.admin_key))],
+                [[true, false, false], [true; 3]]
+            );
+        }
+    }
+    for (option, value) in [
+        ("filter", json!({"$or": [{"a": 1}, {"risk.score": {"$not": {"$gt": 1}}}]})),
+        ("filter", json!({"risk": {"$elemMatch": {"score": 1}}})),
+        ("sort", json!([{"risk.score": "asc"}])),
+        ("facets", json!(["risk"])),
+        ("group_by", json!("risk.score")),
+        ("boosts", json!([{"filter": {"risk.score": 1}, "weight": 2}])),
+    ] {
+        let body = json!({"tenant": "acme", "text": "refund", option: value});
+        cluster.send(&key, Method::POST, &format!("{TICKETS}/search"), body).expect_error(403, "forbidden");
+    }
+    cluster.send(&key, Method::GET, &format!("{TICKETS}/shards/0/export"), "").expect_error(403, "forbidden");
+    for (action, path) in [("write", "text.notes"), ("search", "notes"), ("search", "metadata.risk.score")] {
+        let grant = json!({"actions": [action], "hidden_fields": [path]});
+        cluster.send(&cluster.admin_key, Method::POST, "/v1/keys", grant).expect_invalid("`hidden_fields`");
+    }
+}
+
+/// Rounds the scores, and removes what differs between two collections with the same documents.
+fn normalize_response(value: Value) -> Value {
+    match value {
+        Value::Array(elements) => elements.into_iter().map(normalize_response).collect(),
+        Value::Object(mut object) => {
+            object.retain(|key, _| !["version", "took_ms", "total_shards", "cursor"].contains(&key.as_str()));
+            object.into_iter().map(|(key, value)| (key, normalize_response(value))).collect()
+        }
+        Value::Number(number) if number.is_f64() => format!("{:.9}", number.as_f64().unwrap()).into(),
+        value => value,
+    }
+}

@@ -29,6 +29,14 @@ async fn session_writes_reads_and_deletes_while_a_node_dies() {
         assert_eq!(session.search(selection.clone()).await.unwrap().hits.len(), count);
     }
 
+    let rule = SynonymRule { terms: vec!["support case".into()], also_finds: vec!["ticket".into()] };
+    let synonyms = SynonymSet { rules: vec![rule] };
+    session.set_synonyms("a&b", &synonyms).await.unwrap();
+    assert_eq!(session.get_synonyms("a&b").await, Ok(synonyms));
+    let without_synonyms =
+        SearchRequest { text: Some("support case".into()), use_synonyms: false, ..selection.clone() };
+    assert_eq!(session.count(without_synonyms).await, Ok(0));
+
     assert_eq!(session.list_tenants().await.unwrap(), [("a&b".to_owned(), 5)]);
     let documents = session.get_many("a&b", &["absent", "é"]).await.unwrap();
     let first_page =

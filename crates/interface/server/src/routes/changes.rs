@@ -44,10 +44,10 @@ async fn read_changes(
     request: ChangesRequest,
 ) -> ApiResult<Bytes> {
     caller.authorize_changes(&request)?;
-    let may_read = caller.compile_read_test(&state.node)?;
+    let restrict_document = caller.compile_read_restriction(&state.node)?;
     let mut page = state.node.read_changes(collection, request).await?;
-    page.changes.retain(|change| match change {
-        DocumentChange::Written(document) => may_read(document),
+    page.changes.retain_mut(|change| match change {
+        DocumentChange::Written(document) => restrict_document(document),
         DocumentChange::Deleted { .. } => true,
     });
     let byte_count = page.changes.iter().map(DocumentChange::estimate_byte_count).sum();

@@ -66,16 +66,16 @@ impl DeletionQuery {
 pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult<Bytes> {
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_tenant(&key.tenant))?;
-    let documents = state.node.get_documents(&collection, keys, timeout).await?.into_iter();
-    let may_read = caller.compile_read_test(&state.node)?;
-    let documents: Vec<_> = documents.map(|document| document.filter(&may_read)).collect();
+    let mut documents = state.node.get_documents(&collection, keys, timeout).await?;
+    let restrict_document = caller.compile_read_restriction(&state.node)?;
+    documents.iter_mut().for_each(|document| drop(document.take_if(|document| !restrict_document(document))));
     state.bodies.reserve_response(json::encode_multi_get_response(&documents))
 }
 
 /// Counts the documents that match a text and a filter. It is linearizable by default.
 ///
 /// The body takes these fields of a search: `tenant`, `text`, `filter`, `syntax`, `operator`, `prefix`, `fuzziness`,
-/// `field_weights`, `tokens`, `timeout_ms` (by default 5000), `consistency` and `allow_partial`.
+/// `field_weights`, `language`, `synonyms`, `tokens`, `timeout_ms` (by default 5000), `consistency` and `allow_partial`.
 #[utoipa::path(post, path = "/v1/collections/{collection}/count", tag = "search",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The count.", body = CountJson)))]

@@ -168,12 +168,13 @@ pub(super) async fn get_document(
     let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
     let timeout = query.timeout_ms.map_or(Ok(DEFAULT_READ_TIMEOUT), json::parse_timeout)?;
     caller.authorize_tenant(&key.tenant)?;
-    let may_read = caller.compile_read_test(&state.node)?;
+    let restrict_document = caller.compile_read_restriction(&state.node)?;
     // A document that the key's filter hides looks exactly like an absent one.
     let not_found =
         Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
-    match state.node.get_document(&collection, key, timeout).await {
-        Ok(document) if may_read(&document) => state.bodies.reserve_response(json::encode_document(&document)),
+    let result = state.node.get_document(&collection, key, timeout).await;
+    match result.map(|mut document| restrict_document(&mut document).then_some(document)) {
+        Ok(Some(document)) => state.bodies.reserve_response(json::encode_document(&document)),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
         _ => Err(not_found.into()),
     }

@@ -62,6 +62,7 @@ impl Workload {
         let vector = request.vector.filter(|_| matches!(kind, SearchKind::Hybrid | SearchKind::Vector));
         Query {
             options: None,
+            language_term: None,
             extension: extension.map(Box::new),
             version: raftsearch_model::FormatVersion::LATEST,
             tenant: request.tenant,

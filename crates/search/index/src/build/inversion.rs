@@ -101,17 +101,23 @@ impl Inverter {
             let memtable = snapshot.as_memtable().expect("a piece without a partition is in a memtable");
             let (stored, length_class) = (memtable.get_row(input_row), memtable.get_length_class(input_row) as u8);
             self.tokens.reserve(memtable.get_length(input_row) as usize);
-            stored.layout.clone().analyze(analyzer, &stored.text, &mut self.scratch, |term, position| {
-                let (hash, term_offset) = (hash_term(term), self.term_text.len() as u32);
-                self.vocabulary.prefetch_slot(hash);
-                self.tokens.push(Token { hash, position, term_offset, row, length_class });
-                if self.term_text.len() < MAX_TERM_TEXT_BYTES {
-                    self.term_text.push(term.len() as u8);
-                    self.term_text.extend_from_slice(term.as_bytes());
-                } else {
-                    self.vocabulary.find_or_insert(hash, || term.as_bytes());
-                }
-            });
+            stored.layout.clone().analyze(
+                analyzer,
+                &stored.text,
+                &stored.metadata,
+                &mut self.scratch,
+                |term, position| {
+                    let (hash, term_offset) = (hash_term(term), self.term_text.len() as u32);
+                    self.vocabulary.prefetch_slot(hash);
+                    self.tokens.push(Token { hash, position, term_offset, row, length_class });
+                    if self.term_text.len() < MAX_TERM_TEXT_BYTES {
+                        self.term_text.push(term.len() as u8);
+                        self.term_text.extend_from_slice(term.as_bytes());
+                    } else {
+                        self.vocabulary.find_or_insert(hash, || term.as_bytes());
+                    }
+                },
+            );
         }
     }
 

@@ -165,7 +165,7 @@ impl Memtable {
             + content.metadata.as_json().len();
         self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
         buffers.keys.clear();
-        let length = layout.analyze(analyzer, &text, &mut buffers.analysis, |term, _| {
+        let length = layout.analyze(analyzer, &text, &content.metadata, &mut buffers.analysis, |term, _| {
             let posting_key = get_posting_key(key.tenant, hash_term(term));
             self.postings.prefetch_head(posting_key);
             buffers.keys.push(posting_key);

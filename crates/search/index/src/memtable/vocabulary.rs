@@ -45,7 +45,7 @@ impl LazyVocabulary {
             clear_trailing_bits(&mut mask, row_count);
             let mut scratch = Scratch::default();
             for row in iterate_bits(&mask).filter(|&row| row >= known.row_count).map(|row| memtable.get_row(row)) {
-                row.layout.clone().analyze(analyzer, &row.text, &mut scratch, |term, _| {
+                row.layout.clone().analyze(analyzer, &row.text, &row.metadata, &mut scratch, |term, _| {
                     if !should_stop(200) {
                         known.terms.insert(term.into());
                     }

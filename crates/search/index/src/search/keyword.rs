@@ -137,7 +137,7 @@ pub(super) fn score_all_rows(
             }
             patterns.map_or(Ok(()), |patterns| patterns.resolve_frequencies(scope, batch, &mut frequencies))?;
             for (&offset, frequencies) in batch.iter().zip(frequencies.chunks(term_count)) {
-                let length = scope.snapshot.read_length(scope.rows.start + offset)?;
+                let length = PatternReader::read_length(patterns, scope, scope.rows.start + offset)?;
                 all_scores[scope.index as usize][offset as usize] = bm25.score(frequencies, length);
             }
         }
@@ -346,7 +346,7 @@ impl<'a> Ranker<'a, '_, '_> {
         let mut scores = Vec::with_capacity(batch.len());
         for (index, (pending, frequencies)) in batch.iter().zip(frequencies.chunks(term_count)).enumerate() {
             let (unit, row) = locate_row(pending);
-            let mut score = self.bm25.score(frequencies, unit.scope.snapshot.read_length(row)?);
+            let mut score = self.bm25.score(frequencies, PatternReader::read_length(self.patterns, unit.scope, row)?);
             if let Some(boosts) = self.boosts {
                 score *= boosts.compute_factor(unit.scope, row)?;
             }
@@ -362,7 +362,10 @@ impl<'a> Ranker<'a, '_, '_> {
         self.candidates.reserve(best_scores.len());
         for &(score, index) in best_scores.iter().take_while(|_| !should_stop(100)) {
             let (unit, row) = locate_row(&batch[index]);
-            let (id, length) = unit.scope.snapshot.read_id_and_length(row)?;
+            let (id, mut length) = unit.scope.snapshot.read_id_and_length(row)?;
+            if self.patterns.is_some() {
+                length = PatternReader::read_length(self.patterns, unit.scope, row)?;
+            }
             let (view, row) = (unit.scope.view, unit.scope.get_address(row));
             let candidate = Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None };
             let term_frequencies = SmallVec::from_slice(&frequencies[index * term_count..][..term_count]);

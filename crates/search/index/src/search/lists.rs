@@ -7,7 +7,7 @@ use raftsearch_runtime::should_stop;
 
 use super::prefetching::UnitPrefetcher;
 use super::scope::{Scope, Scopes, TenantRows};
-use crate::bitmap::get_bit;
+use crate::bitmap::{get_bit, set_bits};
 use crate::hashing::HashedTenant;
 use crate::memtable::get_posting_key;
 use crate::posting::{CHUNK_ROWS, Posting, SATURATED_FREQUENCY, find_posting};
@@ -83,6 +83,16 @@ impl<'a> TermLists<'a> {
         match &list.postings {
             Postings::Stored(postings) => postings,
             Postings::Copied(range) => &self.copied_postings[range.start as usize..range.end as usize],
+        }
+    }
+
+    /// Sets the bits of the rows of `list` in `mask`, which is a mask of its scope.
+    pub fn mark_rows(&self, list: &TermList<'_>, mask: &mut [u64]) {
+        let (words, postings) = (&mut mask[list.first_row as usize / 64..], self.get_postings(list));
+        if !list.bitmap.is_empty() {
+            words.iter_mut().zip(list.bitmap).for_each(|(word, &rows)| *word |= u64::from_le_bytes(rows));
+        } else if !should_stop(postings.len() * 2) {
+            set_bits(words, postings.iter().map(|posting| posting.get_row()));
         }
     }
 

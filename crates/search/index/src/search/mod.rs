@@ -7,6 +7,7 @@ mod copied_rows;
 mod document_filter;
 mod extended;
 mod keyword;
+mod language;
 mod lists;
 mod lookup;
 mod nearest;
@@ -128,6 +129,9 @@ impl<'a> SearchPlan<'a> {
         }
         scopes.compute_live_masks();
         first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
+        if let Some(term) = &query.language_term {
+            language::restrict_to_language(&mut scopes, term)?;
+        }
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             match DocumentFilter::new(filter, query.version) {
                 DocumentFilter::Columns(filter) => scopes.apply_filter(filter)?,
@@ -154,7 +158,9 @@ impl<'a> SearchPlan<'a> {
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
             candidates.statistics = Statistics {
                 document_count: scopes.document_count,
-                total_length: scopes.total_length,
+                total_length: matches
+                    .and_then(|matches| matches.patterns.as_ref()?.get_visible_length())
+                    .unwrap_or(scopes.total_length),
                 document_frequencies: lists.count_documents(&scopes),
             };
             let joined_statistics = join.filter(|_| statistics.is_none()).map(|join| join(&candidates.statistics));

@@ -33,6 +33,8 @@ pub struct Query {
     pub vector: Option<VectorQuery>,
     /// Restricts both rankings, but not the statistics.
     pub filter: Option<Filter>,
+    /// Restricts both rankings and the statistics to the documents with this [`raftsearch_analyzer::LanguageChoice::term`].
+    pub language_term: Option<String>,
     /// Everything else that a search can ask for.
     pub extension: Option<Box<Extension>>,
     /// The version whose rules the filter and the sort order follow.

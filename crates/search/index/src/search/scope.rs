@@ -243,6 +243,27 @@ impl<'a> Scopes<'a> {
         Ok(())
     }
 
+    /// Keeps only the live rows that are in `masks`, which has one mask per scope, and computes their statistics. An
+    /// interruption removes all scopes.
+    pub fn retain_live_rows(&mut self, masks: Vec<Vec<u64>>) -> Result<(), Corruption> {
+        (self.document_count, self.total_length) = (0, 0);
+        for (index, mut mask) in masks.into_iter().enumerate() {
+            let scope = &self.scopes[index];
+            let live_mask = self.get_mask(scope, scope.live_mask).unwrap_or_default();
+            mask.iter_mut().zip(live_mask).for_each(|(word, live)| *word &= live);
+            for offset in iterate_bits(&mask).take_while(|_| !should_stop(5)) {
+                self.document_count += 1;
+                self.total_length += u64::from(scope.snapshot.read_length(scope.rows.start + offset)?);
+            }
+            self.replace_candidates(index, &mask);
+            self.scopes[index].live_mask = self.scopes[index].candidate_mask;
+        }
+        if should_stop(0) {
+            self.scopes.clear();
+        }
+        Ok(())
+    }
+
     /// Narrows each scope's candidate mask by `filter`. Patched rows and memtable rows are tested only by
     /// their signatures, because a complete test of such a row costs several cache misses.
     #[inline(always)]

@@ -167,19 +167,29 @@ impl Index {
         state.put(key.into(), content, version)
     }
 
-    /// Merges `patch` as [`Metadata::merge_patch`] does, without indexing the text or the vector again. Returns whether
-    /// the document exists.
+    /// Merges `patch` as [`Metadata::merge_patch`] does, through [`Index::set_metadata`]. Returns whether the document exists.
     pub fn patch_metadata(&mut self, key: &DocumentKey, patch: &Metadata, version: LogIndex) -> Result<bool> {
-        let mut state = self.lock_intact_state()?;
-        state.record_key(key, true);
-        state.update_metadata(key.into(), version, |snapshot, row| {
-            let merged = snapshot.read_metadata(row)?.try_merge_patch(patch);
-            merged.map_err(|error| Corruption::new(format!("the metadata of row {row} is malformed: {error}")))
-        })
+        let Some(metadata) = self.get_metadata(key)? else { return Ok(false) };
+        let merged = metadata.try_merge_patch(patch);
+        let merged = merged.map_err(|error| Corruption::new(format!("the metadata is malformed: {error}")))?;
+        self.set_metadata(key, merged, version)
     }
 
-    /// Replaces the metadata, without indexing the text or the vector again. Returns whether the document exists.
+    /// Returns whether a change of a document's metadata can change its language.
+    pub fn is_multilingual(&self) -> bool {
+        self.state.lock().builder.analyzer.is_multilingual()
+    }
+
+    /// Replaces the metadata. Only a change of the language indexes the text and the vector again. Returns whether the document exists.
     pub fn set_metadata(&mut self, key: &DocumentKey, metadata: Metadata, version: LogIndex) -> Result<bool> {
+        let analyzer = self.state.lock().builder.analyzer;
+        let find_language = |metadata: &Metadata| analyzer.find_document_language(metadata).map(|found| found.term);
+        if analyzer.is_multilingual()
+            && self.get_metadata(key)?.is_some_and(|old| find_language(&old) != find_language(&metadata))
+            && let Some(document) = self.get_document(key)?
+        {
+            return self.put(key, Content { metadata, ..document.content }, version);
+        }
         let mut state = self.lock_intact_state()?;
         state.record_key(key, true);
         state.update_metadata(key.into(), version, |_, _| Ok(metadata))

@@ -81,6 +81,7 @@ impl Generator {
         };
         Query {
             options: None,
+            language_term: None,
             version: raftsearch_model::FormatVersion::LATEST,
             extension: None,
             tenant: self.draw_tenant().into(),

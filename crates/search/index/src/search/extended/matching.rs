@@ -4,7 +4,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Clause, Role};
 
-use super::occurrences::unpack_position;
+use super::occurrences::{sum_by_row, unpack_position};
 use super::patterns::PatternReader;
 use super::weighting::RowLayouts;
 use crate::bitmap::{clear_trailing_bits, set_bits};
@@ -31,6 +31,7 @@ impl ClauseMatcher<'_, '_> {
             self.patterns.derived[self.scope.index as usize].insert(pattern, frequencies);
         }
         let positions = self.resolve_positions(eligible_mask)?;
+        self.resolve_synonyms()?;
 
         let needs_optional_clause =
             text.has_role(Role::Optional) && !text.has_role(Role::Required) && !text.has_role(Role::Mandatory);
@@ -90,6 +91,41 @@ impl ClauseMatcher<'_, '_> {
         Ok(positions)
     }
 
+    /// Derives the frequencies of the synonym groups in all live rows.
+    fn resolve_synonyms(&mut self) -> Result<(), Corruption> {
+        let (text, row_count) = (self.patterns.text, self.scope.rows.len());
+        if text.synonyms.is_empty() {
+            return Ok(());
+        }
+        let mut live_mask = self.live_mask.map_or_else(|| vec![u64::MAX; row_count.div_ceil(64)], <[u64]>::to_vec);
+        clear_trailing_bits(&mut live_mask, row_count as u32);
+        // Without field weights, the postings of single words suffice.
+        let needs_positions = |phrase: &&Clause| phrase.words.len() > 1 || !text.field_weights.is_empty();
+        let (mut is_needed, mut rows) = (vec![false; text.patterns.len()], vec![0; live_mask.len()]);
+        for phrase in text.synonyms.iter().flat_map(|group| &group.phrases).filter(needs_positions) {
+            phrase.words.iter().for_each(|&(pattern, _)| is_needed[pattern] = true);
+            combine_masks(&mut rows, &self.find_phrase_candidates(phrase, &live_mask), |any, rows| any | rows);
+        }
+        let positions = self.patterns.load_occurrences(self.scope)?.read_positions(&is_needed, &rows)?;
+        let layouts = (!text.field_weights.is_empty()).then(|| RowLayouts::read(self.scope, &rows)).transpose()?;
+        for group in text.synonyms.iter().take_while(|_| !should_stop(100)) {
+            let phrases = group.phrases.iter().filter(needs_positions);
+            let mut starts: Vec<_> = phrases.flat_map(|phrase| phrase.find_starts(&positions)).collect();
+            starts.sort_unstable();
+            let mut frequencies = match &layouts {
+                Some(layouts) if !should_stop(0) => layouts.weigh_positions(text, group.pattern, &mut starts),
+                _ => starts.into_iter().map(|start| (unpack_position(start).0, 1)).collect(),
+            };
+            for word in group.phrases.iter().filter(|phrase| !needs_positions(phrase)).flat_map(|phrase| &phrase.words)
+            {
+                frequencies.extend(self.patterns.load_occurrences(self.scope)?.read_frequencies(word.0)?);
+            }
+            sum_by_row(&mut frequencies, row_count);
+            self.patterns.derived[self.scope.index as usize].insert(group.pattern, frequencies);
+        }
+        Ok(())
+    }
+
     /// Returns the rows of `eligible_mask` that have every word of `phrase`.
     fn find_phrase_candidates(&self, phrase: &Clause, eligible_mask: &[u64]) -> Vec<u64> {
         let mut candidates: Option<Vec<u64>> = None;
@@ -123,12 +159,7 @@ impl ClauseMatcher<'_, '_> {
         }
         let start = self.scope_lists.partition_point(|list| (list.term as usize) < pattern);
         for list in self.scope_lists[start..].iter().take_while(|list| list.term as usize == pattern) {
-            let (words, postings) = (&mut mask[list.first_row as usize / 64..], self.lists.get_postings(list));
-            if !list.bitmap.is_empty() {
-                words.iter_mut().zip(list.bitmap).for_each(|(word, &rows)| *word |= u64::from_le_bytes(rows));
-            } else if !should_stop(postings.len() * 2) {
-                set_bits(words, postings.iter().map(|posting| posting.get_row()));
-            }
+            self.lists.mark_rows(list, mask);
         }
     }
 }

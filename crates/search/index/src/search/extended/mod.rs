@@ -11,6 +11,7 @@ mod patterns;
 mod query;
 mod selection;
 mod tenants;
+mod visible_lengths;
 mod weighting;
 
 use raftsearch_analyzer::Analyzer;
@@ -88,7 +89,8 @@ impl<'a> Matches<'a> {
             eligible_masks.push(eligible_mask);
             masks.push(mask);
         }
-        if let (Some(patterns), Some(_)) = (&patterns, &query.keyword) {
+        if let (Some(patterns), Some(_)) = (&mut patterns, &query.keyword) {
+            patterns.load_visible_lengths()?;
             patterns.select_scored_lists(lists)?;
         }
         Ok(Self { eligible_masks, masks, patterns, scopes, extension })

@@ -109,13 +109,19 @@ impl<'a> Occurrences<'a> {
             let mut scratch = Scratch::default();
             for row in iterate_bits(mask).take_while(|_| !should_stop(1000)) {
                 let stored = memtable.get_row(row);
-                stored.layout.clone().analyze(self.analyzer, &stored.text, &mut scratch, |term, position| {
-                    let hash = hash_term(term);
-                    let later = &memtable_hashes[memtable_hashes.partition_point(|&(other, _)| other < hash)..];
-                    for &(_, pattern) in later.iter().take_while(|&&(other, _)| other == hash) {
-                        positions[pattern].push(pack_position(row, position));
-                    }
-                });
+                stored.layout.clone().analyze(
+                    self.analyzer,
+                    &stored.text,
+                    &stored.metadata,
+                    &mut scratch,
+                    |term, position| {
+                        let hash = hash_term(term);
+                        let later = &memtable_hashes[memtable_hashes.partition_point(|&(other, _)| other < hash)..];
+                        for &(_, pattern) in later.iter().take_while(|&&(other, _)| other == hash) {
+                            positions[pattern].push(pack_position(row, position));
+                        }
+                    },
+                );
             }
         }
         Ok(positions)
@@ -123,7 +129,7 @@ impl<'a> Occurrences<'a> {
 }
 
 /// Sorts `frequencies`, whose rows are below `row_count`, and sums those of equal rows.
-fn sum_by_row(frequencies: &mut Frequencies, row_count: usize) {
+pub(super) fn sum_by_row(frequencies: &mut Frequencies, row_count: usize) {
     if frequencies.len() * DENSE_SUM_DIVISOR < row_count {
         frequencies.sort_unstable_by_key(|&(row, _)| row);
         frequencies.dedup_by(|later, earlier| {

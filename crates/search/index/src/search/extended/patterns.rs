@@ -13,6 +13,7 @@ use raftsearch_textquery::TextQuery;
 
 use super::expansion::Expander;
 use super::occurrences::{Frequencies, Occurrences};
+use super::visible_lengths::VisibleLengths;
 use super::weighting::compute_weight_range;
 use crate::posting::{CHUNK_ROWS, Posting, get_length_class};
 use crate::search::bounds::WeightRange;
@@ -31,6 +32,7 @@ pub(in crate::search) struct PatternReader<'a> {
     pub(super) derived: Vec<BTreeMap<usize, Frequencies>>,
     scopes: &'a Scopes<'a>,
     analyzer: Analyzer,
+    visible_lengths: Option<VisibleLengths>,
     expander: RefCell<Option<Expander<'a>>>,
     /// By scope.
     occurrences: Vec<OnceCell<Occurrences<'a>>>,
@@ -40,12 +42,43 @@ impl<'a> PatternReader<'a> {
     pub(super) fn new(scopes: &'a Scopes<'a>, text: &'a TextQuery, analyzer: Analyzer) -> Self {
         let (derived, occurrences) = scopes.scopes.iter().map(|_| Default::default()).unzip();
         let weights = compute_weight_range(text);
-        Self { text, weights, derived, scopes, analyzer, expander: RefCell::default(), occurrences }
+        Self {
+            text,
+            weights,
+            derived,
+            scopes,
+            analyzer,
+            visible_lengths: None,
+            expander: RefCell::default(),
+            occurrences,
+        }
     }
 
     /// Returns whether the frequencies of the stored lists are those that are scored.
     pub fn is_plain(&self) -> bool {
         !self.has_field_weights() && self.derived.iter().all(BTreeMap::is_empty)
+    }
+
+    /// Prepares [`PatternReader::read_length`] if the query hides fields.
+    pub(super) fn load_visible_lengths(&mut self) -> Result<(), Corruption> {
+        if !self.text.hidden_fields.is_empty() {
+            self.visible_lengths = Some(VisibleLengths::read(self.scopes, &self.text.hidden_fields)?);
+        }
+        Ok(())
+    }
+
+    /// Returns the sum of the live rows' lengths without the hidden fields, if there are any.
+    pub fn get_visible_length(&self) -> Option<u64> {
+        self.visible_lengths.as_ref().map(|lengths| lengths.total_length)
+    }
+
+    /// Returns the length that `row` is scored with.
+    #[inline(always)]
+    pub fn read_length(patterns: Option<&Self>, scope: &Scope<'_>, row: u32) -> Result<u32, Corruption> {
+        match patterns.and_then(|patterns| patterns.visible_lengths.as_ref()) {
+            Some(lengths) => Ok(lengths.get_length(scope, row)),
+            None => scope.snapshot.read_length(row),
+        }
     }
 
     /// Expands the patterns in `scope` at the first call.
@@ -101,7 +134,7 @@ impl<'a> PatternReader<'a> {
             later_rows.by_ref().take(PREFETCH_DISTANCE).for_each(drop);
             for &(row, frequency) in chunk {
                 later_rows.next();
-                let length_class = get_length_class(scope.snapshot.read_length(scope.rows.start + row)?);
+                let length_class = get_length_class(Self::read_length(Some(self), scope, scope.rows.start + row)?);
                 lists.copied_postings.push(Posting::new(row % CHUNK_ROWS, count_occurrences(frequency), length_class));
             }
             let first_row = chunk[0].0 - chunk[0].0 % CHUNK_ROWS;

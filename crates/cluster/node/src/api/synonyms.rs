@@ -1,0 +1,62 @@
+//! Reads and replaces a tenant's synonyms.
+
+use std::sync::Arc;
+
+use raftsearch_metadata::{Command, Outcome, SynonymChange};
+use raftsearch_model::{FormatVersion, Result, SynonymSet};
+
+use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
+use crate::Node;
+use crate::catalog::CollectionEntry;
+
+impl Node {
+    /// Returns the synonyms of `tenant`. It is linearizable, and this node's later searches use at least these.
+    pub async fn get_synonyms(&self, collection: &str, tenant: &str) -> Result<Arc<SynonymSet>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        let entry = context.find_tenant_collection(collection, tenant)?;
+        let state = context.member.catalog.get_state();
+        Ok(state.extension.synonyms.find_set(&entry.routes.name, tenant).cloned().unwrap_or_default())
+    }
+
+    /// Replaces the synonyms of `tenant`. Each other node uses them once it has applied the metadata entry.
+    pub async fn set_synonyms(&self, collection: &str, tenant: &str, set: SynonymSet) -> Result<()> {
+        set.check()?;
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let (_permit, set) = (context.admit_request(collection, tenant).await?, Arc::new(set));
+        context.sync_catalog().await?;
+        let entry = context.find_tenant_collection(collection, tenant)?;
+        member.catalog.get_cluster_version().check_feature(FormatVersion::V2, "storing synonyms")?;
+        member.coordinator.check_synonyms(&entry.routes, set.clone()).await?;
+        loop {
+            let base_index = member.catalog.get_state().index;
+            let collection = context.find_tenant_collection(collection, tenant)?.routes.id;
+            let change = SynonymChange { collection, tenant: tenant.to_owned(), set: set.clone(), base_index };
+            if member.propose_command(Command::SetSynonyms(change), deadline).await? == Outcome::Done {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Removes the synonyms of `tenant`. Unless this node knows of any, it does not need the metadata group.
+    pub(super) async fn remove_synonyms(&self, collection: &str, tenant: &str) -> Result<()> {
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.try_sync_catalog().await;
+        let entry = context.find_tenant_collection(collection, tenant)?;
+        if context.member.catalog.get_state().extension.synonyms.find_set(&entry.routes.name, tenant).is_none() {
+            return Ok(());
+        }
+        self.set_synonyms(collection, tenant, SynonymSet::default()).await
+    }
+}
+
+impl Context<'_> {
+    fn find_tenant_collection(&self, name: &str, tenant: &str) -> Result<Arc<CollectionEntry>> {
+        let catalog = &self.member.catalog;
+        let is_live =
+            |entry: &Arc<CollectionEntry>| catalog.get_state().find_live_collection(&entry.routes.name).is_some();
+        let entry = catalog.find_by_name_or_alias(name).filter(is_live).ok_or_else(|| create_not_found_error(name))?;
+        entry.routes.settings.check_tenant(tenant).map(|()| entry)
+    }
+}

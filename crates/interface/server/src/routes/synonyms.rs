@@ -1,0 +1,61 @@
+//! Routes of a tenant's synonyms.
+
+use axum::extract::State;
+use raftsearch_model::json::{self, SuccessJson};
+use raftsearch_model::{Action, SynonymSet};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::collections::CollectionPath;
+use crate::authorization::Caller;
+use crate::body::RequestBody;
+use crate::extract::{PathParameters, QueryParameters};
+use crate::response::{ApiResult, JsonBody};
+use crate::state::SharedState;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SynonymQuery {
+    /// Required exactly in a multi-tenant collection.
+    tenant: Option<String>,
+}
+
+impl SynonymQuery {
+    fn authorize(self, caller: &Caller, action: Action, collection: &str) -> raftsearch_model::Result<String> {
+        caller.authorize_collection(&[action], collection)?;
+        let tenant = json::parse_tenant(self.tenant)?;
+        caller.authorize_tenant(&tenant).map(|()| tenant)
+    }
+}
+
+/// Returns a tenant's synonyms. It is linearizable.
+#[utoipa::path(get, path = "/v1/collections/{collection}/synonyms", tag = "search",
+    params(CollectionPath, SynonymQuery),
+    responses((status = 200, description = "The synonyms.", body = SynonymSet)))]
+pub(super) async fn get_synonyms(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<SynonymQuery>,
+) -> ApiResult {
+    let tenant = query.authorize(&caller, Action::Search, &collection)?;
+    Ok(JsonBody::encode(&*state.node.get_synonyms(&collection, &tenant).await?))
+}
+
+/// Replaces a tenant's synonyms. No document is indexed again.
+#[utoipa::path(put, path = "/v1/collections/{collection}/synonyms", tag = "search",
+    params(CollectionPath, SynonymQuery), request_body = SynonymSet,
+    responses((status = 200, description = "The synonyms are committed, and this node uses them.", body = SuccessJson)))]
+pub(super) async fn set_synonyms(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<SynonymQuery>,
+    mut body: RequestBody,
+) -> ApiResult {
+    let tenant = query.authorize(&caller, Action::Write, &collection)?;
+    let set = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
+    state.node.set_synonyms(&collection, &tenant, set).await?;
+    Ok(JsonBody::encode_success())
+}
