@@ -58,6 +58,8 @@ class OpenSearch(ServerPeer):
     has_options = True
     warmup_seconds = 60.0
     is_routed = False
+    index = "bench"
+    """The index that is being loaded."""
 
     def start_node(self, node: int, directory: Path) -> AbstractContextManager[int]:
         if self.settings.installation is None:
@@ -102,24 +104,30 @@ class OpenSearch(ServerPeer):
     def load(self, workload: Workload) -> float:
         batches = workload.documents.drop_columns("vector").to_batches(BATCH_SIZE)
         bodies = [b"".join(map(self._encode_bulk_item, batch.to_pylist())) for batch in batches]
+        self.create_index(OPTION_PROPERTIES if self.settings.has_options else PROPERTIES, {})
+        start = time.monotonic()
+        self.send_batches(bodies)
+        self.send("POST", "/bench/_refresh")
+        seconds = time.monotonic() - start
+        self.merge_segments()
+        return seconds
+
+    def create_index(self, properties: Json, extra_settings: Json) -> None:
         settings = {
             "number_of_shards": self.settings.shard_count,
             "number_of_replicas": NODE_COUNT - 1,
             "refresh_interval": "-1",
             "sort.field": "tenant",
         }
-        mappings = {"properties": OPTION_PROPERTIES if self.settings.has_options else PROPERTIES}
-        self.send("PUT", "/bench?wait_for_active_shards=all&timeout=5m", {"settings": settings, "mappings": mappings})
-        start = time.monotonic()
-        self.send_batches(bodies)
-        self.send("POST", "/bench/_refresh")
-        seconds = time.monotonic() - start
-        self.send("POST", "/bench/_forcemerge?max_num_segments=1")
-        self.send("PUT", "/bench/_settings", {"refresh_interval": "1s"})
-        return seconds
+        body = {"settings": settings | extra_settings, "mappings": {"properties": properties}}
+        self.send("PUT", f"/{self.index}?wait_for_active_shards=all&timeout=5m", body)
+
+    def merge_segments(self) -> None:
+        self.send("POST", f"/{self.index}/_forcemerge?max_num_segments=1")
+        self.send("PUT", f"/{self.index}/_settings", {"refresh_interval": "1s"})
 
     def send_batch(self, index: int, body: bytes) -> None:
-        if self.send("POST", "/bench/_bulk?filter_path=errors", body, index)["errors"]:
+        if self.send("POST", f"/{self.index}/_bulk?filter_path=errors", body, index)["errors"]:
             raise RuntimeError(f"bulk request {index} had errors")
 
     def _encode_bulk_item(self, document: Json) -> bytes:

@@ -2,6 +2,7 @@
 
 import time
 import urllib.error
+from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from pathlib import Path
 
@@ -25,9 +26,9 @@ OPTIONS: dict[str, Json] = {
 }
 
 
-def to_bulk_line(document: Json) -> Json:
+def to_bulk_line(document: Json, metadata_keys: Iterable[str] = METADATA_KEYS) -> Json:
     line = {name: document[name] for name in ("tenant", "text", "vector")}
-    return line | {"id": str(document["id"]), "metadata": {key: document[key] for key in METADATA_KEYS}}
+    return line | {"id": str(document["id"]), "metadata": {key: document[key] for key in metadata_keys}}
 
 
 def encode_documents(workload: Workload, rows: range) -> bytes:
@@ -51,6 +52,8 @@ class Raftsearch(ServerPeer):
     """Three copies, and searches with the default consistency."""
 
     has_options = True
+    collection = COLLECTION
+    """The path of the collection that is being loaded."""
 
     def start_node(self, node: int, directory: Path) -> AbstractContextManager[int]:
         addresses = [f"127.0.0.1:{self.get_peer_port(other)}" for other in range(NODE_COUNT)]
@@ -80,7 +83,7 @@ class Raftsearch(ServerPeer):
         """Sends the batch again while the cluster answers that it is overloaded."""
         while True:
             try:
-                response = self.send("POST", f"{COLLECTION}/bulk?timeout_ms=60000", body, index)
+                response = self.send("POST", f"{self.collection}/bulk?timeout_ms=60000", body, index)
                 codes = {item["error"]["code"] for item in response["items"] if "error" in item}
             except urllib.error.HTTPError as error:
                 codes = {orjson.loads(error.read())["error"]["code"]}
