@@ -13,5 +13,6 @@ mod loading;
 mod membership;
 mod ranking;
 mod readiness;
+mod shared_tenant;
 mod time_slots;
 mod visibility;

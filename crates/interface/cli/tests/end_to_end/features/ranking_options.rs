@@ -6,7 +6,7 @@ use raftsearch_client::Client;
 use raftsearch_model::{Boost, Buckets, FacetRequest, Interval, Scalar, SearchRequest};
 use serde_json::{Value, json};
 
-use crate::harness::{Resource, TestCluster, get_ids};
+use crate::harness::{Resource, TestCluster, get_ids, wait_for_success};
 
 fn load_tickets(cluster: &TestCluster) -> Vec<Resource> {
     let nodes = cluster.create_collection(json!({"dimensions": 2, "metric": "l2", "shards": 5, "multi_tenant": true}));
@@ -112,4 +112,28 @@ fn an_option_that_cannot_apply_is_refused() {
         let body = json!({"tenant": "acme", "text": "refund", "shared_tenant": "articles"});
         nodes[0].post(route, body).expect_invalid("shared_tenant");
     }
+}
+
+#[test]
+fn version_1_refuses_the_options_and_its_segments_serve_them_after_an_upgrade() {
+    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=1".into()]);
+    let nodes = cluster.create_collection(json!({"dimensions": 1, "shards": 1, "multi_tenant": true}));
+    let times = ["2024-03-15", "2024-03-31T23:00:00-02:00", "2024/4/2 10:00"].into_iter().cycle().zip(0..9000);
+    nodes[0].load(times.map(|(time, id)| json!({"tenant": "a", "id": id, "text": "refund", "metadata": {"at": time}})));
+    let options = json!({
+        "boosts": [{"recency": "at", "half_life": "1d", "origin": "2024-04-03"}],
+        "group_by": "at",
+        "shared_tenant": "b",
+        "facets": [{"key": "at", "interval": "month"}],
+    });
+    let mut body = json!({"tenant": "a", "text": "refund"});
+    for (name, value) in options.as_object().unwrap() {
+        nodes[0].search(json!({"tenant": "a", "text": "refund", name: value})).expect_invalid("cluster version 2");
+        body[name] = value.clone();
+    }
+    cluster.connect(1).post("/v1/cluster/upgrade", json!({})).expect_success();
+    let response = wait_for_success(|| nodes[0].search(body.clone()));
+    assert_eq!(get_ids(&response), ["1001", "1", "0"]);
+    let months = [("2024-03-01T00:00:00Z", 3000), ("2024-04-01T00:00:00Z", 6000)];
+    assert_eq!(response["facets"]["at"], json!(months.map(|(value, count)| json!({"value": value, "count": count}))));
 }
