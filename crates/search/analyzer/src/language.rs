@@ -47,6 +47,13 @@ impl Language {
         self.0.name()
     }
 
+    /// Returns whether the language writes compounds without spaces.
+    #[inline]
+    pub(crate) fn has_compounds(self) -> bool {
+        use Algorithm::{Danish, Dutch, Estonian, Finnish, German, Hungarian, Norwegian, Swedish};
+        matches!(self.0, Danish | Dutch | Estonian | Finnish | German | Hungarian | Norwegian | Swedish)
+    }
+
     pub(crate) fn has_accents(self) -> bool {
         self.0 != Algorithm::English
     }

@@ -21,7 +21,7 @@ pub(super) fn visit_parts(language: Language, word: &str, visit: &mut dyn FnMut(
     match language.get_name() {
         _ if word.len() > MAX_COMPOUND_BYTES => {}
         "german" => visit_german_parts(word, visit),
-        "danish" | "dutch" | "estonian" | "finnish" | "hungarian" | "norwegian" | "swedish" => {
+        _ if language.has_compounds() => {
             let length = word.chars().count();
             let splits = word.char_indices().zip(0..).map(|((offset, _), count)| (word.split_at(offset), count));
             for ((first, last), count) in splits {

@@ -6,6 +6,7 @@
 mod compounds;
 mod html;
 mod phone;
+mod plain_words;
 mod spans;
 mod spelling;
 mod terms;
@@ -35,7 +36,13 @@ pub(crate) struct Buffers {
 #[inline]
 pub(crate) fn tokenize(language: Option<Language>, text: &str, buffers: &mut Buffers, mut emit: impl FnMut(Token<'_>)) {
     let mut complex_offset = find_complex_byte(text, 0);
-    let visible_text = complex_offset.and_then(|_| html::extract_text(text));
+    if complex_offset.is_none() && !should_stop(100) {
+        let mut writer = TokenWriter::new(language, &mut buffers.terms, emit);
+        return ascii::split_words(text, &mut buffers.lowercase_text, |word, range| {
+            writer.write_plain_word(word, range)
+        });
+    }
+    let visible_text = html::extract_text(text);
     let text = visible_text.as_ref().map_or(text, |visible_text| {
         complex_offset = find_complex_byte(&visible_text.text, 0);
         &visible_text.text
@@ -108,11 +115,12 @@ mod tests {
 
         #[test]
         fn the_ascii_path_agrees_with_the_general_path(
-            text in "[\\x00-\\x7f&&[^<&]]{0,200}|([aB]{1,3}[.,:'\"?-]{0,2} ?|[1_é(+ ]){0,80}|[a-c]{250,300}"
+            text in "[\\x00-\\x7f&&[^<&]]{0,200}|([aB]{1,3}[.,:'\"?-]{0,2} ?|[1_é(+ ]){0,80}|[a-c]{250,300}|(the |[a-z]{1,12}(ing|ed|s|ler|im)? ){20}",
+            language in prop::sample::select(Vec::from_iter(Language::list_languages().map(Some).chain([None; 20]))),
         ) {
             let (mut buffers, mut actual, mut expected) = (Buffers::default(), Vec::new(), Vec::new());
-            tokenize(None, &text, &mut buffers, |token| actual.push(format!("{token:?}")));
-            let mut writer = TokenWriter::new(None, &mut buffers.terms, |token| expected.push(format!("{token:?}")));
+            tokenize(language, &text, &mut buffers, |token| actual.push(format!("{token:?}")));
+            let mut writer = TokenWriter::new(language, &mut buffers.terms, |token| expected.push(format!("{token:?}")));
             words::write_chunk(&text, 0..text.len(), &mut buffers.words, &mut writer);
             prop_assert_eq!(actual, expected);
         }

@@ -6,15 +6,15 @@ use std::ops::Range;
 use raftsearch_runtime::should_stop;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::compounds;
 use super::spans::{Span, SpanRole, count_digits, is_code};
+use super::{compounds, plain_words};
 use crate::folding::{fold_case, fold_spelling, is_optional_vowel_mark};
 use crate::language::Language;
 use crate::unicode::is_letter_or_number;
 use crate::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind, shorten_term};
 
 /// A longer word is not stemmed, so that it fits into one term together with its stem.
-const MAX_STEMMED_BYTES: usize = 120;
+pub(super) const MAX_STEMMED_BYTES: usize = 120;
 /// The fewest characters of a word whose written form is indexed although it is its own stem.
 const MIN_UNACCENTED_LENGTH: usize = 4;
 const CACHE_SLOTS: usize = 1 << 15;
@@ -30,18 +30,10 @@ struct CachedWord {
     terms: WordTerms,
 }
 
-/// Passes the terms of the case-folded `word` to `read`, which must not analyze text.
-#[inline(always)]
-fn read_cached_terms(language: Option<Language>, word: &str, read: impl FnOnce(&WordTerms)) {
-    WORD_CACHE.with_borrow_mut(|cache| {
-        let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
-        if slot.language != language || slot.terms.text.as_bytes()[..slot.terms.word_length] != *word.as_bytes() {
-            slot.language = language;
-            // A stemmer would make different codes equal.
-            slot.terms.compute_terms(language.filter(|_| count_digits(word) == 0), word);
-        }
-        read(&slot.terms);
-    });
+/// Returns whether a word that is typed as `written`, without accents, is indexed in that form beside its `stem`. A query
+/// with accents finds it by that form.
+pub(super) fn needs_written_form(language: Language, written: &str, stem: &str) -> bool {
+    written != stem || (language.has_accents() && written.chars().count() >= MIN_UNACCENTED_LENGTH)
 }
 
 /// Buffers that a [`TokenWriter`] reuses.
@@ -70,12 +62,19 @@ impl<'a, E: FnMut(Token<'_>)> TokenWriter<'a, E> {
         if self.language.is_none() && word.len() <= MAX_TERM_BYTES {
             (self.emit)(Token::new(word, TokenKind::Word, self.position, range));
         } else if !should_stop(100) {
-            let (position, emit) = (self.position, &mut self.emit);
-            self.buffers.terms.visit_terms(self.language, word, |kind, term| {
-                emit(Token::new(term, kind, position, range.clone()));
-            });
+            self.write_stemmed_word(word, range);
         }
         self.position += 1;
+    }
+
+    #[inline(never)]
+    fn write_stemmed_word(&mut self, word: &str, range: Range<usize>) {
+        let (position, emit) = (self.position, &mut self.emit);
+        let emit_term = |kind, term: &str| emit(Token::new(term, kind, position, range.clone()));
+        if !self.language.is_some_and(|language| plain_words::visit_terms(language, word, emit_term)) {
+            self.buffers.terms.load(self.language, word);
+            self.emit_terms(range, |_| {});
+        }
     }
 
     pub fn write_word(&mut self, word: &str, range: Range<usize>) {
@@ -175,22 +174,17 @@ impl WordTerms {
         if language.is_none() || word.len() > MAX_STEMMED_BYTES {
             return self.compute_terms(None, word);
         }
-        read_cached_terms(language, word, |terms| {
-            self.reset(&terms.text);
+        WORD_CACHE.with_borrow_mut(|cache| {
+            let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
+            if slot.language != language || slot.terms.text[..slot.terms.word_length] != *word {
+                slot.language = language;
+                // A stemmer would make different codes equal.
+                slot.terms.compute_terms(language.filter(|_| count_digits(word) == 0), word);
+            }
+            self.reset(&slot.terms.text);
             self.word_length = word.len();
-            self.entries.extend_from_slice(&terms.entries);
+            self.entries.extend_from_slice(&slot.terms.entries);
         });
-    }
-
-    /// Calls `visit` for each term that [`WordTerms::load`] would load, without copying cached ones.
-    #[inline(always)]
-    fn visit_terms(&mut self, language: Option<Language>, word: &str, mut visit: impl FnMut(TokenKind, &str)) {
-        let mut visit_all = |terms: &Self| terms.iterate_terms().for_each(|(kind, term)| visit(kind, term));
-        if language.is_some() && word.len() <= MAX_STEMMED_BYTES {
-            return read_cached_terms(language, word, visit_all);
-        }
-        self.compute_terms(None, word);
-        visit_all(self);
     }
 
     fn compute_terms(&mut self, language: Option<Language>, word: &str) {
@@ -279,12 +273,8 @@ impl WordTerms {
                 TokenKind::Written
             }
         };
-        // A query with accents finds a word without them by its written form.
-        let may_lack_accents = kind == TokenKind::Word
-            && language.has_accents()
-            && written == form
-            && form.chars().count() >= MIN_UNACCENTED_LENGTH;
-        if written != stem || may_lack_accents {
+        let is_unaccented_word = kind == TokenKind::Word && written == form;
+        if written != stem || (is_unaccented_word && needs_written_form(language, &written, &stem)) {
             self.add_term(written_kind, |text| text.extend([&written, STEM_SEPARATOR, &stem]));
         }
     }
