@@ -94,13 +94,11 @@ impl<T: Pod> AppendBuffer<T> {
         })
     }
 
-    /// Returns the allocated bytes, without the unused part of the first chunk.
+    /// Returns the bytes of the chunks.
     pub fn get_byte_count(&self) -> usize {
-        let row_count = match self.row_count.load(Ordering::Relaxed) {
-            row_count @ ..=FIRST_CHUNK_ROWS => row_count,
-            row_count => (row_count + FIRST_CHUNK_ROWS).next_power_of_two() - FIRST_CHUNK_ROWS,
-        };
-        row_count * self.row_length * size_of::<T>()
+        let row_count = self.row_count.load(Ordering::Relaxed);
+        let capacity = (row_count + FIRST_CHUNK_ROWS).next_power_of_two() - FIRST_CHUNK_ROWS;
+        capacity * self.row_length * size_of::<T>()
     }
 }
 

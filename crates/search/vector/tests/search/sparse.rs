@@ -10,7 +10,8 @@ fn rows_without_a_vector_take_no_space_and_hide_no_other_row() {
     for metric in ALL_METRICS {
         let rows = (0..8000).map(|row| (row % 100 == 3).then(|| create_vector(row))).collect();
         let fixture = Fixture::new(VectorSpace::new(1024, metric), rows, 8000);
-        assert!(fixture.memtable.get_heap_size() < 1 << 20);
+        // A vector for each row would take 31 MiB.
+        assert!(fixture.memtable.get_heap_size() < 2 << 20);
         assert!(
             (0..).zip(&fixture.rows[6000..]).all(|(row, vector)| fixture.memtable.get_vector(row) == vector.as_deref())
         );
