@@ -150,8 +150,9 @@ impl Fetcher {
         let (opening_disk, opened_path) = (disk.clone(), path.clone());
         let (file, mut offset) = self.run_on_disk(move || open_partial_file(&*opening_disk, &opened_path)).await?;
         let file: Arc<dyn File> = file.into();
+        let read_chunk = |offset| self.call::<Chunk>(fetch, source, Operation::Read { file: name.to_owned(), offset });
+        let mut chunk = read_chunk(offset).await?;
         loop {
-            let chunk: Chunk = self.call(fetch, source, Operation::Read { file: name.to_owned(), offset }).await?;
             let (byte_count, end_offset) = (chunk.data.len(), offset + chunk.data.len() as u64);
             let is_last = end_offset >= chunk.file_length || byte_count == 0;
             let must_sync = is_last || end_offset / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES;
@@ -159,13 +160,16 @@ impl Fetcher {
             let write = move || {
                 file.write_all_at(&chunk.data, offset).and_then(|()| if must_sync { file.sync() } else { Ok(()) })
             };
-            self.run_on_disk(write).await?;
+            // The next chunk travels while this one is written and synced.
+            let read_next_chunk = async {
+                self.limiter.acquire(&self.shared.runtime, byte_count).await;
+                if is_last { Ok(None) } else { read_chunk(end_offset).await.map(Some) }
+            };
+            let (written, next_chunk) = futures::join!(self.run_on_disk(write), read_next_chunk);
+            written?;
             self.received_bytes.increment(byte_count as u64);
-            self.limiter.acquire(&self.shared.runtime, byte_count).await;
-            offset = end_offset;
-            if is_last {
-                break;
-            }
+            let Some(next_chunk) = next_chunk? else { break };
+            (chunk, offset) = (next_chunk, end_offset);
         }
         if let Err(error) = self.verify_file(fetch.group, path.clone()).await {
             // Either a crash damaged the resumed part, or the source's file is damaged.
