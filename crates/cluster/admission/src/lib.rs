@@ -12,6 +12,7 @@
 
 mod budget;
 mod controller;
+mod credits;
 mod executor;
 mod hedging;
 mod node_health;
@@ -23,6 +24,7 @@ mod tuning;
 mod write_limiter;
 
 pub use controller::Access;
+pub use credits::Credits;
 pub use executor::{ExecutionError, SearchExecutor, StepRunner};
 pub use hedging::{Hedge, StepProgress};
 pub use node_health::NodeHealth;

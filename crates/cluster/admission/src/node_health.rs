@@ -1,11 +1,12 @@
 //! Which nodes a search avoids, how long a call may take, and how many hedges are affordable.
 
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 
+use crate::Credits;
 use crate::penalty::{Cause, Penalty};
 use crate::tuning::node_health::*;
 
@@ -23,9 +24,10 @@ struct Observations {
 pub struct NodeHealth {
     nodes: Vec<Observations>,
     mean_latency_ns: AtomicU64,
-    spent_credits: AtomicI64,
-    /// The same for the hedges of searches that responsive nodes are still working on.
-    spent_work_credits: AtomicI64,
+    hedge_credits: Credits,
+    /// For the hedges of searches that responsive nodes are still working on.
+    work_credits: Credits,
+    retry_credits: Credits,
 }
 
 impl Default for NodeHealth {
@@ -34,8 +36,9 @@ impl Default for NodeHealth {
         Self {
             nodes,
             mean_latency_ns: AtomicU64::new(0),
-            spent_credits: AtomicI64::new(0),
-            spent_work_credits: AtomicI64::new(0),
+            hedge_credits: Credits::new(MAX_CREDITS),
+            work_credits: Credits::new(MAX_WORK_CREDITS),
+            retry_credits: Credits::new(MAX_RETRY_CREDITS),
         }
     }
 }
@@ -69,9 +72,7 @@ impl NodeHealth {
         observations.last_response.store(now.as_nanos(), Relaxed);
         add_sample(&observations.mean_latency, now - sent_at);
         add_sample(&self.mean_latency_ns, now - sent_at);
-        if self.spent_credits.load(Relaxed) > 0 {
-            self.spent_credits.fetch_sub(1, Relaxed);
-        }
+        self.hedge_credits.deposit(1);
     }
 
     /// Records a late call, and penalizes its node if that has fallen silent or is slow throughout. One late call alone
@@ -101,16 +102,22 @@ impl NodeHealth {
 
     /// Records that a node has searched the fraction `share` of a collection.
     pub fn record_work(&self, share: f64) {
-        if self.spent_work_credits.load(Relaxed) > 0 {
-            self.spent_work_credits.fetch_sub((share * WORK_CREDITS_PER_SEARCH) as i64, Relaxed);
-        }
+        self.work_credits.deposit((share * WORK_CREDITS_PER_SEARCH) as i64);
     }
 
     /// Pays for searching the fraction `share` of a collection a second time, or returns false.
     pub(crate) fn try_repeat_work(&self, share: f64) -> bool {
-        let cost = (share * WORK_CREDITS_PER_SEARCH * REPEATED_WORK_COST) as i64;
-        let pay = |spent| (spent + cost <= MAX_WORK_CREDITS).then_some(spent + cost);
-        self.spent_work_credits.fetch_update(Relaxed, Relaxed, pay).is_ok()
+        self.work_credits.try_withdraw((share * WORK_CREDITS_PER_SEARCH * REPEATED_WORK_COST) as i64)
+    }
+
+    /// Records a search that has succeeded.
+    pub fn record_search(&self) {
+        self.retry_credits.deposit(1);
+    }
+
+    /// Pays for offering a refused call to other replicas, or returns false.
+    pub fn try_acquire_retry(&self) -> bool {
+        self.retry_credits.try_withdraw(RETRY_COST)
     }
 
     /// Pays for one hedge, or returns false if the budget is used up.
@@ -121,9 +128,7 @@ impl NodeHealth {
     /// Pays for `count` hedges, or for none.
     pub fn try_acquire_hedges(&self, count: usize) -> bool {
         let cost = count as i64 * if self.get_hedge_delay() < MAX_HEDGE_DELAY { HEDGE_COST } else { BUSY_HEDGE_COST };
-        self.spent_credits
-            .fetch_update(Relaxed, Relaxed, |spent| (spent + cost <= MAX_CREDITS).then_some(spent + cost))
-            .is_ok()
+        self.hedge_credits.try_withdraw(cost)
     }
 }
 

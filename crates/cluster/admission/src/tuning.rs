@@ -49,8 +49,8 @@ pub(crate) mod write_limiter {
     /// Writes are limited for this long after a search has met a backlog.
     pub const BACKLOG_MEMORY_TIME: Duration = Duration::from_millis(20);
     /// Each read earns one credit, and a write that pays this many is never limited.
-    pub const WRITE_COST: u32 = 2;
-    pub const MAX_CREDITS: u32 = 64 * WRITE_COST;
+    pub const WRITE_COST: i64 = 2;
+    pub const MAX_CREDITS: i64 = 64 * WRITE_COST;
     /// The first waiting write starts after this time even without credits.
     pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
     /// The longest wait, and the most writes that wait.
@@ -160,6 +160,10 @@ pub(crate) mod node_health {
     pub const WORK_CREDITS_PER_SEARCH: f64 = 65536.0;
     pub const REPEATED_WORK_COST: f64 = 50.0;
     pub const MAX_WORK_CREDITS: i64 = (20.0 * REPEATED_WORK_COST * WORK_CREDITS_PER_SEARCH) as i64;
+    /// Each successful search earns one credit, and the retry of a refused call costs this many. It repeats no work, so it
+    /// has a larger budget than hedges, which cannot use it up.
+    pub const RETRY_COST: i64 = 8;
+    pub const MAX_RETRY_CREDITS: i64 = 500 * RETRY_COST;
     /// A node whose mean latency is this multiple of the overall mean is persistently slow.
     pub const SLOW_LATENCY_FACTOR: u64 = 3;
     /// Nodes whose ids are equal modulo this share their observations, which can only misdirect a request.

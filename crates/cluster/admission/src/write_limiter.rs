@@ -2,10 +2,11 @@
 //!
 //! The tasks of a write overtake waiting searches, so a limit that both share would refuse the searches first.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use raftsearch_runtime::{Instant, Runtime};
 
+use crate::Credits;
 use crate::tuning::write_limiter::*;
 
 /// Returns when a search last met a backlog.
@@ -15,7 +16,7 @@ type BacklogSource = Box<dyn Fn() -> Option<Instant> + Send + Sync>;
 pub(crate) struct WriteLimiter {
     runtime: Runtime,
     get_last_backlog: BacklogSource,
-    credits: AtomicU32,
+    credits: Credits,
     /// Orders the waiting writes. Only its holder waits for a timer.
     queue: tokio::sync::Mutex<()>,
     waiter_count: AtomicUsize,
@@ -37,7 +38,7 @@ impl WriteLimiter {
         Self {
             runtime,
             get_last_backlog,
-            credits: AtomicU32::new(MAX_CREDITS),
+            credits: Credits::new(MAX_CREDITS),
             queue: tokio::sync::Mutex::new(()),
             waiter_count: AtomicUsize::new(0),
             overflow_end: AtomicU64::new(0),
@@ -46,22 +47,19 @@ impl WriteLimiter {
 
     /// Records an admitted read, which earns the writes their share.
     pub fn record_read(&self) {
-        if self.credits.load(Relaxed) < MAX_CREDITS {
-            self.credits.fetch_add(1, Relaxed);
-        }
+        self.credits.deposit(1);
     }
 
     /// Returns whether a write may start without waiting, and charges it.
     pub fn try_start_write(&self, now: Instant) -> bool {
-        self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(WRITE_COST)).is_ok()
-            || !self.has_search_backlog(now)
+        self.credits.try_withdraw(WRITE_COST) || !self.has_search_backlog(now)
     }
 
     /// Returns whether a write would be neither started nor queued at `now`, and counts that as a refusal.
     pub fn refuses_write(&self, now: Instant) -> bool {
         let max_waiter_count = if now.as_nanos() < self.overflow_end.load(Relaxed) { 1 } else { MAX_WAITERS };
         let is_refused = self.waiter_count.load(Relaxed) >= max_waiter_count
-            && self.credits.load(Relaxed) < WRITE_COST
+            && !self.credits.can_withdraw(WRITE_COST)
             && self.has_search_backlog(now);
         if is_refused {
             self.record_refusal(now);

@@ -4,10 +4,10 @@
 //! itself if the owner is late, fails or covers only some shards.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
+use raftsearch_admission::Credits;
 use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, Result, SearchRequest, SearchResponse};
 use raftsearch_runtime::{BoxFuture, Instant};
 
@@ -30,12 +30,12 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A search that has waited for half of its time is hedged for this many credits, and each timely one earns one. So one
 /// slow owner in a zone costs no search, but a stall of all owners does not double the load.
-const LATE_HEDGE_COST: u32 = 8;
-const MAX_CREDITS: u32 = 64 * LATE_HEDGE_COST;
+const LATE_HEDGE_COST: i64 = 8;
+const MAX_CREDITS: i64 = 64 * LATE_HEDGE_COST;
 
 pub(crate) struct Forwarding {
     hedge_delay: Quantile,
-    credits: AtomicU32,
+    credits: Credits,
     forwarded_searches: Counter,
     hedges: Counter,
 }
@@ -44,18 +44,10 @@ impl Forwarding {
     pub fn new() -> Self {
         Self {
             hedge_delay: Quantile::new(HEDGED_FRACTION, MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
-            credits: AtomicU32::new(MAX_CREDITS),
+            credits: Credits::new(MAX_CREDITS),
             forwarded_searches: counter!("raftsearch_search_forwarded_total"),
             hedges: counter!("raftsearch_search_forward_hedges_total"),
         }
-    }
-
-    fn record_timely_response(&self) {
-        self.credits.fetch_update(Relaxed, Relaxed, |credits| (credits < MAX_CREDITS).then_some(credits + 1)).ok();
-    }
-
-    fn try_acquire_late_hedge(&self) -> bool {
-        self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(LATE_HEDGE_COST)).is_ok()
     }
 }
 
@@ -137,7 +129,7 @@ impl Coordinator {
             outcome = self.runtime.timeout_at(recheck_at, &mut forwarded).await;
         }
         if outcome.is_ok() && self.runtime.now() < half_time {
-            self.forwarding.record_timely_response();
+            self.forwarding.credits.deposit(1);
         }
         let search_locally =
             || -> BoxFuture<'_, _> { Box::pin(self.coordinate_search(routes, request, None, deadline)) };
@@ -169,7 +161,7 @@ impl Coordinator {
         self.cluster.probe_node(owner);
         now >= deadline
             || !self.cluster.is_node_alive(owner)
-            || (now >= half_time && self.forwarding.try_acquire_late_hedge())
+            || (now >= half_time && self.forwarding.credits.try_withdraw(LATE_HEDGE_COST))
             || self.health.try_acquire_hedges(routes.get_cover(now).assignments.len())
     }
 

@@ -53,6 +53,7 @@ const RESUMED_TASKS: usize = 6;
 const MAX_OVERTAKING_TASKS: usize = 128;
 /// Another worker is added at once if this many yielded tasks wait for each awake one.
 const YIELDED_TASKS_PER_WORKER: usize = 4;
+/// With one or two workers fewer are a backlog, because the search scheduler admits only a few tasks for each.
 const MIN_BACKLOG_TASKS: usize = 12;
 
 /// The tasks that one worker has taken and not started. The alignment prevents false sharing between workers.
@@ -166,7 +167,7 @@ impl Executor {
 
     /// Returns whether more tasks have yielded than a short burst of requests explains.
     pub fn has_backlog(&self) -> bool {
-        self.state.lock().yielded_tasks.len() >= MIN_BACKLOG_TASKS
+        self.state.lock().yielded_tasks.len() >= MIN_BACKLOG_TASKS.min(YIELDED_TASKS_PER_WORKER * self.max_worker_count)
     }
 
     /// Trades CPU time for latency until the monitor's second check from now. See `journal/time-slots.md`.

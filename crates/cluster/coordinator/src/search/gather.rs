@@ -280,8 +280,8 @@ impl Gathering<'_, '_> {
                     coordinator.health.penalize(node, now);
                 } else if now < self.search.deadline && !self.search.routes.shares.get_table().is_outlier(node) {
                     self.refusal_count += 1;
-                    let try_acquire_hedge = || coordinator.health.try_acquire_hedge();
-                    if !may_retry_refusal(self.refusal_count, self.calls.sent.len(), try_acquire_hedge) {
+                    let try_acquire_retry = || coordinator.health.try_acquire_retry();
+                    if !may_retry_refusal(self.refusal_count, self.calls.sent.len(), try_acquire_retry) {
                         let message = format!("node {node} has too many waiting searches");
                         return Err(Error::new(ErrorCode::Overloaded, message));
                     }
@@ -332,10 +332,10 @@ impl Gathering<'_, '_> {
 }
 
 /// Returns whether other replicas are asked after a search's `refusal_count`th refusal. Among many calls a few refusals
-/// are exceptions, and failing would waste the work of all the others. One more is retried within the hedge budget.
-fn may_retry_refusal(refusal_count: usize, call_count: usize, try_acquire_hedge: impl FnOnce() -> bool) -> bool {
+/// are exceptions, and failing would waste the work of all the others. One more is retried within a budget.
+fn may_retry_refusal(refusal_count: usize, call_count: usize, try_acquire_retry: impl FnOnce() -> bool) -> bool {
     let free_count = call_count / CALLS_PER_FREE_REFUSAL;
-    refusal_count <= free_count || (refusal_count == free_count + 1 && try_acquire_hedge())
+    refusal_count <= free_count || (refusal_count == free_count + 1 && try_acquire_retry())
 }
 
 #[cfg(test)]
@@ -343,7 +343,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_wide_search_retries_refusals_without_a_hedge_budget() {
+    fn only_a_wide_search_retries_refusals_without_a_budget() {
         let count_retries = |call_count, has_budget| {
             (1..).take_while(|&refusal_count| may_retry_refusal(refusal_count, call_count, || has_budget)).count()
         };

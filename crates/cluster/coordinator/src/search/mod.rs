@@ -157,6 +157,7 @@ impl Coordinator {
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
         let mut response = search.find_hits().await.map_err(|error| search.attribute_to_overload(error))?;
+        self.health.record_search();
         if let Some(hash) = search_hash {
             let assignments = search.parts.iter().map(|part| (part.node, &part.shards));
             self.page_groupings.record_grouping(hash, assignments, self.runtime.now());

@@ -150,8 +150,7 @@ impl CombinedIndex {
             None => return,
         }
         if pays_off && fits() {
-            // Searches cost several times as much without the index, and may leave no idle time for its builds.
-            self.start_builds(views, if saved_changes > 0 && !is_warmup { Pool::Search } else { Pool::Background });
+            self.start_builds(views, saved_changes > 0 && !is_warmup);
         }
     }
 
@@ -194,10 +193,13 @@ impl CombinedIndex {
     }
 
     /// Starts to add the shards that the index lacks: all of them at first, and later those that the node receives.
-    fn start_builds(self: &Arc<Self>, views: ShardViews, pool: Pool) {
+    fn start_builds(self: &Arc<Self>, views: ShardViews, is_searched: bool) {
         let mut slot = self.follower.lock();
         let Some(follower) = slot.as_mut() else { return };
         let views = follower.request_new_shards(views);
+        // Searches cost several times as much without most of the index, and may leave no idle time for its builds.
+        let is_urgent = is_searched && views.len() >= self.options.min_combined_shards as usize;
+        let pool = if is_urgent { Pool::Search } else { Pool::Background };
         let job_count = (follower.builder.directory.runtime.tasks.get_parallelism() / CORES_PER_BUILD).max(1);
         for views in views.chunks(views.len().div_ceil(job_count).max(SHARDS_PER_SEGMENT)) {
             let (builder, is_cancelled) = (follower.builder.clone(), follower.is_cancelled.clone());
@@ -230,7 +232,13 @@ impl SegmentJob {
         let reservation =
             (byte_count <= max_bytes).then(|| memory.try_reserve(MemoryUse::Builds, byte_count).ok()).flatten();
         let _reservation = reservation.ok_or(std::io::Error::from(std::io::ErrorKind::OutOfMemory))?;
-        self.builder.build_segment(inputs, false, max_bytes, &|| self.is_cancelled.load(Ordering::Relaxed))
+        let is_cancelled = || {
+            if self.pool == Pool::Background {
+                self.builder.directory.runtime.tasks.pause_during_backlog();
+            }
+            self.is_cancelled.load(Ordering::Relaxed)
+        };
+        self.builder.build_segment(inputs, false, max_bytes, &is_cancelled)
     }
 
     fn run(mut self) {
