@@ -16,7 +16,7 @@ use crate::spare_pages::SparePages;
 /// Preloading leaves the capacity divided by this to misses, so that it causes no evictions.
 const MISS_RESERVE_DIVISOR: u64 = 8;
 /// A new file may take the capacity divided by this from other files.
-const FORCED_PRELOAD_DIVISOR: u64 = 3;
+const FORCED_PRELOAD_DIVISOR: u64 = 2;
 /// An eviction gives up after meeting this many extents that are in use, and leaves the excess to the next.
 const MAX_PINNED_VISITS: usize = 256;
 /// The pages of closed files are kept for new ones up to this size, and only in unused capacity.

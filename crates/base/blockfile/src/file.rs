@@ -40,8 +40,8 @@ impl BlockFile {
             .try_for_each(|priority| self.0.preload_extents(priority, false, &mut should_continue).map(drop))
     }
 
-    /// Preloads a file that was just written and is about to replace others. The blocks of [`Priority::High`] are loaded
-    /// even without spare capacity, because all readers would otherwise miss them at once. It blocks.
+    /// Preloads a file that was just written and is about to replace others. The blocks that searches read may take
+    /// half of the cache from other files, because all searches would otherwise miss them at once. It blocks.
     pub fn preload_replacement(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
         self.0.is_new.store(true, std::sync::atomic::Ordering::Relaxed);
         self.preload_blocks(&mut should_continue)?;

@@ -186,12 +186,15 @@ impl Residency {
         Ok(true)
     }
 
-    /// Loads the incomplete extents of [`Priority::High`] while `should_continue` returns true, and evicts others for them.
+    /// Loads the incomplete extents above [`Priority::Low`] while `should_continue` returns true, and evicts others for them.
     pub fn force_preload(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
-        let is_missing = |(_, extent): &(usize, &Extent)| {
-            extent.priority.load(Relaxed) == Priority::High as u8 && !extent.state.lock().is_complete
+        let list_missing = |priority: Priority| {
+            self.extents.iter().enumerate().filter(move |(_, extent)| {
+                extent.priority.load(Relaxed) == priority as u8 && !extent.state.lock().is_complete
+            })
         };
-        let extents = self.extents.iter().enumerate().filter(is_missing).take(self.cache.count_forced_extents());
+        let extents = [Priority::High, Priority::Medium].into_iter().flat_map(list_missing);
+        let extents = extents.take(self.cache.count_forced_extents());
         for (index, extent) in extents.take_while(|_| should_continue()) {
             self.complete_extent(index, &mut extent.state.lock())?;
             self.cache.evict_excess();

@@ -154,7 +154,7 @@ fn preload_takes_high_priorities_first_and_closing_frees_the_memory() {
 }
 
 #[test]
-fn replacement_evicts_other_files_for_its_high_priority_and_loads_the_rest_by_block() {
+fn replacement_evicts_other_files_for_half_of_the_cache_and_loads_the_rest_by_block() {
     let old = Fixture::with_capacity(FILE_BYTES);
     old.file.preload_blocks(|| true).unwrap();
     let new = Fixture::new(old.cache.clone());
@@ -162,8 +162,8 @@ fn replacement_evicts_other_files_for_its_high_priority_and_loads_the_rest_by_bl
     new.file.preload_replacement(|| true).unwrap();
     assert!(new.get_used_bytes() <= FILE_BYTES);
     drop(old);
-    assert_eq!(new.count_misses((0..2 * EXTENT_BYTES).step_by(BLOCK_BYTES)), 0);
-    assert_eq!(new.count_misses((2 * EXTENT_BYTES..3 * EXTENT_BYTES).step_by(16 * BLOCK_BYTES)), 32);
+    assert_eq!(new.count_misses((0..4 * EXTENT_BYTES).step_by(BLOCK_BYTES)), 0);
+    assert_eq!(new.count_misses((7 * EXTENT_BYTES..FILE_BYTES).step_by(16 * BLOCK_BYTES)), 32);
 }
 
 #[test]
