@@ -58,8 +58,33 @@ tokens that the estimate left out. It now counts the longest row's tokens.
 
 **That was not enough.** At `2e13cf7`, 7 of 8 runs on idle machines of 4 cores aborted within 19 minutes, at seeds 1004, 2008, 3011, 4016, 5022, 6005 and 7008,
 each counted from its thousand plus 1. Five failed in the inversion of a build, on blocks of 8 to 128 MiB, one while planning a bulk request, and one on a block
-of 2 MiB. Resident peaks before were 1,585 to 1,833 MiB where they were read. Untried: reserving an entry's parsed size before it is proposed, inverting a long row in pieces, and arenas
-that can be unmapped.
+of 2 MiB. Resident peaks before were 1,585 to 1,833 MiB where they were read.
+
+## What a heap profile showed
+
+**Wrong guess:** that the allocation which failed was the cause, and that entries were admitted too early. A temporary allocator sampled live
+blocks with their stacks, and ran the failing seeds without a cap. Live blocks peaked at 1,350 MiB, and each seed had another owner.
+
+| Seed | Owner | MiB | Change |
+|---|---|---:|---|
+| 4016 | Three copies of the operations of a bulk request with 900,000 lines | 357 | One copy, which the coordinator borrows. An entry has at most 32,768 operations |
+| 7008 | The inversion of one 4 MiB text that NFKC expands to 6M tokens | 557 | Tokens of 20 bytes, sorted in place; each term stored once. About 240 MiB |
+| 1004, 2008 | The combined index, which copied a shard's whole history before it counted anything | 200 to 290 | It counts each change, and is discarded at half of the memtables' share |
+| 2008 | Memtables that were replaced, but still held by a build, a checkpoint or a view | Not separated | A source owns its reservation, instead of the index |
+| 2008, 3018 | Spare capacity of vector chunks. The first chunk of codes has room for 1,024 rows | 280 to 500 | Counted by capacity |
+| 2008 | Histories of long keys | 53 | Counted, and shortened when the share is full |
+
+They were measured only together: the live peak of seeds 1004, 2008, 3011 and 4016 went from 680–1,350 to 560–870 MiB.
+
+With those, `VmData` still reached the cap in two of four machines within ten minutes, because the arenas keep the peak of the small blocks while
+large ones are mapped beside them. Two further changes:
+
+- **An arena that protects its free ranges** (`mi_manage_memory` with our own commit function), up to a limit of 4 GiB. `VmData` is then the live
+  blocks plus 450 to 620 MiB, of which thread stacks, the first arena and the cache's placeholders are about 180. A process had up to 1,700 mappings.
+  Seed 3018 aborted without it and passed with it, before its first chunks were counted.
+- **A refused allocation waits** for up to 10 s, since a build or a request soon ends. It was not measured alone.
+
+Neither helps under a cgroup, which counts resident pages. There the block cache now also yields to the measured resident size, at seven eighths of the limit.
 
 ## Not covered
 
