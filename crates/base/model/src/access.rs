@@ -46,15 +46,33 @@ pub struct Grant {
     pub filter: Option<Filter>,
     /// The Unix time, in seconds, from which the key is refused.
     pub expires_at: Option<u64>,
-    /// The parts of documents that do not exist for the key. Version 1 lacks them, so they are encoded separately.
+    /// The settings that version 1 lacks. They are encoded separately.
     #[serde(skip)]
+    pub extension: GrantExtension,
+}
+
+/// The parts of a [`Grant`] that need version 2.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantExtension {
+    /// The parts of documents that do not exist for the key.
     pub hidden_fields: HiddenFields,
+    /// The tenants beside [`Grant::tenants`] whose documents the key may search and read, but not write.
+    pub shared_tenants: Vec<String>,
+}
+
+impl GrantExtension {
+    /// Returns the name of a field that is set.
+    pub fn find_used_field(&self) -> Option<&'static str> {
+        let fields =
+            [("`hidden_fields`", self.hidden_fields.is_empty()), ("`shared_tenants`", self.shared_tenants.is_empty())];
+        fields.into_iter().find(|&(_, is_empty)| !is_empty).map(|(name, _)| name)
+    }
 }
 
 impl Grant {
     /// Checks that every restriction can be enforced on every action.
     pub fn check(&self) -> Result<()> {
-        let size = postcard::to_stdvec(&(self, &self.hidden_fields)).expect("a grant has a known length").len();
+        let size = postcard::to_stdvec(&(self, &self.extension)).expect("a grant has a known length").len();
         check_limit("the byte size of the key's settings", size, MAX_KEY_BYTES)?;
         let lists = [
             ("actions", self.actions.is_empty()),
@@ -71,8 +89,18 @@ impl Grant {
         if self.filter.is_some() && self.actions.iter().any(|&action| action != Action::Search) {
             return Err(Error::invalid_request("a key with `filter` may have only the action `search`"));
         }
-        self.hidden_fields.check()?;
-        if !self.hidden_fields.is_empty() && self.actions.iter().any(|&action| action != Action::Search) {
+        let GrantExtension { hidden_fields, shared_tenants } = &self.extension;
+        if !shared_tenants.is_empty() && (self.tenants.is_none() || !self.actions.contains(&Action::Search)) {
+            return Err(Error::invalid_request("a key with `shared_tenants` needs `tenants` and the action `search`"));
+        }
+        let is_invalid =
+            |tenant: &&String| tenant.is_empty() || self.tenants.iter().flatten().any(|own| own == *tenant);
+        if let Some(tenant) = shared_tenants.iter().find(is_invalid) {
+            let message = format!("`shared_tenants` contains \"{tenant:.64}\", which is empty or also in `tenants`");
+            return Err(Error::invalid_request(message));
+        }
+        hidden_fields.check()?;
+        if !hidden_fields.is_empty() && self.actions.iter().any(|&action| action != Action::Search) {
             return Err(Error::invalid_request("a key with `hidden_fields` may have only the action `search`"));
         }
         if self.tenants.is_some() && self.actions.iter().any(|action| !matches!(action, Action::Search | Action::Write))

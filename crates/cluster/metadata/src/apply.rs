@@ -33,8 +33,8 @@ impl ClusterState {
                 self.last_drop_index = index;
             }
             Command::CreateKey { key, base_index } => return self.create_key(*key, base_index),
-            Command::CreateKeyWithHiddenFields { mut key, hidden_fields, base_index } => {
-                key.grant.hidden_fields = hidden_fields;
+            Command::CreateExtendedKey { mut key, extension, base_index } => {
+                key.grant.extension = extension;
                 return self.create_key(*key, base_index);
             }
             Command::SetSynonyms(change) => return self.set_synonyms(change, index),

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{
-    ApiKey, CollectionId, Error, FormatVersion, HiddenFields, LogIndex, NodeId, Result, decode_versioned,
+    ApiKey, CollectionId, Error, FormatVersion, GrantExtension, LogIndex, NodeId, Result, decode_versioned,
     encode_versioned,
 };
 use raftsearch_multiraft::{DiskId, GroupId};
@@ -107,11 +107,11 @@ pub enum Command {
     /// Replaces a tenant's synonyms. It needs version 2.
     SetSynonyms(crate::SynonymChange),
     /// Like [`Command::CreateKey`], with the part of the grant that a key's encoding lacks. It needs version 2.
-    CreateKeyWithHiddenFields {
+    CreateExtendedKey {
         /// The key.
         key: Box<ApiKey>,
-        /// The key's hidden fields.
-        hidden_fields: HiddenFields,
+        /// The extension of the key's grant.
+        extension: GrantExtension,
         /// The proposer's applied index.
         base_index: LogIndex,
     },
@@ -131,17 +131,17 @@ pub enum Outcome {
 impl Command {
     /// Returns the command that stores all of `key`.
     pub fn create_key(key: &ApiKey, base_index: LogIndex) -> Self {
-        let (hidden_fields, key) = (key.grant.hidden_fields.clone(), Box::new(key.clone()));
-        match hidden_fields.is_empty() {
+        let (extension, key) = (key.grant.extension.clone(), Box::new(key.clone()));
+        match extension.find_used_field().is_none() {
             true => Self::CreateKey { key, base_index },
-            false => Self::CreateKeyWithHiddenFields { key, hidden_fields, base_index },
+            false => Self::CreateExtendedKey { key, extension, base_index },
         }
     }
 
     /// Returns the log entry. It begins with the cluster version that the command needs.
     pub fn encode(&self) -> Bytes {
         let version = match self {
-            Self::SetSynonyms(_) | Self::CreateKeyWithHiddenFields { .. } => FormatVersion::V2,
+            Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } => FormatVersion::V2,
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

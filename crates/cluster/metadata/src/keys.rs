@@ -21,8 +21,8 @@ impl ClusterState {
             return Ok(Outcome::Outdated);
         }
         check_limit("the number of API keys", self.api_keys.len() + 1, MAX_KEYS)?;
-        if !key.grant.hidden_fields.is_empty() {
-            Arc::make_mut(&mut self.extension.hidden_fields).insert(key.id.clone(), key.grant.hidden_fields.clone());
+        if key.grant.extension.find_used_field().is_some() {
+            Arc::make_mut(&mut self.extension.grant_extensions).insert(key.id.clone(), key.grant.extension.clone());
         }
         Arc::make_mut(&mut self.api_keys).insert(key.id.clone(), Arc::new(key));
         Ok(Outcome::Done)
@@ -30,16 +30,16 @@ impl ClusterState {
 
     pub(crate) fn revoke_key(&mut self, id: &str, index: LogIndex) {
         if Arc::make_mut(&mut self.api_keys).remove(id).is_some() {
-            Arc::make_mut(&mut self.extension.hidden_fields).remove(id);
+            Arc::make_mut(&mut self.extension.grant_extensions).remove(id);
             self.last_revocation_index = index;
         }
     }
 
     /// Completes the keys of a decoded state.
-    pub(crate) fn attach_hidden_fields(&mut self) {
-        for (id, hidden_fields) in self.extension.hidden_fields.iter() {
+    pub(crate) fn attach_grant_extensions(&mut self) {
+        for (id, extension) in self.extension.grant_extensions.iter() {
             if let Some(key) = Arc::make_mut(&mut self.api_keys).get_mut(id) {
-                Arc::make_mut(key).grant.hidden_fields = hidden_fields.clone();
+                Arc::make_mut(key).grant.extension = extension.clone();
             }
         }
     }
@@ -69,9 +69,10 @@ mod tests {
     use crate::Command;
 
     #[test]
-    fn hidden_fields_survive_the_log_and_a_checkpoint() {
+    fn a_grant_extension_survives_the_log_and_a_checkpoint() {
         let mut key = ApiKey { id: "a".to_owned(), secret_hash: [0; 32], grant: Default::default() };
-        key.grant.hidden_fields.0.push("text.notes".into());
+        key.grant.extension.hidden_fields.0.push("text.notes".into());
+        key.grant.extension.shared_tenants.push("articles".into());
         let entry = Command::create_key(&key, 0).encode();
         assert!(Command::decode(&entry, FormatVersion::V1).is_err());
         let mut state = ClusterState { version: FormatVersion::V2, ..ClusterState::default() };

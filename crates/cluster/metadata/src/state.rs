@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, HiddenFields, LogIndex, NodeId,
+    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, LogIndex, NodeId,
     decode_extended, encode_extended, get_epoch,
 };
 use raftsearch_multiraft::{DiskId, GroupId, Target};
@@ -132,8 +132,8 @@ pub struct StateExtension {
     pub first_version_2_group: u64,
     /// The synonyms of all tenants.
     pub synonyms: crate::SynonymStore,
-    /// By the key's id, the [`raftsearch_model::Grant::hidden_fields`] that are not empty, which a key's encoding lacks.
-    pub hidden_fields: Arc<BTreeMap<String, HiddenFields>>,
+    /// By the key's id, the [`raftsearch_model::Grant::extension`] that is not empty, which a key's encoding lacks.
+    pub grant_extensions: Arc<BTreeMap<String, GrantExtension>>,
 }
 
 impl ClusterState {
@@ -157,7 +157,7 @@ impl ClusterState {
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         let (version, state, extension) = decode_extended(bytes)?;
         let mut state = Self { version, extension, ..state };
-        state.attach_hidden_fields();
+        state.attach_grant_extensions();
         Ok(state)
     }
 

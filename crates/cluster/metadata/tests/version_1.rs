@@ -51,7 +51,7 @@ fn create_key() -> Box<ApiKey> {
     ];
     let conditions = predicates.map(|predicate| Filter::Condition { key: "k".into(), predicate });
     let grant = Grant {
-        hidden_fields: Default::default(),
+        extension: Default::default(),
         name: "reader".into(),
         actions: vec![Action::Search, Action::Write, Action::Monitor, Action::Admin],
         collections: Some(vec!["tickets".into()]),

@@ -69,7 +69,7 @@ fn create_state() -> ClusterState {
         is_draining: false,
     };
     let grant = Grant {
-        hidden_fields: Default::default(),
+        extension: Default::default(),
         name: "support".into(),
         actions: vec![Action::Search, Action::Write, Action::Monitor, Action::Admin],
         collections: Some(vec!["a".into()]),

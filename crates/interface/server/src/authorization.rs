@@ -75,18 +75,25 @@ impl Caller {
         check_permission(is_in_scope(self.get_tenants(), tenant), format_args!("`tenant` \"{tenant:.64}\""))
     }
 
-    /// Checks the tenant of `request`, and adds the key's filter and hidden fields to it.
+    /// Like [`Caller::authorize_tenant`], for a search or a read of documents, which a shared tenant allows too.
+    pub fn authorize_read(&self, tenant: &str) -> Result<()> {
+        let is_shared =
+            self.get_grant().is_some_and(|grant| grant.extension.shared_tenants.iter().any(|name| name == tenant));
+        if is_shared { Ok(()) } else { self.authorize_tenant(tenant) }
+    }
+
+    /// Checks that the tenants of `request` may be read, and adds the key's filter and hidden fields to it.
     pub fn restrict_search(&self, mut request: SearchRequest) -> Result<SearchRequest> {
-        self.authorize_tenant(&request.tenant)?;
-        request.shared_tenant.iter().try_for_each(|tenant| self.authorize_tenant(tenant))?;
+        self.authorize_read(&request.tenant)?;
+        request.shared_tenant.iter().try_for_each(|tenant| self.authorize_read(tenant))?;
         // Log positions advance with the writes of all tenants.
         check_permission(
             !request.include_positions || self.get_tenants().is_none(),
             format_args!("`include_positions`"),
         )?;
         if let Some(grant) = self.get_grant() {
-            grant.hidden_fields.check_search(&request)?;
-            request.hidden_fields = grant.hidden_fields.clone();
+            grant.extension.hidden_fields.check_search(&request)?;
+            request.hidden_fields = grant.extension.hidden_fields.clone();
         }
         if let Some(filter) = self.get_filter() {
             // The scores would describe a document that the filter may hide.
@@ -99,7 +106,7 @@ impl Caller {
     /// Returns a function that removes the key's hidden fields from a document, and tells whether it matched its filter.
     pub fn compile_read_restriction(&self, node: &Node) -> Result<impl Fn(&mut Document) -> bool + use<>> {
         let filter = self.get_filter().map(|filter| node.compile_filter(filter)).transpose()?;
-        let hidden_fields = self.get_grant().map(|grant| grant.hidden_fields.clone()).unwrap_or_default();
+        let hidden_fields = self.get_grant().map(|grant| grant.extension.hidden_fields.clone()).unwrap_or_default();
         Ok(move |Document { key, content, .. }: &mut Document| {
             let is_match = filter.as_ref().is_none_or(|filter| filter.matches(&key.id, &content.metadata));
             hidden_fields.remove_from(content);

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 use super::filter::decode_filter;
 use super::filter_format::format_filter;
 use super::parse::decode;
-use crate::{Action, ApiKey, Grant, HiddenFields, JsonTree, Result};
+use crate::{Action, ApiKey, Grant, GrantExtension, HiddenFields, JsonTree, Result};
 
 /// What a new API key allows.
 #[derive(Debug, Deserialize, ToSchema)]
@@ -22,6 +22,9 @@ pub struct KeyRequestJson<'a> {
     /// The tenants; by default all.
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifiers")]
     tenants: Option<Vec<String>>,
+    /// Further tenants whose documents the key may search and read, but not write.
+    #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifiers")]
+    shared_tenants: Option<Vec<String>>,
     /// A filter that every document which the key reads must match.
     #[serde(borrow)]
     #[schema(value_type = Option<Object>)]
@@ -34,10 +37,12 @@ pub struct KeyRequestJson<'a> {
 
 /// Decodes the body that creates an API key.
 pub fn decode_grant(body: &[u8]) -> Result<Grant> {
-    let KeyRequestJson { name, actions, collections, tenants, filter, hidden_fields, expires_at } = decode(body)?;
+    let KeyRequestJson { name, actions, collections, tenants, shared_tenants, filter, hidden_fields, expires_at } =
+        decode(body)?;
     let hidden_fields = HiddenFields(hidden_fields.unwrap_or_default());
+    let extension = GrantExtension { hidden_fields, shared_tenants: shared_tenants.unwrap_or_default() };
     let filter = filter.map(|filter| decode_filter(filter.get())).transpose()?;
-    Ok(Grant { name: name.unwrap_or_default(), actions, collections, tenants, filter, expires_at, hidden_fields })
+    Ok(Grant { name: name.unwrap_or_default(), actions, collections, tenants, filter, expires_at, extension })
 }
 
 /// An API key.
@@ -52,6 +57,7 @@ pub struct KeyJson {
     actions: Vec<Action>,
     collections: Option<Vec<String>>,
     tenants: Option<Vec<String>>,
+    shared_tenants: Vec<String>,
     #[schema(value_type = Option<Object>)]
     filter: Option<JsonTree>,
     hidden_fields: Vec<String>,
@@ -68,10 +74,21 @@ impl KeyJson {
             tenants,
             filter,
             expires_at,
-            hidden_fields: HiddenFields(hidden_fields),
+            extension: GrantExtension { hidden_fields: HiddenFields(hidden_fields), shared_tenants },
         } = key.grant.clone();
         let filter = filter.as_ref().map(format_filter);
-        Self { id: key.id.clone(), secret, name, actions, collections, tenants, filter, hidden_fields, expires_at }
+        Self {
+            id: key.id.clone(),
+            secret,
+            name,
+            actions,
+            collections,
+            tenants,
+            shared_tenants,
+            filter,
+            hidden_fields,
+            expires_at,
+        }
     }
 }
 

@@ -26,9 +26,9 @@ impl Node {
             context.sync_catalog().await?;
             coordinator.get_cluster_version().check_feature(FormatVersion::V2, "the action `backup`")?;
         }
-        if !key.grant.hidden_fields.is_empty() {
+        if let Some(field) = key.grant.extension.find_used_field() {
             context.sync_catalog().await?;
-            coordinator.get_cluster_version().check_feature(FormatVersion::V2, "`hidden_fields`")?;
+            coordinator.get_cluster_version().check_feature(FormatVersion::V2, field)?;
         }
         super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
         loop {

@@ -460,3 +460,52 @@ fn normalize_response(value: Value) -> Value {
         value => value,
     }
 }
+
+#[test]
+fn a_shared_tenant_can_be_read_but_not_written() {
+    let cluster = SecureCluster::start(1);
+    cluster.load_tickets();
+    let create_grant =
+        |tenants: Value| json!({"actions": ["search", "write"], "tenants": tenants, "shared_tenants": ["globex"]});
+    for tenants in [Value::Null, json!(["globex"])] {
+        cluster
+            .send(&cluster.admin_key, Method::POST, "/v1/keys", create_grant(tenants))
+            .expect_invalid("`shared_tenants`");
+    }
+    let key = cluster.create_key(create_grant(json!(["acme"])));
+    assert_eq!(cluster.send_as_admin(Method::GET, "/v1/keys", "")["keys"][0]["shared_tenants"], json!(["globex"]));
+    let mut allowed_routes = Vec::new();
+    for (method, path) in cluster.list_routes("globex") {
+        let name = path.rsplit('/').next().unwrap();
+        let body = match name {
+            "bulk" => json!({"tenant": "globex", "id": "3"}),
+            "mget" => json!({"tenant": "globex", "ids": ["3"]}),
+            "changes" => json!({"tenant": "globex"}),
+            _ => json!({"tenant": "globex", "text": "ticket"}),
+        };
+        let query =
+            if name == "synonyms" || name == "changes" && method == Method::GET { "?tenant=globex" } else { "" };
+        let reply = cluster.send(&key, method.clone(), &format!("{path}{query}"), body);
+        if reply.status != 403 && reply.body["items"][0]["error"]["code"] != "forbidden" {
+            assert_eq!(reply.status, 200, "{method} {path}");
+            allowed_routes.push(format!("{method} {name}"));
+        }
+    }
+    allowed_routes.sort();
+    assert_eq!(
+        allowed_routes,
+        ["GET 3?tenant=globex", "GET collections", "POST count", "POST mget", "POST scroll", "POST search"]
+    );
+
+    let search = |key: &str, shared_tenant: &str| {
+        let body =
+            json!({"tenant": "acme", "shared_tenant": shared_tenant, "text": "ticket", "track_total_hits": true});
+        cluster.send(key, Method::POST, &format!("{TICKETS}/search"), body)
+    };
+    assert_eq!(get_ids(&search(&key, "globex").expect_success()), ["1", "2", "3"]);
+    search(&key, "initech").expect_error(403, "forbidden");
+    search(&cluster.create_key(json!({"actions": ["search"], "tenants": ["acme"]})), "globex")
+        .expect_error(403, "forbidden");
+    let filtered = json!({"actions": ["search"], "tenants": ["acme"], "shared_tenants": ["globex"], "filter": {"visibility": "internal"}});
+    assert_eq!(search(&cluster.create_key(filtered), "globex").expect_success()["total_hits"], 1);
+}

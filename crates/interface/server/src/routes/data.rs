@@ -65,7 +65,7 @@ impl DeletionQuery {
     responses((status = 200, description = "The documents.", body = MultiGetResponseJson)))]
 pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult<Bytes> {
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
-    keys.iter().try_for_each(|key| caller.authorize_tenant(&key.tenant))?;
+    keys.iter().try_for_each(|key| caller.authorize_read(&key.tenant))?;
     let mut documents = state.node.get_documents(&collection, keys, timeout).await?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     documents.iter_mut().for_each(|document| drop(document.take_if(|document| !restrict_document(document))));
@@ -105,6 +105,7 @@ pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult<Bytes> {
 pub(super) async fn delete_by_query(mut call: ReadCall) -> ApiResult {
     call.caller.authorize_collection(&[Action::Write], &call.collection)?;
     let mut request = call.body.parse(&call.state.bodies, json::decode_deletion_request).await?;
+    call.caller.authorize_tenant(&request.selection.tenant)?;
     request.selection = call.caller.restrict_search(request.selection)?;
     Ok(JsonBody::encode(&DeletionJson::from(call.state.node.delete_by_query(&call.collection, request).await?)))
 }

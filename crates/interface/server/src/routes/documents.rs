@@ -167,7 +167,7 @@ pub(super) async fn get_document(
     caller.authorize_collection(&[Action::Search], &collection)?;
     let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
     let timeout = query.timeout_ms.map_or(Ok(DEFAULT_READ_TIMEOUT), json::parse_timeout)?;
-    caller.authorize_tenant(&key.tenant)?;
+    caller.authorize_read(&key.tenant)?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     // A document that the key's filter hides looks exactly like an absent one.
     let not_found =

@@ -64,7 +64,7 @@ async fn run_search(
     let start = Instant::now();
     caller.authorize_collection(&[Action::Search], collection)?;
     if let Some(tenant) = json::peek_search_tenant(body.get_bytes()) {
-        caller.authorize_tenant(tenant)?;
+        caller.authorize_read(tenant)?;
         state.node.check_admission(collection, tenant, Access::Read)?;
     }
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?)?;
