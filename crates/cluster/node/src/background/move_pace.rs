@@ -12,7 +12,7 @@ const FIRST_RATE: f64 = 2.0;
 const MAX_RATE: f64 = 6.0;
 /// What a round adds to the rate, or the factor on it if searches have met a backlog since the last round.
 const RATE_INCREASE: f64 = 0.25;
-const DECREASE_FACTOR: f64 = 0.85;
+const DECREASE_FACTOR: f64 = 0.75;
 /// Rounds that follow a pause of this length start with [`FIRST_RATE`] again.
 const RESTART_TIME: Duration = Duration::from_secs(5);
 

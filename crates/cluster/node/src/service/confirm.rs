@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::sync::Arc;
 
 use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
-use raftsearch_index::{HitLocation, RowAddress, View, prefetch_hits};
+use raftsearch_index::{Candidates, HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
@@ -103,8 +103,24 @@ fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) ->
     Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
 }
 
+/// Returns the votes of the searched `shards` that have a candidate, and of the first, which confirms an empty page.
+/// With hundreds of shards, the votes of all would take a twentieth of a search's time.
+pub(super) fn cast_early_votes(
+    replicas: &LocalReplicas,
+    shards: impl Iterator<Item = ShardId>,
+    positions: &[LogIndex],
+    candidates: &mut Candidates,
+) -> Vec<Option<Vote>> {
+    let mut is_needed: Vec<bool> = (0..positions.len()).map(|view| view == 0).collect();
+    candidates.iterate_hits_mut().for_each(|hit| is_needed[hit.view as usize] = true);
+    let cast_vote = |((shard, &position), is_needed): ((ShardId, &LogIndex), bool)| {
+        cast_early_vote(is_needed.then(|| replicas.find_replica(shard))??, position)
+    };
+    shards.zip(positions).zip(is_needed).map(cast_vote).collect()
+}
+
 /// Returns the replica's vote on every document of its view at `position`, if its log has no later entry.
-pub(super) fn cast_early_vote(replica: &LocalReplica, position: LogIndex) -> Option<Vote> {
+fn cast_early_vote(replica: &LocalReplica, position: LogIndex) -> Option<Vote> {
     let tail = replica.handle.inspect_tail(LogIndex::MAX, |_, _| ()).filter(|tail| tail.last_index <= position)?;
     Some(Vote::Current { configuration_index: tail.configuration_index, voter_count: tail.voter_count? })
 }

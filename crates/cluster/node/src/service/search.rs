@@ -12,7 +12,7 @@ use raftsearch_protocol::{Omission, Pin, PinnedViews, Response, SearchCall, Sear
 use raftsearch_runtime::{Instant, should_stop};
 use tokio::sync::oneshot;
 
-use super::confirm::cast_early_vote;
+use super::confirm::cast_early_votes;
 use super::pins::PinEntry;
 use super::views::{Omissions, take_views};
 use super::{DroppedError, Origin, Service, describe_execution_error};
@@ -37,7 +37,7 @@ impl Service {
         self.search_call_count.fetch_add(1, Ordering::Relaxed);
         let replicas = self.get_replicas(call.collection)?;
         self.wait_for_indexes(&replicas, &call).await;
-        let (views, omissions, Findings { positions, candidates }) =
+        let (views, omissions, Findings { positions, mut candidates }) =
             match self.schedule_search(&replicas, &call, deadline).await {
                 Ok(found) => found,
                 Err(SearchError::Dropped) => return Err(DroppedError),
@@ -49,8 +49,7 @@ impl Service {
             };
         let mut votes = Vec::new();
         if call.is_validated && origin == Origin::Remote {
-            let shards = list_searched_shards(&call, &omissions).zip(&positions);
-            votes.extend(shards.map(|(shard, &position)| cast_early_vote(replicas.find_replica(shard)?, position)));
+            votes = cast_early_votes(&replicas, list_searched_shards(&call, &omissions), &positions, &mut candidates);
         }
         let pin = self.pin_views(call.collection, views, None, deadline);
         Ok(Response::Search(SearchReply { omissions, positions, votes, pin, candidates }))

@@ -164,7 +164,7 @@ pub struct Candidates {
 
 impl Candidates {
     /// Iterates over the documents of both rankings and of the sort order.
-    pub(crate) fn iterate_hits_mut(&mut self) -> impl Iterator<Item = &mut Candidate> {
+    pub fn iterate_hits_mut(&mut self) -> impl Iterator<Item = &mut Candidate> {
         let sorted_hits = self.summary.iter_mut().flat_map(|summary| &mut summary.sorted).map(|(_, hit)| hit);
         self.keyword.iter_mut().map(|hit| &mut hit.candidate).chain(&mut self.vector).chain(sorted_hits)
     }

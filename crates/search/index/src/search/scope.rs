@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
+use raftsearch_model::ShardId;
+use raftsearch_model::limits::MAX_SHARDS;
 use raftsearch_runtime::should_stop;
 
 use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits, iterate_word};
@@ -206,6 +208,8 @@ impl<'a> Scopes<'a> {
     /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.
     pub fn restrict_first_view(&mut self, shards: &[bool]) -> Result<(), Corruption> {
         let shard_count = shards.len() as u32;
+        let mut flags = [false; MAX_SHARDS];
+        flags[..shards.len()].copy_from_slice(shards);
         for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0 && !should_stop(scope.rows.len())) {
             let (word_count, row_count) = (scope.get_word_count(), scope.rows.len() as u32);
             let id = *scope.live_mask.get_or_insert_with(|| {
@@ -221,9 +225,7 @@ impl<'a> Scopes<'a> {
                 TenantRows::Segment(segment, _) => {
                     let row_shards = &segment.load_row_shards(shard_count)?[scope.rows.start as usize..];
                     for ((removed, live), chunk) in removed.iter_mut().zip(&*words).zip(row_shards.chunks(64)) {
-                        let kept =
-                            chunk.iter().rev().fold(0, |word, &shard| word << 1 | u64::from(shards[shard as usize]));
-                        *removed = live & !kept;
+                        *removed = live & !look_up_flags(&flags, chunk);
                     }
                 }
                 TenantRows::Memtable(memtable, _) => {
@@ -354,6 +356,17 @@ impl<'a> Scopes<'a> {
             None => self.get_mask(scope, scope.column_mask).is_none_or(|mask| get_bit(mask, row - scope.rows.start)),
         }
     }
+}
+
+/// Returns the flags of at most 64 `shards` as bits. The lookups have no bounds checks and do not depend on each other.
+#[inline]
+fn look_up_flags(flags: &[bool; MAX_SHARDS], shards: &[ShardId]) -> u64 {
+    /// The product with this moves the lowest bit of each byte into the highest byte.
+    const PACKING_FACTOR: u64 = 0x0102_0408_1020_4080;
+    let mut bytes = [0; 64];
+    bytes.iter_mut().zip(shards).for_each(|(byte, &shard)| *byte = u8::from(flags[shard as usize % MAX_SHARDS]));
+    let groups = bytes.as_chunks().0.iter().map(|&group| u64::from_le_bytes(group).wrapping_mul(PACKING_FACTOR) >> 56);
+    groups.rev().fold(0, |word, group| word << 8 | group)
 }
 
 #[inline]
