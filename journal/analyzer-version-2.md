@@ -90,6 +90,23 @@ machine's first, without a warm-up, so its other two are the fairer comparison.
 With plain words, both versions have the same terms and the same sum of scores, so that search difference is noise. `english`
 indexes twice the terms, because of stop words and written forms.
 
-The analyzer alone, on a busy machine: plain words 500–620 → 360–520 MB/s, which is about 0.2 µs per ticket; TweetSumm 425 → 187;
+### Instructions
+
+Thousands of instructions per document for a load of 20,000 documents, counted by `cachegrind` without link-time optimization. Each includes
+about 20 thousand that generate the document.
+
+| Text | Version 1 | Version 2 | With the changes below |
+|---|---|---|---|
+| Plain words, `standard` | 105.8 | 111.2 | 107.3 |
+| Plain words, `english` | 230.9 | 285.1 | 215.8 |
+| TweetSumm, `english` | 83.0 | 100.7 | 98.2 |
+
+A text of only plain words now skips the mapping of HTML offsets, which is the first row's gain. A stemmed plain word has a cache of its own, whose
+32-byte slots hold the written form, and with it the stem. It has twice the slots in 2 MiB per thread, and a miss needs no general path. The stemmer's share fell by a quarter with the fewer misses.
+Real English stays a quarter above version 1: it has about twice the postings, which phrases and prefixes need.
+
+### The analyzer alone
+
+On a busy machine: plain words 500–620 → 360–520 MB/s, which is about 0.2 µs per ticket; TweetSumm 425 → 187;
 SciFact, which is full of numbers and hyphens, 405 → 62. Of 20 degenerate texts of 2 MB, the slowest took 3.3 MB/s and gave 1.4 terms per byte.
 The general path allocates a string per span, and is the next thing to tune.

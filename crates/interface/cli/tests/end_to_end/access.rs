@@ -389,7 +389,11 @@ fn hidden_fields_do_not_exist_for_their_key() {
             let settings =
                 json!({"dimensions": 2, "shards": if has_secrets { shard_count } else { 1 }, "multi_tenant": true});
             cluster.send_as_admin(Method::PUT, &path, settings);
-            for step in [1, 40] {
+            for step in [1, 40, 30] {
+                // The purge writes segments, and the last documents replace some of theirs.
+                if step == 30 {
+                    cluster.send_as_admin(Method::POST, &format!("{path}/purge"), "");
+                }
                 let lines = format_lines((0..2500).step_by(step).map(|number| create_line(number, has_secrets)));
                 assert_eq!(
                     cluster.send_as_admin(Method::POST, &format!("{path}/bulk?timeout_ms=60000"), lines)["errors"],

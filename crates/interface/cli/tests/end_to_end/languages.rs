@@ -29,8 +29,10 @@ fn a_search_equals_that_of_a_collection_of_its_language() {
         let nodes = cluster.create_collection(
             json!({"dimensions": 2, "shards": shard_count, "replicas": replica_count, "analyzer": "multilingual"}),
         );
-        // Every third document gets its language from a patch. With one shard, most are in a segment by then.
+        // Every third document gets its language from a patch. The purge writes segments before that.
         nodes[0].load((0..3000).map(|number| create_line(number, (number + usize::from(number % 3 == 0)) % 4)));
+        nodes[0].load([create_line(1, 1)]);
+        nodes[0].post("/purge", json!({})).expect_success();
         let create_patch = |number: usize| json!({"op": "patch", "id": number.to_string(), "metadata": create_line(number, number % 4)["metadata"]});
         nodes[0].load((0..3000).step_by(3).map(create_patch));
         let settings: CollectionSettings = serde_json::from_value(nodes[0].get("").expect_success()).unwrap();

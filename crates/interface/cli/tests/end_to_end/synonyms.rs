@@ -70,7 +70,12 @@ fn scores_with_synonyms_equal_the_brute_force_scores() {
                 .into_iter()
                 .flat_map(|tenant| (0..TICKET_COUNT).map(move |number| create_line(tenant, number))),
         );
-        nodes[0].load((0..TICKET_COUNT).step_by(50).map(|number| create_line("acme", number)));
+        // The purge writes segments, and the last documents replace some of theirs.
+        let replace_tickets =
+            |step| nodes[0].load((0..TICKET_COUNT).step_by(step).map(|number| create_line("acme", number)));
+        replace_tickets(50);
+        nodes[0].post("/purge", json!({})).expect_success();
+        replace_tickets(30);
         nodes[0].put("/synonyms?tenant=acme", create_rules()).expect_success();
         assert_eq!(nodes[1].get("/synonyms?tenant=acme").expect_success(), create_rules());
         let check_search = |mut body: Value, terms: &[&[&str]], required: &[&[usize]]| {

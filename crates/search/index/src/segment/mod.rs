@@ -8,6 +8,7 @@ pub(crate) mod dictionary;
 pub(crate) mod evidence;
 pub(crate) mod format;
 mod id_order;
+mod length_cache;
 pub(crate) mod list;
 pub(crate) mod list_encoder;
 pub(crate) mod record;
@@ -29,6 +30,7 @@ use dictionary::{Dictionary, KeyLayout, TermEntry};
 use evidence::Evidence;
 use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
 use id_order::IdOrders;
+use length_cache::LengthCache;
 use list::PostingList;
 use vocabulary::Vocabulary;
 
@@ -51,6 +53,7 @@ pub(crate) struct Segment {
     keys: Section,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
+    pub visible_lengths: LengthCache,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
     evidence: OnceLock<Result<Evidence, Corruption>>,
     pub format_version: FormatVersion,
@@ -92,6 +95,7 @@ impl Segment {
             keys: blocks.get_section(section::KEYS)?,
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
+            visible_lengths: LengthCache::default(),
             version_order: OnceLock::new(),
             evidence: OnceLock::new(),
             format_version,
