@@ -1,9 +1,7 @@
 """The calls of the HTTP API, written once for the synchronous and the asynchronous client."""
 
-import base64
 import copy
 import hashlib
-import threading
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal, Self, Unpack
@@ -12,6 +10,7 @@ from ._encoding import encode_json, format_identifier
 from ._errors import ApiError, ProxyError, RaftsearchError, parse_error
 from ._paths import escape_segment, is_path_safe
 from ._retries import Call, Cluster, Outcome, Request
+from ._session import SessionTokens
 from ._types import (
     BulkError,
     BulkLine,
@@ -24,6 +23,7 @@ from ._types import (
     Hit,
     Identifier,
     Json,
+    ReindexStatus,
     ScrollOptions,
     ScrollPage,
     SearchOptions,
@@ -44,7 +44,8 @@ _CHANGES_TIMEOUT_MS = 10_000
 _DELETION_TIMEOUT_MS = 60_000
 _TENANT_PAGE_SIZE = 10_000
 _MAX_IDS_PER_REQUEST = 10_000
-_TOKEN_CHECKSUM_BYTES = 4
+_MAX_TOKENS = 4096
+_REINDEX_POLL_INTERVAL = 0.25
 _BULK_REQUEST_BYTES = 4 << 20
 
 
@@ -64,6 +65,11 @@ def _require_identifier(parameter: str, value: Identifier) -> str:
     if not (text := format_identifier(parameter, value)):
         raise ValueError(f"`{parameter}` is '', but it must not be empty")
     return text
+
+
+def _parse_collection(body: Json) -> CollectionInfo:
+    reindex = body.get("reindex")
+    return parse_result(CollectionInfo, body | {"reindex": reindex and parse_result(ReindexStatus, reindex)})
 
 
 class ClusterCalls:
@@ -97,8 +103,46 @@ class ClusterCalls:
         return parse_result(CollectionInfo, (yield from self._send("PUT", _format_collection_path(name), body)))
 
     def _get_collection(self, name: str) -> Call[CollectionInfo]:
-        """Return a collection's settings and document count."""
-        return parse_result(CollectionInfo, (yield from self._send("GET", _format_collection_path(name))))
+        """Return a collection's settings, its document count and the progress of a reindex."""
+        return _parse_collection((yield from self._send("GET", _format_collection_path(name))))
+
+    def _reindex(
+        self,
+        name: str,
+        *,
+        shards: int | None = None,
+        analyzer: str | None = None,
+        max_documents_per_second: int | None = None,
+        wait: bool = True,
+    ) -> Call[CollectionInfo]:
+        """Change the shard count or the analyzer while the collection serves.
+
+        With `wait`, returns once the collection has the new settings. Otherwise `get_collection` shows the progress.
+
+        Raises:
+            RaftsearchError: If the reindex was cancelled meanwhile.
+        """
+        body = encode_json(
+            {"shards": shards, "analyzer": analyzer, "max_documents_per_second": max_documents_per_second}
+        )
+        info = _parse_collection((yield from self._send("POST", f"{_format_collection_path(name)}/reindex", body)))
+        while wait and (status := info.reindex):
+            yield _REINDEX_POLL_INTERVAL
+            info = yield from self._get_collection(name)
+            if not info.reindex and (info.shards, info.analyzer) != (status.shards, status.analyzer):
+                raise RaftsearchError(f"the reindex of collection {name!r} was cancelled")
+        return info
+
+    def _cancel_reindex(self, name: str) -> Call[None]:
+        """Cancel a reindex that has not switched yet, and discard its copy."""
+        yield from self._send("POST", f"{_format_collection_path(name)}/reindex/cancel")
+
+    def _update_settings(
+        self, name: str, *, replicas: int | None = None, field_weights: Mapping[str, float] | None = None
+    ) -> Call[CollectionInfo]:
+        """Change the replica count, or replace the default field weights, in place."""
+        body = encode_json({"replicas": replicas, "field_weights": field_weights})
+        return _parse_collection((yield from self._send("PATCH", _format_collection_path(name), body)))
 
     def _list_collections(self) -> Call[list[str]]:
         """Return the names of all collections."""
@@ -129,38 +173,6 @@ class ClusterCalls:
         return list((yield from self._send("GET", "/v1/cluster"))["nodes"])
 
 
-def _parse_token(token: str) -> tuple[int, int]:
-    """Return the shard and the log index of a token, whose fields after the format version are LEB128 integers."""
-    numbers, number, shift = [], 0, 0
-    for byte in base64.urlsafe_b64decode(token + "==")[1:-_TOKEN_CHECKSUM_BYTES]:
-        number, shift = number | (byte & 0x7F) << shift, shift + 7
-        if byte < 0x80:
-            numbers.append(number)
-            number, shift = 0, 0
-    _collection, shard, index = numbers
-    return shard, index
-
-
-class _SessionTokens:
-    """The newest token of each shard."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._newest: dict[int, tuple[int, str]] = {}
-
-    def add_token(self, token: str, shard: int, index: int) -> None:
-        with self._lock:
-            self._newest[shard] = max(self._newest.get(shard, (0, "")), (index, token))
-
-    def add_tokens(self, tokens: Iterable[str]) -> None:
-        for token in tokens:
-            self.add_token(token, *_parse_token(token))
-
-    def list_tokens(self) -> list[str]:
-        with self._lock:
-            return [token for _, token in self._newest.values()]
-
-
 class CollectionCalls:
     """Calls that concern the documents of one collection."""
 
@@ -168,12 +180,12 @@ class CollectionCalls:
         self.name = name
         self._cluster = cluster
         self._path = _format_collection_path(name)
-        self._session: _SessionTokens | None = None
+        self._session: SessionTokens | None = None
 
     def start_session(self, tokens: Iterable[str] = ()) -> Self:
         """Return a new session: a handle whose searches reflect its own writes and those of `tokens`."""
         session = copy.copy(self)
-        session._session = _SessionTokens()
+        session._session = SessionTokens()
         session._session.add_tokens(tokens)
         return session
 
@@ -376,10 +388,26 @@ class CollectionCalls:
         )
 
     def _query(self, route: str, body: Json, default_timeout_ms: int) -> Call[Json]:
-        """Send a selection with the session's tokens."""
-        tokens = [*body.get("tokens", ()), *self.tokens]
+        """Send a selection with the session's tokens. If an alias has moved, forget those of its earlier collection."""
+        own_tokens, tokens = list(body.get("tokens", ())), self.tokens
         timeout_ms = body.get("timeout_ms", default_timeout_ms)
-        return self._send("POST", route, timeout_ms, encode_json(body | {"tokens": tokens}))
+        try:
+            return (
+                yield from self._send("POST", route, timeout_ms, encode_json(body | {"tokens": own_tokens + tokens}))
+            )
+        except ApiError as error:
+            if not (self._session and tokens and (error.code == "invalid_token" or len(tokens) > _MAX_TOKENS)):
+                raise
+            try:
+                resolved = yield from self._send(
+                    "POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens})
+                )
+            except ApiError:
+                raise error from None
+            self._session.replace_tokens(tokens, resolved["tokens"])
+        return (
+            yield from self._send("POST", route, timeout_ms, encode_json(body | {"tokens": own_tokens + self.tokens}))
+        )
 
     def _send_bulk(
         self, lines: list[bytes], timeout_ms: int, key: str, allow_dot_segments: bool = False
@@ -413,7 +441,7 @@ class CollectionCalls:
 
     def _record_outcome(self, outcome: Outcome) -> None:
         if self._session and isinstance(outcome, WriteResult):
-            self._session.add_token(outcome.token, outcome.shard, outcome.version)
+            self._session.add_tokens([outcome.token])
 
     def _format_path(self, id: str) -> str:
         return f"{self._path}/documents/{escape_segment('id', id)}"

@@ -147,6 +147,9 @@ class Client(_ClientBase):
 
     create_collection = _make_blocking(ClusterCalls._create_collection)
     get_collection = _make_blocking(ClusterCalls._get_collection)
+    reindex = _make_blocking(ClusterCalls._reindex)
+    cancel_reindex = _make_blocking(ClusterCalls._cancel_reindex)
+    update_settings = _make_blocking(ClusterCalls._update_settings)
     list_collections = _make_blocking(ClusterCalls._list_collections)
     drop_collection = _make_blocking(ClusterCalls._drop_collection)
     get_shards = _make_blocking(ClusterCalls._get_shards)
@@ -205,6 +208,9 @@ class AsyncClient(_ClientBase):
 
     create_collection = _make_async(ClusterCalls._create_collection)
     get_collection = _make_async(ClusterCalls._get_collection)
+    reindex = _make_async(ClusterCalls._reindex)
+    cancel_reindex = _make_async(ClusterCalls._cancel_reindex)
+    update_settings = _make_async(ClusterCalls._update_settings)
     list_collections = _make_async(ClusterCalls._list_collections)
     drop_collection = _make_async(ClusterCalls._drop_collection)
     get_shards = _make_async(ClusterCalls._get_shards)

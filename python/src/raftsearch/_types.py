@@ -116,8 +116,21 @@ class SearchOptions(ScrollOptions, total=False):
 
 
 @dataclass(frozen=True, kw_only=True)
+class ReindexStatus:
+    """The progress of a reindex. `shards` and `analyzer` are the settings after its switch."""
+
+    phase: Literal["copying", "following", "switching"]
+    shards: int
+    analyzer: str
+    copied_documents: int
+    total_documents: int
+    aborted_switches: int
+    max_documents_per_second: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
 class CollectionInfo:
-    """A collection's settings. `document_count` is None in the result of a creation."""
+    """A collection's settings. Only `get_collection` returns `document_count`."""
 
     name: str
     dimensions: int
@@ -128,6 +141,7 @@ class CollectionInfo:
     analyzer: str
     field_weights: dict[str, float]
     document_count: int | None = None
+    reindex: ReindexStatus | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -228,7 +242,7 @@ class ChangesPage:
     has_more: bool
 
 
-_Result = TypeVar("_Result", DocumentChange, CollectionInfo, WriteResult, Document, Hit, SearchResult)
+_Result = TypeVar("_Result", DocumentChange, CollectionInfo, ReindexStatus, WriteResult, Document, Hit, SearchResult)
 
 
 def parse_result(result_type: type[_Result], body: Json) -> _Result:

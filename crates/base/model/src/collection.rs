@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::FieldWeights;
+use crate::{FieldWeights, ReindexStatus};
 
 /// How vectors are compared. A higher score is always better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -66,7 +66,7 @@ fn get_default_analyzer() -> String {
     "standard".to_owned()
 }
 
-/// The settings of a collection, fixed at its creation.
+/// The settings of a collection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CollectionSettings {
     /// The length of every vector.
@@ -81,7 +81,7 @@ pub struct CollectionSettings {
     pub multi_tenant: bool,
     /// The analyzer's name.
     pub analyzer: String,
-    /// The analyzer's version when the collection was created.
+    /// The analyzer's version when the collection was created, or last reindexed with an analyzer.
     pub analyzer_version: u32,
     /// Weights of named text fields, for searches that give none.
     #[serde(default)]
@@ -96,4 +96,6 @@ pub struct CollectionInfo {
     pub settings: CollectionSettings,
     /// The live documents of all tenants.
     pub document_count: u64,
+    /// The reindex in progress.
+    pub reindex: Option<ReindexStatus>,
 }

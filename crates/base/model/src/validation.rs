@@ -1,6 +1,7 @@
 //! Checks that a request fits the limits and its collection. A request that fails them never reaches a log.
 
 use crate::limits::*;
+use crate::reindex::check_positive_counts;
 use crate::validation_options::{check_field_weights, check_search_options};
 use crate::{
     Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
@@ -36,9 +37,7 @@ impl CollectionRequest {
     /// Checks the settings that depend on neither the cluster's size nor the available analyzers.
     pub fn check(&self) -> Result<()> {
         let counts = [("dimensions", Some(self.dimensions)), ("shards", self.shards), ("replicas", self.replicas)];
-        if let Some((field, _)) = counts.iter().find(|(_, count)| *count == Some(0)) {
-            return Err(Error::invalid_request(format!("`{field}` is 0, but it must be at least 1")));
-        }
+        check_positive_counts(&counts)?;
         check_field_weights(&self.field_weights)?;
         check_limit("`first_epoch`", self.first_epoch as usize, crate::MAX_FIRST_EPOCH as usize)?;
         check_limit("`dimensions`", self.dimensions as usize, MAX_DIMENSIONS)?;

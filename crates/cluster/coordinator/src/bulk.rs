@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{FormatVersion, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes};
 
-use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
 /// A bulk write up to this size is an application's edit and not a load.
 const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
@@ -40,17 +40,47 @@ impl Coordinator {
     pub async fn write_bulk(
         &self,
         routes: &CollectionRoutes,
-        operations: &[Operation],
+        operations: &[&Operation],
         check_operation: impl Fn(&Operation) -> Result<()>,
         idempotency_key: Option<&str>,
         deadline: Instant,
     ) -> Vec<Result<WriteResult>> {
-        let (is_throttled, start) = (operations.len() > MAX_UNTHROTTLED_OPERATIONS, self.runtime.now());
+        let retired_routes = &routes.generation.retired_routes;
+        if idempotency_key.is_none() || retired_routes.is_empty() {
+            return self.write_lines(routes, operations, check_operation, idempotency_key, deadline).await;
+        }
+        // The lines that no retired shard remembers go on to the next generation. They are the same in every attempt, as
+        // their fingerprint has to be, unless a shard fails to answer.
+        let mut results = vec![Err(routes.create_dropped_error()); operations.len()];
+        for generation in retired_routes.iter().map(AsRef::as_ref).chain([routes]) {
+            let lines = Vec::from_iter((0..results.len()).filter(|&line| is_fenced(&results[line])));
+            let remaining = Vec::from_iter(lines.iter().map(|&line| operations[line]));
+            let answers = self.write_lines(generation, &remaining, &check_operation, idempotency_key, deadline).await;
+            let is_outage = |error: &&Error| matches!(error.code, ErrorCode::NoQuorum | ErrorCode::Overloaded);
+            let outage = answers.iter().filter_map(|answer| answer.as_ref().err()).find(is_outage);
+            let outage = outage.filter(|_| generation.generation.is_retired).cloned();
+            for (line, answer) in lines.into_iter().zip(answers) {
+                results[line] = outage.clone().filter(|_| is_fenced(&answer)).map_or(answer, Err);
+            }
+        }
+        results
+    }
+
+    async fn write_lines(
+        &self,
+        routes: &CollectionRoutes,
+        operations: &[&Operation],
+        check_operation: impl Fn(&Operation) -> Result<()>,
+        idempotency_key: Option<&str>,
+        deadline: Instant,
+    ) -> Vec<Result<WriteResult>> {
+        let is_throttled = operations.len() > MAX_UNTHROTTLED_OPERATIONS && !routes.generation.is_retired;
+        let start = self.runtime.now();
         let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
         let version = self.get_cluster_version();
         let mut results = Vec::with_capacity(operations.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
-        for (line, operation) in operations.iter().enumerate() {
+        for (line, &operation) in operations.iter().enumerate() {
             match check_operation(operation).and_then(|()| operation.change.check_version(version)) {
                 Ok(()) => {
                     let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();

@@ -14,6 +14,7 @@ mod cover;
 mod deletion;
 mod export;
 mod forward;
+mod generation;
 mod leader;
 mod page_groupings;
 mod purge;
@@ -34,6 +35,8 @@ use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
+pub use deletion::DeletionProgress;
+pub use generation::{Generation, is_fenced};
 pub use leader::{GroupRoute, LeaderFailure};
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};

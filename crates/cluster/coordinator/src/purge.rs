@@ -8,7 +8,7 @@ use raftsearch_runtime::Instant;
 use raftsearch_shard::Command;
 
 use crate::protocol::{LeaderAction, Request, Response};
-use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
 /// The wait before a purge entry is proposed again to a shard whose builds are behind.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
@@ -19,7 +19,15 @@ impl Coordinator {
     pub async fn purge(&self, routes: &CollectionRoutes, nodes: &[NodeId], deadline: Instant) -> Result<()> {
         // A checkpoint that is taken before the rewrites finish still names the old files. The entries of the second
         // round follow the rewrites, so the checkpoints that cover them do not.
-        let indexes = self.run_purge_round(routes, nodes, |_| Command::Purge, false, deadline).await?;
+        let run_round = |routes| self.run_purge_round(routes, nodes, |_| Command::Purge, false, deadline);
+        // The final round truncates the log of all groups, so it serves the shards that a reindex has replaced too.
+        let retired_rounds = routes.generation.retired_routes.iter().map(async |retired| {
+            run_round(retired).await?;
+            run_round(retired).await
+        });
+        let (indexes, retired_results) = futures::join!(run_round(routes), join_all(retired_rounds));
+        retired_results.into_iter().filter(|result| !is_fenced(result)).try_for_each(|result| result.map(drop))?;
+        let indexes = indexes?;
         // Readers of the change feed have had the first round to read the deletions that precede it.
         let create_command = |shard: usize| match self.get_cluster_version() {
             FormatVersion::V1 => Command::Purge,

@@ -1,13 +1,16 @@
 //! Where a collection's replicas are.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{CollectionId, CollectionSettings, Error, ErrorCode, NodeId, Result, ShardId};
+use raftsearch_model::{CollectionId, CollectionSettings, Error, ErrorCode, NodeId, Result, ShardId, Token};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use crate::attempts::PendingWrites;
 use crate::cover::CoverCache;
+use crate::generation::Generation;
 use crate::leader::GroupRoute;
 use crate::read_indexes::ReadIndexRounds;
 use crate::shares::Shares;
@@ -29,7 +32,7 @@ pub(crate) struct ShardRoute {
     pub pending_writes: PendingWrites,
 }
 
-/// A coordinator's state for one collection. There is one per collection and process, because it numbers the writes.
+/// A coordinator's state for one collection. It numbers the writes, so a process creates it once for each collection.
 pub struct CollectionRoutes {
     /// The collection's unique id.
     pub id: CollectionId,
@@ -39,9 +42,11 @@ pub struct CollectionRoutes {
     pub first_group: u64,
     /// The collection's settings.
     pub settings: CollectionSettings,
+    /// How the shards relate to those that they replace.
+    pub generation: Generation,
     pub(crate) analyzer: Analyzer,
     pub(crate) synonyms: CollectionSynonyms,
-    pub(crate) shards: Vec<ShardRoute>,
+    pub(crate) shards: Arc<[ShardRoute]>,
     pub(crate) cover: CoverCache,
     pub(crate) shares: Shares,
     pub(crate) read_index_rounds: ReadIndexRounds,
@@ -60,6 +65,7 @@ impl CollectionRoutes {
             name,
             first_group,
             settings,
+            generation: Generation::default(),
             analyzer,
             synonyms: CollectionSynonyms::default(),
             shards,
@@ -68,6 +74,18 @@ impl CollectionRoutes {
             read_index_rounds: ReadIndexRounds::default(),
             last_feed_read: Mutex::default(),
         })
+    }
+
+    /// Returns routes to the same shards that share the numbering of writes. They need [`Self::set_placements`].
+    pub fn derive_routes(&self, settings: CollectionSettings) -> Result<Self> {
+        let routes = Self::new(self.id, self.name.clone(), self.first_group, settings)?;
+        Ok(Self { shards: self.shards.clone(), last_feed_read: Mutex::new(self.get_last_feed_read()), ..routes })
+    }
+
+    /// Creates the error for a token that the collection has not issued.
+    pub fn create_foreign_token_error(&self, token: &Token) -> Error {
+        let message = format!("`tokens` contains \"{token}\", which is not from collection \"{}\"", self.name);
+        Error::new(ErrorCode::InvalidToken, message)
     }
 
     /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3. Those up to 1

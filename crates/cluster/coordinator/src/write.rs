@@ -8,7 +8,7 @@ use raftsearch_runtime::Instant;
 use raftsearch_shard::{AttemptId, Command, Idempotency, IdempotencyScope, decode_output, encode_write};
 
 use crate::protocol::LeaderAction;
-use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
 /// How long a bulk write waits before it offers its entry to an overloaded leader again.
 const BULK_BACKOFF: Duration = Duration::from_millis(50);
@@ -23,10 +23,27 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<WriteResult> {
         operation.change.check_version(self.get_cluster_version())?;
+        // A retry of a write from before a reindex gets the result that the old shard remembers.
+        for retired in routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some()) {
+            let result = Box::pin(self.write_document(retired, &operation, idempotency_key, deadline)).await;
+            if !is_fenced(&result) {
+                return result;
+            }
+        }
+        self.write_document(routes, &operation, idempotency_key, deadline).await
+    }
+
+    async fn write_document(
+        &self,
+        routes: &CollectionRoutes,
+        operation: &Operation,
+        idempotency_key: Option<&str>,
+        deadline: Instant,
+    ) -> Result<WriteResult> {
         let shard = operation.key.compute_shard(routes.settings.shards);
         let idempotency =
             idempotency_key.map(|key| Idempotency { key: key.to_owned(), scope: IdempotencyScope::Document });
-        let mut results = self.write_shard(routes, shard, &[&operation], idempotency, false, deadline).await?;
+        let mut results = self.write_shard(routes, shard, &[operation], idempotency, false, deadline).await?;
         results.pop().unwrap_or_else(|| Err(routes.describe_write_failure(shard, LeaderFailure::Unknown)))
     }
 
@@ -71,15 +88,20 @@ impl Coordinator {
         is_bulk: bool,
         deadline: Instant,
     ) -> Result<Vec<Result<WriteResult>>> {
+        if routes.generation.is_closed {
+            return Err(routes.create_dropped_error());
+        }
         let route = &routes.shards[shard as usize];
         let pending = route.pending_writes.begin_write(&self.attempt_sequence);
         let attempt =
             AttemptId { node: self.node_id, session: self.session, sequence: pending.sequence, floor: pending.floor };
         let entry = encode_write(self.get_cluster_version(), attempt, idempotency.as_ref(), operations);
+        let action =
+            if routes.generation.is_retired { LeaderAction::FindOutput(entry) } else { LeaderAction::Propose(entry) };
         let start = self.runtime.now();
         let last_offer = start + (deadline - start) / 2;
         let failure = loop {
-            match self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline).await {
+            match self.call_leader(&route.group, action.clone(), deadline).await {
                 Ok(reply) => return decode_output(&reply.output),
                 Err(LeaderFailure::Overloaded) if is_bulk && self.runtime.now() + BULK_BACKOFF < last_offer => {
                     self.runtime.sleep(BULK_BACKOFF).await;

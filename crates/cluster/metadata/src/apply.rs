@@ -7,7 +7,7 @@ use raftsearch_model::{
 };
 use raftsearch_multiraft::DiskId;
 
-use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome, StateExtension};
+use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
 
 impl ClusterState {
     /// Applies the entry at `index`. An error leaves the state unchanged.
@@ -21,16 +21,15 @@ impl ClusterState {
             Command::CreateCollection { collection, base_index } => {
                 return Ok(self.create_collection(collection, base_index, index));
             }
-            Command::BeginDrop(id) => {
-                if let Some(collection) = self.collections.values_mut().find(|collection| collection.id == id) {
-                    self.aliases.retain(|_, target| *target != collection.name);
-                    self.extension.synonyms.remove_collection(&collection.name);
-                    Arc::make_mut(collection).is_dropping = true;
-                }
-            }
+            Command::BeginDrop(id) => self.begin_drop(id),
             Command::FinishDrop(id) => {
                 self.collections.retain(|_, collection| collection.id != id);
+                self.extension.founding_settings.remove(&id);
                 self.last_drop_index = index;
+            }
+            Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),
+            Command::UpdateSettings { collection, update, base_index } => {
+                return self.update_settings(collection, &update, base_index, index);
             }
             Command::CreateKey { key, base_index } => return self.create_key(*key, base_index),
             Command::CreateExtendedKey { mut key, extension, base_index } => {
@@ -39,7 +38,10 @@ impl ClusterState {
             }
             Command::SetSynonyms(change) => return self.set_synonyms(change, index),
             Command::RevokeKey(id) => self.revoke_key(&id, index),
-            Command::ReportConfigurations(reports) => reports.into_iter().for_each(|report| self.record_report(report)),
+            Command::ReportConfigurations(reports) => {
+                reports.into_iter().for_each(|report| self.record_report(report));
+                self.detect_recovered_reindexes();
+            }
             Command::SetAlias { alias, collection, base_index } => {
                 return Ok(self.set_alias(alias, collection, base_index, index));
             }
@@ -113,19 +115,28 @@ impl ClusterState {
         self.set_metadata_voters(self.metadata_target.voters.clone());
     }
 
-    fn create_collection(&mut self, mut collection: Collection, base_index: LogIndex, index: LogIndex) -> Outcome {
+    fn create_collection(&mut self, collection: Collection, base_index: LogIndex, index: LogIndex) -> Outcome {
         if base_index < self.last_drop_index
             || self.collections.contains_key(&collection.name)
             || self.aliases.contains_key(&collection.name)
-            || !collection.shards.iter().all(|placement| self.are_members(&placement.target.voters))
+            || !self.can_place(&collection)
         {
             return Outcome::Outdated;
         }
+        self.insert_collection(collection.name.clone(), collection, index);
+        Outcome::Done
+    }
+
+    pub(crate) fn can_place(&self, collection: &Collection) -> bool {
+        collection.shards.iter().all(|placement| self.are_members(&placement.target.voters))
+    }
+
+    /// Assigns the groups of `collection`, which the entry at `index` creates.
+    pub(crate) fn insert_collection(&mut self, key: String, mut collection: Collection, index: LogIndex) {
         // A forced recovery of this group may have lost collections, whose group ids must not come back.
         collection.first_group = self.next_group.max(get_epoch(index) << EPOCH_SHIFT);
         self.next_group = collection.first_group + collection.shards.len() as u64;
-        self.collections.insert(collection.name.clone(), Arc::new(collection));
-        Outcome::Done
+        self.collections.insert(key, Arc::new(collection));
     }
 
     fn raise_version(&mut self, version: FormatVersion, prepared_nodes: &[(NodeId, DiskId)]) -> Outcome {
@@ -135,8 +146,7 @@ impl ClusterState {
         if !self.nodes.iter().all(|(&node, record)| prepared_nodes.contains(&(node, record.disk))) {
             return Outcome::Outdated;
         }
-        (self.version, self.extension) =
-            (version, StateExtension { first_version_2_group: self.next_group, ..StateExtension::default() });
+        (self.version, self.extension.first_version_2_group) = (version, self.next_group);
         Outcome::Done
     }
 

@@ -3,13 +3,13 @@
 use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{
-    ApiKey, CollectionId, Error, FormatVersion, GrantExtension, LogIndex, NodeId, Result, decode_versioned,
-    encode_versioned,
+    ApiKey, CollectionId, Error, FormatVersion, GrantExtension, LogIndex, NodeId, Result, SettingsUpdate,
+    decode_versioned, encode_versioned,
 };
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::Collection;
+use crate::{Collection, ReindexCommand};
 
 /// A new target for one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +115,17 @@ pub enum Command {
         /// The proposer's applied index.
         base_index: LogIndex,
     },
+    /// Begins, advances or cancels a reindex. It needs version 2.
+    Reindex(ReindexCommand),
+    /// Changes a collection's settings in place. It needs version 2.
+    UpdateSettings {
+        /// The collection's current generation.
+        collection: CollectionId,
+        /// The change.
+        update: SettingsUpdate,
+        /// The index of the state that was planned on. A late duplicate must not undo a later change.
+        base_index: LogIndex,
+    },
 }
 
 /// The output of a command that was not an error.
@@ -141,7 +152,9 @@ impl Command {
     /// Returns the log entry. It begins with the cluster version that the command needs.
     pub fn encode(&self) -> Bytes {
         let version = match self {
-            Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } => FormatVersion::V2,
+            Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
+                FormatVersion::V2
+            }
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

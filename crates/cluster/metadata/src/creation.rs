@@ -29,10 +29,7 @@ pub fn plan_collection(
     let node_count = state.count_active_nodes();
     let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
     let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
-    if replicas as usize > node_count {
-        let message = format!("`replicas` is {replicas}, but the cluster's node count is {node_count}");
-        return Err(Error::invalid_request(message));
-    }
+    state.check_replica_count(replicas)?;
     let settings = CollectionSettings {
         dimensions,
         metric,

@@ -7,7 +7,7 @@
 //! - Group ids are never reused, and a collection's shards have consecutive ones.
 //! - Applying a command twice has no further effect, so a proposer may always retry.
 //! - An entry that the cluster version lacks is refused on every replica, and changes nothing.
-//! - A target has exactly the collection's replica count, on distinct nodes.
+//! - A target's nodes are distinct. Their number is the collection's replica count, or approaches it after a change.
 
 mod apply;
 mod checkpoint;
@@ -16,6 +16,8 @@ mod creation;
 mod keys;
 mod placement;
 mod rebalance;
+mod reindex;
+mod settings;
 mod state;
 mod state_machine;
 mod synonyms;
@@ -25,6 +27,9 @@ mod voters;
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
 pub use creation::{check_equal_settings, plan_collection};
 pub use rebalance::{Liveness, plan_moves};
+pub use reindex::{
+    Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,
+};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement, StateExtension};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};

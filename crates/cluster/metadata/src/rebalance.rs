@@ -29,8 +29,8 @@ struct Planner<'a> {
     moves: Vec<Move>,
 }
 
-/// Returns the next moves. Each replaces at most one replica of its shard, and no node receives more than
-/// `max_incoming_count` replicas at once. At most `max_count` replace one. Repeated calls converge to an empty plan.
+/// Returns the next moves. Each adds, removes or replaces at most one replica of its shard, and no node receives more than
+/// `max_incoming_count` replicas at once. At most `max_count` change one. Repeated calls converge to an empty plan.
 pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count: usize, max_count: usize) -> Vec<Move> {
     let mut planner = Planner {
         liveness,
@@ -68,19 +68,28 @@ impl Planner<'_> {
         let targets = || collection.shards.iter().map(|placement| &placement.target);
         self.replica_loads.select_collection(targets().flat_map(get_voters).copied());
         self.leader_loads.select_collection(targets().flat_map(get_leaders).copied());
-        let domain_limit = self.topology.compute_domain_limit(collection.settings.replicas as usize);
+        let replica_count = collection.settings.replicas as usize;
+        let domain_limit = self.topology.compute_domain_limit(replica_count);
         for (group, placement) in collection.iter_groups() {
             let mut voters = placement.target.voters.clone();
             if self.remaining_count > 0
-                && let Some((source, destination)) = choose(self, placement, domain_limit)
+                && let Some((source, destination)) =
+                    self.choose_resize(placement, replica_count, domain_limit).or_else(|| {
+                        choose(self, placement, domain_limit)
+                            .map(|(source, destination)| (Some(source), Some(destination)))
+                    })
             {
                 self.remaining_count -= 1;
-                voters.retain(|&node| node != source);
-                voters.push(destination);
-                voters.sort_unstable();
-                self.replica_loads.add(source, -1);
-                self.replica_loads.add(destination, 1);
-                *self.incoming_counts.entry(destination).or_default() += 1;
+                if let Some(source) = source {
+                    voters.retain(|&node| node != source);
+                    self.replica_loads.add(source, -1);
+                }
+                if let Some(destination) = destination {
+                    voters.push(destination);
+                    voters.sort_unstable();
+                    self.replica_loads.add(destination, 1);
+                    *self.incoming_counts.entry(destination).or_default() += 1;
+                }
             } else if placement.is_moving() {
                 continue;
             }
@@ -89,6 +98,28 @@ impl Planner<'_> {
                 self.moves.push(Move { group, base_version: placement.target.version, voters, preferred_leader });
             }
         }
+    }
+
+    /// Adds or removes one replica of a shard that does not have `replica_count`. A removal takes a down node's first,
+    /// so that the remaining ones keep a majority.
+    fn choose_resize(
+        &self,
+        placement: &ShardPlacement,
+        replica_count: usize,
+        domain_limit: usize,
+    ) -> Option<(Option<NodeId>, Option<NodeId>)> {
+        let voters = &placement.target.voters;
+        if placement.is_moving() || voters.len() == replica_count {
+            return None;
+        }
+        if voters.len() < replica_count {
+            return Some((None, Some(self.choose_destination(voters, None, domain_limit)?)));
+        }
+        let source = voters.iter().copied().max_by_key(|&node| {
+            let is_misplaced = !self.topology.is_allowed(node, &list_others(voters, node), domain_limit);
+            (self.liveness.down_nodes.contains(&node), is_misplaced, self.replica_loads.get_load(node))
+        });
+        Some((source, None))
     }
 
     /// Moves a replica that is on a draining or dead node, or in a crowded domain.
@@ -101,7 +132,7 @@ impl Planner<'_> {
         };
         let source =
             voters.iter().copied().filter(is_misplaced).max_by_key(|&node| self.replica_loads.get_load(node))?;
-        Some((source, self.choose_destination(voters, source, domain_limit)?))
+        Some((source, self.choose_destination(voters, Some(source), domain_limit)?))
     }
 
     /// Moves a replica to a node that has fewer, unless the shard is already short of one.
@@ -110,18 +141,19 @@ impl Planner<'_> {
         if placement.is_moving() || voters.iter().any(|node| self.liveness.down_nodes.contains(node)) {
             return None;
         }
-        let transfers =
-            voters.iter().filter_map(|&source| Some((source, self.choose_destination(voters, source, domain_limit)?)));
+        let transfers = voters
+            .iter()
+            .filter_map(|&source| Some((source, self.choose_destination(voters, Some(source), domain_limit)?)));
         transfers
             .filter(|&(source, destination)| self.replica_loads.is_improvement(source, destination))
             .max_by_key(|&(source, _)| self.replica_loads.get_load(source))
     }
 
-    /// Returns the least loaded node that can replace `source`, or `None` while that node is busy receiving.
-    fn choose_destination(&self, voters: &[NodeId], source: NodeId, domain_limit: usize) -> Option<NodeId> {
-        let others = list_others(voters, source);
+    /// Returns the least loaded node that can join `voters`, in place of `source` if there is one, or `None` while that node is busy receiving.
+    fn choose_destination(&self, voters: &[NodeId], source: Option<NodeId>, domain_limit: usize) -> Option<NodeId> {
+        let others = source.map_or_else(|| voters.to_vec(), |source| list_others(voters, source));
         let is_candidate = |&node: &NodeId| {
-            node != source
+            Some(node) != source
                 && !self.liveness.down_nodes.contains(&node)
                 && self.topology.is_allowed(node, &others, domain_limit)
         };

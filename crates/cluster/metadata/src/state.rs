@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, LogIndex, NodeId,
+    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, Lineage, LogIndex, NodeId,
     decode_extended, encode_extended, get_epoch,
 };
 use raftsearch_multiraft::{DiskId, GroupId, Target};
 use serde::{Deserialize, Serialize};
+
+use crate::Reindex;
 
 /// The number of placement groups that nodes without a zone are divided into.
 pub(crate) const PLACEMENT_GROUP_COUNT: u8 = 3;
@@ -101,7 +103,7 @@ pub struct ClusterState {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// The disk of each node that has left. The node may join again only with another disk.
     pub removed_nodes: BTreeMap<NodeId, DiskId>,
-    /// The collections, by name.
+    /// The collections by name, and the hidden generations of reindexes under keys that are no valid names.
     pub collections: BTreeMap<String, Arc<Collection>>,
     /// The name of each alias's collection, which exists and is not dropping. No alias has the name of a collection.
     pub aliases: BTreeMap<String, String>,
@@ -134,6 +136,14 @@ pub struct StateExtension {
     pub synonyms: crate::SynonymStore,
     /// By the key's id, the [`raftsearch_model::Grant::extension`] that is not empty, which a key's encoding lacks.
     pub grant_extensions: Arc<BTreeMap<String, GrantExtension>>,
+    /// The reindexes in progress, by the collection's name.
+    pub reindexes: BTreeMap<String, Arc<Reindex>>,
+    /// What finished reindexes have left, by the collection's name.
+    pub lineages: BTreeMap<String, Arc<Lineage>>,
+    /// The first settings of the generations whose settings have changed in place.
+    pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
+    /// The log index at which settings last changed in place, or a reindex last began.
+    pub last_settings_index: LogIndex,
 }
 
 impl ClusterState {
@@ -168,7 +178,7 @@ impl ClusterState {
 
     /// Returns the collection called `name`, unless it is being dropped.
     pub fn find_live_collection(&self, name: &str) -> Option<&Collection> {
-        self.collections.get(name).map(Arc::as_ref).filter(|collection| !collection.is_dropping)
+        self.collections.get(name).map(Arc::as_ref).filter(|found| !found.is_dropping && found.name == name)
     }
 
     /// Returns the placement of the shard whose group is `group`.

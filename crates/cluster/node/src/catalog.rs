@@ -9,14 +9,15 @@ use event_listener::Event;
 use raftsearch_coordinator::{CollectionRoutes, ViewSet};
 use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{FormatVersion, LogIndex, ShardId};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, ShardId};
 use raftsearch_multiraft::{Member, ReplicaHandle};
 use raftsearch_shard::{ShardDescriptor, ShardReader};
 
 /// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
 pub(crate) fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> ShardDescriptor {
     let initial_version = state.get_initial_version(collection);
-    ShardDescriptor { collection: collection.id, shard, settings: collection.settings.clone(), initial_version }
+    let settings = state.get_founding_settings(collection).clone();
+    ShardDescriptor { collection: collection.id, shard, settings, initial_version }
 }
 
 /// A local replica of a shard whose state machine is open.
@@ -68,6 +69,10 @@ pub(crate) struct LocalReplicas {
     pub views: ArcSwap<ViewSet>,
     /// That of the [`CollectionEntry`], if the node knows the collection.
     pub combined: Option<Arc<CombinedIndex>>,
+    /// Whether the shards are the target of a reindex that has not switched, as far as this node knows.
+    pub is_importing: bool,
+    /// See [`raftsearch_model::Lineage::import_indexes`]. It is empty before the first reindex.
+    pub import_indexes: Vec<LogIndex>,
 }
 
 impl LocalReplicas {
@@ -75,21 +80,36 @@ impl LocalReplicas {
         self.by_shard.get(shard as usize)?.as_ref()
     }
 
+    /// Returns the log index before which a view of `shard` lacks documents of the shards that it replaces.
+    pub fn get_import_index(&self, shard: ShardId) -> LogIndex {
+        if self.is_importing { LogIndex::MAX } else { self.import_indexes.get(shard as usize).copied().unwrap_or(0) }
+    }
+
     /// Returns the current view of each shard that can be searched.
     pub fn list_ready_views(&self) -> Vec<(ShardId, Arc<View>)> {
         let replicas = (0..).zip(&self.by_shard).filter_map(|(shard, replica)| Some((shard, replica.as_ref()?)));
         replicas
-            .filter(|(_, replica)| replica.is_ready())
+            .filter(|(_, replica)| replica.is_ready() && !replica.reader.is_dropped())
             .map(|(shard, replica)| (shard, replica.reader.get_view()))
             .collect()
     }
 }
 
-/// The state that lives as long as its collection.
+/// The state of one generation of a collection. It is replaced when the settings or the generation's role change.
 pub(crate) struct CollectionEntry {
-    pub routes: CollectionRoutes,
+    pub routes: Arc<CollectionRoutes>,
     pub replicas: ArcSwap<LocalReplicas>,
     pub combined: Arc<CombinedIndex>,
+}
+
+impl CollectionEntry {
+    /// Returns whether searches need not wait for the combined index. Otherwise its build has started.
+    pub fn warm_up_combined_index(&self) -> bool {
+        let replicas = self.replicas.load();
+        let is_listed = |replica: &Option<LocalReplica>| replica.as_ref().is_some_and(|it| !it.reader.is_dropped());
+        let shards = (0..).zip(&replicas.by_shard).filter_map(|(shard, replica)| is_listed(replica).then_some(shard));
+        self.combined.warm_up(shards, || replicas.list_ready_views())
+    }
 }
 
 /// The metadata at one log index, with the entries of its collections.
@@ -101,6 +121,11 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
+    /// Returns the generation `id`, which may be hidden or dropping.
+    pub fn find_by_id(&self, id: CollectionId) -> Option<&CollectionEntry> {
+        self.entries.values().map(Arc::as_ref).find(|entry| entry.routes.id == id)
+    }
+
     fn find_entry(&self, name: &str) -> Option<Arc<CollectionEntry>> {
         self.entries.get(&self.state.find_live_collection(name)?.first_group).cloned()
     }

@@ -49,6 +49,10 @@ pub struct Tuning {
     pub search_time_slice: Duration,
     /// When searches are forwarded to the owners of time slots.
     pub slot_mode: SlotMode,
+    /// The documents that a reindex copies from one shard at a time.
+    pub reindex_page_size: usize,
+    /// How long the shards that a reindex has replaced answer retries. The promise for idempotency keys is 10 minutes.
+    pub retired_shard_retention: Duration,
 }
 
 impl Default for Tuning {
@@ -61,6 +65,8 @@ impl Default for Tuning {
             scrub_interval: Duration::from_secs(6 * 3600),
             search_time_slice: SearchExecutor::DEFAULT_TIME_SLICE,
             slot_mode: SlotMode::default(),
+            reindex_page_size: 128,
+            retired_shard_retention: Duration::from_secs(15 * 60),
         }
     }
 }
@@ -83,6 +89,7 @@ impl Tuning {
             replacement_delay: Duration::from_secs(3),
             scrub_interval: Duration::from_secs(10),
             search_time_slice: Duration::from_nanos(1900),
+            reindex_page_size: 3,
             ..Self::default()
         }
     }

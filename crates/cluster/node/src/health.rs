@@ -185,11 +185,11 @@ impl Survey {
 
     /// Returns one reason for each code and collection that `assess` finds.
     fn list_group_reasons(&self, assess: impl Fn(&ExpectedGroup) -> Option<HealthCode>) -> Vec<HealthReason> {
-        let collections = self.state.collections.values().filter(|collection| !collection.is_dropping);
-        let shard_groups = collections.flat_map(|collection| {
-            (0..).zip(collection.iter_groups()).map(|(shard, (id, placement))| ExpectedGroup {
+        let collections = self.state.collections.iter().filter(|(_, collection)| !collection.is_dropping);
+        let shard_groups = collections.flat_map(|(name, collection)| {
+            (0..).zip(collection.iter_groups()).map(move |(shard, (id, placement))| ExpectedGroup {
                 id,
-                shard: Some((&collection.name, shard)),
+                shard: Some((name, shard)),
                 voters: &placement.target.voters,
             })
         });

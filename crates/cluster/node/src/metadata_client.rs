@@ -2,7 +2,7 @@
 
 use raftsearch_coordinator::protocol::LeaderAction;
 use raftsearch_metadata::{Command, Outcome, decode_outcome};
-use raftsearch_model::{CollectionId, Error, ErrorCode, Result};
+use raftsearch_model::{CollectionId, Error, ErrorCode, LogIndex, Result};
 use raftsearch_runtime::Instant;
 
 use crate::member::Member;
@@ -14,6 +14,11 @@ impl Member {
             Ok(reply) => self.runtime.timeout_at(deadline, self.catalog.wait_until_applied(reply.index)).await.is_ok(),
             Err(_) => false,
         }
+    }
+
+    /// Returns once the catalog is past `index`, or at `deadline`.
+    pub async fn wait_for_metadata_change(&self, index: LogIndex, deadline: Instant) {
+        self.runtime.timeout_at(deadline, self.catalog.wait_until_applied(index + 1)).await.ok();
     }
 
     /// Commits `command`, and waits until the catalog reflects it.
@@ -32,9 +37,18 @@ impl Member {
 
     /// Commits the final entry in each shard of a dropping collection, then removes the collection.
     pub async fn finish_drop(&self, id: CollectionId, deadline: Instant) -> Result<()> {
-        let entry = self.catalog.snapshot.load().entries.values().find(|entry| entry.routes.id == id).cloned();
-        let Some(entry) = entry else { return Ok(()) };
-        self.coordinator.drop_shards(&entry.routes, deadline).await?;
+        let routes = self.catalog.snapshot.load().find_by_id(id).map(|entry| entry.routes.clone());
+        let Some(routes) = routes else { return Ok(()) };
+        self.coordinator.drop_shards(&routes, deadline).await?;
         self.propose_command(Command::FinishDrop(id), deadline).await.map(drop)
+    }
+
+    /// Finishes the drop of every generation of the collection `name` that is dropping.
+    pub async fn finish_drops(&self, name: &str, deadline: Instant) -> Result<()> {
+        let state = self.catalog.get_state();
+        for generation in state.collections.values().filter(|found| found.is_dropping && found.name == name) {
+            self.finish_drop(generation.id, deadline).await?;
+        }
+        Ok(())
     }
 }

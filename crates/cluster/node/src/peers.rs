@@ -149,6 +149,7 @@ pub(crate) fn register_services(member: &Arc<Member>) {
 /// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old or the response too large.
 async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: Instant) -> Response {
     let entry = member.catalog.snapshot.load().entries.get(&call.collection).cloned();
+    let entry = entry.filter(|entry| !entry.routes.generation.is_closed);
     let Some(entry) = entry.filter(|_| member.catalog.get_cluster_version() >= FormatVersion::V2) else {
         return Response::Overloaded;
     };

@@ -346,6 +346,9 @@ pub enum LeaderAction {
     ReadIndex,
     /// Reads a document linearizably.
     Get(DocumentKey),
+    /// Returns what a retired shard remembers of the write in this entry, and never applies it. Any replica answers.
+    /// Version 1 lacks it.
+    FindOutput(Bytes),
 }
 
 /// The result of a [`LeaderAction`].

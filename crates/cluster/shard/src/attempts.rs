@@ -37,6 +37,12 @@ pub(crate) enum AttemptState {
 }
 
 impl AttemptTable {
+    /// Returns what the table knows about `attempt`, without changing it.
+    pub(crate) fn get_state(&self, attempt: &AttemptId) -> AttemptState {
+        let session = self.nodes.get(&attempt.node).into_iter().flatten().find(|session| session.id == attempt.session);
+        session.map_or(AttemptState::New, |session| session.get_state(attempt.sequence))
+    }
+
     /// Returns the session of `attempt`, after raising its floor.
     pub(crate) fn open_session(&mut self, attempt: &AttemptId) -> &mut Session {
         let sessions = self.nodes.entry(attempt.node).or_default();

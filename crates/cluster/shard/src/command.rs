@@ -14,6 +14,8 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::{Fence, Import};
+
 const STAMP_OFFSET: usize = 2;
 const HEADER_BYTES: usize = 22;
 const WRITE_KIND: u8 = 0;
@@ -22,6 +24,8 @@ const COMPACT_KIND: u8 = 2;
 const PURGE_KIND: u8 = 3;
 const SWITCH_FORMAT_KIND: u8 = 4;
 const REWRITE_SEGMENT_KIND: u8 = 5;
+const IMPORT_KIND: u8 = 32;
+const SET_FENCE_KIND: u8 = 33;
 const ERASE_KEYS_KIND: u8 = 6;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
@@ -90,6 +94,10 @@ pub enum Command {
     SwitchFormat,
     /// Rewrites one segment of an earlier format version. It changes no document.
     RewriteSegment,
+    /// Stores changes of the shards that a reindex replaces.
+    Import(Import),
+    /// Stops or resumes the writes, or retires the shard.
+    SetFence(Fence),
     /// A [`Command::Purge`] that also erases the keys which the change feed retains of deleted documents.
     EraseKeys {
         /// The log index of the last deletion whose key is erased.
@@ -109,6 +117,11 @@ impl Command {
             Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
             Self::SwitchFormat => encode_header(FormatVersion::V2, SWITCH_FORMAT_KIND, &[], 0).into(),
             Self::RewriteSegment => encode_header(FormatVersion::V2, REWRITE_SEGMENT_KIND, &[], 0).into(),
+            Self::Import(import) => {
+                let key_hashes = import.changes.iter().map(|change| change.get_key().compute_hash());
+                encode_entry(FormatVersion::V2, IMPORT_KIND, key_hashes.collect(), import)
+            }
+            Self::SetFence(fence) => encode_entry(FormatVersion::V2, SET_FENCE_KIND, Vec::new(), fence),
             Self::EraseKeys { last_version } => {
                 let mut entry = encode_header(FormatVersion::V2, ERASE_KEYS_KIND, &[], size_of::<LogIndex>());
                 entry.put_u64_le(*last_version);
@@ -125,14 +138,17 @@ pub fn encode_write(
     idempotency: Option<&Idempotency>,
     operations: &[impl Borrow<Operation> + Serialize],
 ) -> Bytes {
-    let mut key_hashes: Vec<u64> = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
+    let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
+    encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations))
+}
+
+fn encode_entry(version: FormatVersion, kind: u8, mut key_hashes: Vec<u64>, body: &impl Serialize) -> Bytes {
     key_hashes.sort_unstable();
-    let body = (attempt, idempotency, operations);
-    let body_bytes = postcard::experimental::serialized_size(&body).expect("a write has a known length");
-    let mut entry = encode_header(version, WRITE_KIND, &key_hashes, body_bytes);
+    let body_bytes = postcard::experimental::serialized_size(body).expect("a body has a known length");
+    let mut entry = encode_header(version, kind, &key_hashes, body_bytes);
     let body_start = entry.len();
     entry.resize(body_start + body_bytes, 0);
-    postcard::to_slice(&body, &mut entry[body_start..]).expect("the entry has room for the body");
+    postcard::to_slice(body, &mut entry[body_start..]).expect("the entry has room for the body");
     entry.into()
 }
 
@@ -184,15 +200,16 @@ impl Stamper {
 }
 
 /// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
-/// This is true of a drop, and of any entry that this release cannot parse.
+/// This is true of a drop, of a retirement, and of any entry that this release cannot parse.
 pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
     match Entry::parse(entry).map(|(_, entry)| entry) {
-        Some(Entry::Write(write)) => {
+        Some(Entry::Write(write) | Entry::Import(write)) => {
             write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
         }
         Some(Entry::Compact | Entry::Purge | Entry::SwitchFormat | Entry::RewriteSegment | Entry::EraseKeys(_)) => {
             false
         }
+        Some(Entry::SetFence(fence)) => fence == Fence::Retired,
         Some(Entry::Drop) | None => true,
     }
 }
@@ -206,6 +223,8 @@ pub(crate) enum Entry<'a> {
     SwitchFormat,
     RewriteSegment,
     EraseKeys(LogIndex),
+    Import(EncodedWrite<'a>),
+    SetFence(Fence),
 }
 
 pub(crate) struct EncodedWrite<'a> {
@@ -227,18 +246,22 @@ impl<'a> Entry<'a> {
     pub(crate) fn parse(entry: &'a [u8]) -> Option<(FormatVersion, Self)> {
         let (mut header, rest) = entry.split_at_checked(HEADER_BYTES)?;
         let version = FormatVersion::try_from(header.get_u8()).ok()?;
-        let entry = match header.get_u8() {
-            WRITE_KIND => {
-                let stamp = Stamp { clock_id: header.get_u64_le(), time_ms: header.get_u64_le() };
-                let (key_hashes, body) = rest.split_at_checked(header.get_u32_le() as usize * size_of::<u64>())?;
-                Self::Write(EncodedWrite { version, stamp, key_hashes: key_hashes.as_chunks().0, body })
-            }
+        let kind = header.get_u8();
+        let mut parse_write = || {
+            let stamp = Stamp { clock_id: header.get_u64_le(), time_ms: header.get_u64_le() };
+            let (key_hashes, body) = rest.split_at_checked(header.get_u32_le() as usize * size_of::<u64>())?;
+            Some(EncodedWrite { version, stamp, key_hashes: key_hashes.as_chunks().0, body })
+        };
+        let entry = match kind {
+            WRITE_KIND => Self::Write(parse_write()?),
             DROP_KIND => Self::Drop,
             COMPACT_KIND => Self::Compact,
             PURGE_KIND => Self::Purge,
             _ if version == FormatVersion::V1 => return None,
             SWITCH_FORMAT_KIND => Self::SwitchFormat,
             REWRITE_SEGMENT_KIND => Self::RewriteSegment,
+            IMPORT_KIND => Self::Import(parse_write()?),
+            SET_FENCE_KIND => Self::SetFence(postcard::from_bytes(rest).ok()?),
             ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),
             _ => return None,
         };

@@ -10,6 +10,7 @@ use crate::{AttemptId, Idempotency};
 pub fn classify_entry(entry: &[u8]) -> EntryClass {
     match Entry::parse(entry) {
         Some((_, Entry::Write(write))) => classify_write(write.body).unwrap_or(EntryClass::Write),
+        Some((_, Entry::Import(_))) => EntryClass::BulkWrite,
         _ => EntryClass::Maintenance,
     }
 }

@@ -4,7 +4,7 @@ use raftsearch_model::{DocumentKey, LogIndex};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::idempotency::{IdempotencyTable, Retention, ScopedKey};
+use crate::idempotency::{IdempotencyTable, Record, Retention, ScopedKey};
 
 pub(crate) const FILE_PREFIX: &str = "versions-";
 const HOUR_MS: u64 = 60 * 60 * 1000;
@@ -56,11 +56,20 @@ impl DeletedVersions {
         self.0.insert_record(version.get_table_key(), version.external_version, &version.log_index.to_le_bytes());
     }
 
-    /// Returns the versions in the order in which they were recorded.
-    pub(crate) fn iterate_versions(&self) -> impl Iterator<Item = DeletedVersion> {
-        self.0.iterate_records().map(|record| {
+    /// Records `version` of another shard at `log_index`, unless a higher one is known.
+    pub(crate) fn import_version(&mut self, version: DeletedVersion, log_index: LogIndex) {
+        if self.0.find_record(&version.get_table_key()).is_none_or(|known| known.fingerprint < version.external_version)
+        {
+            self.record_version(DeletedVersion { log_index, ..version });
+        }
+    }
+
+    /// Returns the versions that were recorded after the log index `after`, in that order.
+    pub(crate) fn iterate_versions(&self, after: LogIndex) -> impl Iterator<Item = DeletedVersion> {
+        let get_log_index = |record: &Record<'_>| record.output.try_into().map_or(0, LogIndex::from_le_bytes);
+        self.0.iterate_records(move |record| get_log_index(record) <= after).map(move |record| {
             let key = u128::from_le_bytes(record.key);
-            let log_index = record.output.try_into().map_or(0, LogIndex::from_le_bytes);
+            let log_index = get_log_index(&record);
             let (key_hash, second_hash) = ((key >> 64) as u64, key as u64);
             DeletedVersion { key_hash, second_hash, external_version: record.fingerprint, log_index }
         })

@@ -8,13 +8,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use bytes::Bytes;
 use raftsearch_model::DocumentKey;
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::chunk::Chunk;
-use crate::command::Stamp;
+use crate::command::{DecodedWrite, Stamp};
+use crate::output::Output;
 use crate::{Idempotency, IdempotencyScope};
 
 pub(crate) const FILE_PREFIX: &str = "idempotency-";
@@ -56,6 +58,14 @@ pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&Do
     xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()
 }
 
+impl DecodedWrite {
+    /// Returns the scoped key and the fingerprint of a write that has an idempotency key.
+    pub(crate) fn compute_identity(&self) -> Option<(ScopedKey, u64)> {
+        let (idempotency, fingerprint) = self.idempotency.as_ref()?;
+        Some((compute_scoped_key(idempotency, self.operations.first().map(|operation| &operation.key)), *fingerprint))
+    }
+}
+
 /// The first write under a key.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record<'a> {
@@ -89,7 +99,7 @@ struct Location {
 }
 
 /// The unexpired keys of one shard.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct IdempotencyTable {
     retention: Retention,
     /// The records from `front` on.
@@ -158,6 +168,14 @@ impl IdempotencyTable {
         self.clock.time_ms
     }
 
+    /// Returns the output of the first write with `key`, or a conflict if that had another `fingerprint`.
+    pub(crate) fn find_output(&self, key: &ScopedKey, fingerprint: u64) -> Option<Bytes> {
+        Some(match self.find_record(key)? {
+            record if record.fingerprint == fingerprint => Bytes::copy_from_slice(record.output),
+            _ => Output::IdempotencyConflict.encode(),
+        })
+    }
+
     pub(crate) fn find_record(&self, key: &ScopedKey) -> Option<Record<'_>> {
         Some(decode_record(self.get_records_from(*self.locations.get(key)?))?.0)
     }
@@ -180,16 +198,20 @@ impl IdempotencyTable {
         self.record_count
     }
 
-    /// Returns the unexpired records, oldest first, including replaced ones.
-    pub(crate) fn iterate_records(&self) -> impl Iterator<Item = Record<'_>> {
+    /// Returns the unexpired records, oldest first, including replaced ones, without the prefix for which `is_skipped`.
+    pub(crate) fn iterate_records(&self, is_skipped: impl Fn(&Record<'_>) -> bool) -> impl Iterator<Item = Record<'_>> {
         let chunks = self.full_chunks.iter().map(|chunk| chunk.get_records()).chain([&self.open_chunk[..]]);
-        [self.get_records_from(self.front)].into_iter().chain(chunks.skip(1)).flat_map(|mut records| {
+        let starts_skipped = |records: &&[u8]| decode_record(records).is_some_and(|(first, _)| is_skipped(&first));
+        let skipped_count = chunks.clone().skip(1).take_while(starts_skipped).count();
+        let chunks = [self.get_records_from(self.front)].into_iter().chain(chunks.skip(1)).skip(skipped_count);
+        let records = chunks.flat_map(|mut records| {
             std::iter::from_fn(move || {
                 let record;
                 (record, records) = decode_record(records)?;
                 Some(record)
             })
-        })
+        });
+        records.skip_while(move |record| is_skipped(record))
     }
 
     /// Returns the rest of a chunk.

@@ -5,6 +5,7 @@
 //! - The state and every output depend on the log alone: not on batching, timing, checkpoints or restarts.
 //! - An entry is visible entirely or not at all, and the version of each document that it writes is its log index.
 //! - A write is applied at most once per [`AttemptId`], and at most once per [`Idempotency`] key for 15 minutes.
+//! - Only an [`Import`] writes other versions: those of a reindex's source, which are all below the shard's log indexes.
 //! - The first entry of a later format version switches the shard to that version before it is applied.
 //! - Applying fails only if local data is damaged or the entry's format is unknown. A refused operation is an output.
 //!
@@ -23,6 +24,7 @@ mod idempotency;
 mod operation;
 mod output;
 mod recent_writes;
+mod reindex;
 mod running_hash;
 mod state_machine;
 
@@ -35,4 +37,5 @@ pub use external_versions::DeletedVersion;
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::decode_output;
 pub use raftsearch_index::verify_file;
+pub use reindex::{Fence, Import};
 pub use state_machine::{MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes};

@@ -1,8 +1,8 @@
 //! Applies a shard's log to its index.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -10,8 +10,8 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Evidence, Index, IndexOptions, IndexReader, View};
 use raftsearch_model::{
-    ChangeQuery, CollectionSettings, DocumentKey, FeedExpiry, FormatVersion, LogIndex, Operation, ShardChanges, Token,
-    decode_extended, encode_extended,
+    ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, LogIndex,
+    Operation, ShardChanges, Token, decode_extended, encode_extended,
 };
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
@@ -22,10 +22,11 @@ use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions};
-use crate::idempotency::{self, IdempotencyTable, Retention, TableManifest, compute_scoped_key};
+use crate::idempotency::{self, IdempotencyTable, Retention, TableManifest};
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
+use crate::reindex::{Fence, Import, ReindexState, RetiredTables};
 use crate::running_hash::RunningHash;
 use crate::{ShardDescriptor, feed};
 
@@ -48,6 +49,9 @@ pub struct ShardReader {
     /// It also covers only those entries, and may be ahead of the published view.
     deletions: Mutex<DeletionLog>,
     deleted_versions: Mutex<DeletedVersions>,
+    /// It is never ahead of the published view.
+    fence: Mutex<Fence>,
+    retired_tables: OnceLock<RetiredTables>,
 }
 
 impl ShardReader {
@@ -56,10 +60,22 @@ impl ShardReader {
         self.index.get_view()
     }
 
-    /// Returns whether a [`crate::Command::Drop`] is published. Call it after [`ShardReader::get_view`]: it is true if
+    /// Returns whether a drop or a retirement is published. Call it after [`ShardReader::get_view`]: it is true if
     /// that view includes the drop.
     pub fn is_dropped(&self) -> bool {
         self.is_dropped.load(Ordering::Acquire)
+    }
+
+    /// Returns the fence. A view that is taken afterwards includes the entry that set it.
+    pub fn get_fence(&self) -> Fence {
+        *self.fence.lock()
+    }
+
+    /// Returns the output of `entry` if it is a write and the shard is retired, so that it need not be proposed.
+    pub fn answer_retired_write(&self, entry: &[u8]) -> Option<Bytes> {
+        let tables = self.retired_tables.get()?;
+        let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+        Some(write.decode().map_or_else(|_| Output::Malformed.encode(), |write| tables.answer_write(&write)))
     }
 
     /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
@@ -81,11 +97,13 @@ impl ShardReader {
         feed::read_changes(&view, &deletions, query).map(Some)
     }
 
-    /// Returns the external versions of the documents that were deleted after `log_index`, in log order: all of them,
-    /// or at least `limit` and every one of the last entry. They may be ahead of the published view.
+    /// Returns the external versions of the documents that were deleted after `log_index`, in log order: all that
+    /// are published, or at least `limit` and every one of the last entry.
     pub fn list_deleted_versions(&self, log_index: LogIndex, limit: usize) -> Vec<DeletedVersion> {
-        let mut versions = Vec::<DeletedVersion>::new();
-        for version in self.deleted_versions.lock().iterate_versions().filter(|version| version.log_index > log_index) {
+        let (mut versions, applied_index) = (Vec::<DeletedVersion>::new(), self.get_view().get_log_index());
+        for version in
+            self.deleted_versions.lock().iterate_versions(log_index).take_while(|it| it.log_index <= applied_index)
+        {
             if versions.len() >= limit && versions.last().is_none_or(|last| last.log_index != version.log_index) {
                 break;
             }
@@ -105,7 +123,7 @@ impl ShardReader {
     /// and this replica can free some of them.
     pub fn lacks_memory(&self, entry: &[u8], memory: &MemoryBudget) -> bool {
         let view = self.get_view();
-        matches!(Entry::parse(entry), Some((_, Entry::Write(_))))
+        matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
             && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
             && memory.try_reserve(MemoryUse::Memtables, 1).is_err()
     }
@@ -138,6 +156,7 @@ struct ManifestExtension {
     running_hash: RunningHash,
     deletions: DeletionManifest,
     deleted_versions: TableManifest,
+    reindex: ReindexState,
 }
 
 /// The state of one replica of a shard.
@@ -150,6 +169,7 @@ pub struct ShardStateMachine {
     attempts: AttemptTable,
     idempotency: IdempotencyTable,
     is_dropped: bool,
+    reindex: ReindexState,
     reader: Arc<ShardReader>,
     unpublished_work_bytes: usize,
     _memory: Reservation,
@@ -171,7 +191,7 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, ManifestExtension { running_hash, deletions, deleted_versions }) =
+        let (format_version, manifest, ManifestExtension { running_hash, deletions, deleted_versions, reindex }) =
             match checkpoint {
                 Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
                 None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
@@ -187,13 +207,16 @@ impl ShardStateMachine {
         let reader = ShardReader {
             descriptor,
             index: index.get_reader(),
-            is_dropped: manifest.is_dropped.into(),
+            is_dropped: (manifest.is_dropped || reindex.fence == Fence::Retired).into(),
             recent_writes: Mutex::default(),
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),
             deleted_versions: Mutex::new(deleted_versions),
+            fence: Mutex::new(reindex.fence),
+            retired_tables: OnceLock::new(),
         };
-        Ok(Self {
+        let machine = Self {
+            reindex,
             format_version,
             runtime: runtime.clone(),
             directory: directory.to_owned(),
@@ -208,7 +231,9 @@ impl ShardStateMachine {
             content_hash: 0,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
-        })
+        };
+        machine.share_retired_tables();
+        Ok(machine)
     }
 
     /// Runs at the same log index on every replica.
@@ -245,22 +270,56 @@ impl ShardStateMachine {
         entry: &EncodedWrite<'_>,
         write: DecodedWrite,
     ) -> anyhow::Result<Bytes> {
-        let Some((idempotency, fingerprint)) = write.idempotency else {
-            return self.apply_operations(log_index, entry, write.operations);
-        };
-        let key = compute_scoped_key(&idempotency, write.operations.first().map(|operation| &operation.key));
-        match self.idempotency.find_record(&key) {
-            Some(record) if record.fingerprint == fingerprint => {
-                self.deduplicated_writes.increment(1);
-                Ok(Bytes::copy_from_slice(record.output))
-            }
-            Some(_) => Ok(Output::IdempotencyConflict.encode()),
-            None => {
-                let output = self.apply_operations(log_index, entry, write.operations)?;
-                self.idempotency.insert_record(key, fingerprint, &output);
-                Ok(output)
-            }
+        let identity = write.compute_identity();
+        if let Some(output) = identity.and_then(|(key, fingerprint)| self.idempotency.find_output(&key, fingerprint)) {
+            self.deduplicated_writes.increment(1);
+            return Ok(output);
         }
+        if matches!(self.reindex.fence, Fence::Frozen(_)) {
+            return Ok(Output::Dropped.encode());
+        }
+        self.reindex.has_writes = true;
+        let output = self.apply_operations(log_index, entry, write.operations)?;
+        if let Some((key, fingerprint)) = identity {
+            self.idempotency.insert_record(key, fingerprint, &output);
+        }
+        Ok(output)
+    }
+
+    fn apply_import(&mut self, log_index: LogIndex, entry: &EncodedWrite<'_>) -> anyhow::Result<Bytes> {
+        let dimensions = self.reader.descriptor.settings.dimensions as usize;
+        let is_valid = |change: &DocumentChange| match change {
+            DocumentChange::Written(document) => has_valid_vector(Some(&document.content), dimensions),
+            DocumentChange::Deleted { .. } => true,
+        };
+        let import = postcard::from_bytes::<Import>(entry.body).ok();
+        let Some(import) = import.filter(|import| import.changes.iter().all(is_valid)) else {
+            return Ok(Output::Malformed.encode());
+        };
+        self.reader.recent_writes.lock().record_entry(log_index, entry.iter_key_hashes());
+        self.unpublished_work_bytes +=
+            self.reindex.apply_import(&mut self.index, &self.reader.deleted_versions, log_index, import)?;
+        self.record_deletions(log_index, &[]);
+        Ok(Output::Done.encode())
+    }
+
+    /// Hands the deduplication tables to the reader once the shard is retired.
+    fn share_retired_tables(&self) {
+        if self.reindex.fence == Fence::Retired {
+            let copy_tables =
+                || RetiredTables { attempts: self.attempts.clone(), idempotency: self.idempotency.clone() };
+            self.reader.retired_tables.get_or_init(copy_tables);
+        }
+    }
+
+    /// Removes the documents of a retired shard, and the keys of its deletions.
+    fn clear_retired_shard(&mut self) {
+        // A finished build publishes a view too, and no reader may take the empty one for current.
+        self.reader.is_dropped.store(true, Ordering::Release);
+        self.index.clear();
+        *self.reader.deletions.lock() = DeletionLog::default();
+        self.reader.deleted_versions.lock().0 = IdempotencyTable::default();
+        self.deletion_memory.resize(0);
     }
 
     fn apply_operations(
@@ -272,7 +331,7 @@ impl ShardStateMachine {
         let descriptor = &self.reader.descriptor;
         // Coordinators check operations too. One that the index rejects would otherwise stop every replica.
         let dimensions = descriptor.settings.dimensions as usize;
-        if !operations.iter().all(|operation| has_valid_vector(operation, dimensions)) {
+        if !operations.iter().all(|operation| has_valid_vector(operation.change.get_content(), dimensions)) {
             return Ok(Output::Malformed.encode());
         }
         self.reader.deleted_versions.lock().0.advance_time(entry.stamp);
@@ -328,8 +387,8 @@ impl ShardStateMachine {
     }
 }
 
-fn has_valid_vector(operation: &Operation, dimensions: usize) -> bool {
-    let vector = operation.change.get_content().and_then(|content| content.vector.as_ref());
+fn has_valid_vector(content: Option<&Content>, dimensions: usize) -> bool {
+    let vector = content.and_then(|content| content.vector.as_ref());
     vector.is_none_or(|vector| vector.len() == dimensions)
 }
 
@@ -342,7 +401,21 @@ impl StateMachine for ShardStateMachine {
             self.switch_format(version, log_index);
         }
         let output = match entry {
-            Entry::Write(write) => self.apply_write(log_index, &write)?,
+            Entry::Write(write) => match self.reader.answer_retired_write(data) {
+                Some(output) => output,
+                None => self.apply_write(log_index, &write)?,
+            },
+            Entry::Import(_) if self.is_dropped || self.reindex.fence == Fence::Retired => Output::Dropped.encode(),
+            Entry::Import(import) => self.apply_import(log_index, &import)?,
+            Entry::SetFence(fence) => {
+                self.reindex.advance_fence(fence);
+                self.share_retired_tables();
+                Output::Done.encode()
+            }
+            Entry::Purge | Entry::EraseKeys(_) if self.reindex.fence == Fence::Retired => {
+                self.clear_retired_shard();
+                Output::Done.encode()
+            }
             Entry::Drop => {
                 self.is_dropped = true;
                 Output::Done.encode()
@@ -388,10 +461,11 @@ impl StateMachine for ShardStateMachine {
 
     fn publish(&mut self, applied_index: LogIndex) {
         self.unpublished_work_bytes = 0;
-        if self.is_dropped {
+        if self.is_dropped || self.reindex.fence == Fence::Retired {
             self.reader.is_dropped.store(true, Ordering::Release);
         }
         self.index.publish(applied_index);
+        *self.reader.fence.lock() = self.reindex.fence;
     }
 
     fn begin_checkpoint(&mut self) -> BoxFuture<'static, anyhow::Result<Checkpoint>> {
@@ -404,6 +478,7 @@ impl StateMachine for ShardStateMachine {
             running_hash: self.reader.running_hash.lock().clone(),
             deletions: self.reader.deletions.lock().create_manifest(),
             deleted_versions: self.reader.deleted_versions.lock().0.create_manifest(),
+            reindex: self.reindex.clone(),
         };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use raftsearch_client::model::{ErrorCode, ShardId};
+use raftsearch_client::model::{CollectionSettings, ErrorCode, ShardId};
 use raftsearch_client::{Client, ClientError, Collection};
 
 use crate::chunk::{ChunkBuilder, EncodedObject, encode_fingerprints, get_fingerprint};
@@ -95,18 +95,40 @@ impl Writer<'_> {
         base: Option<&CollectionBackup>,
         concurrency: usize,
     ) -> Result<CollectionBackup> {
-        let settings = client.get_collection(name).await?.settings;
+        let mut settings = client.get_collection(name).await?.settings;
+        // After the switch of a reindex, the shards that were read and those that remain no longer fit together.
+        for _ in 0..MAX_EXPORT_ATTEMPTS {
+            let result = self.back_up_shards(client, name, &settings, base, concurrency).await;
+            let expected = std::mem::replace(&mut settings, client.get_collection(name).await?.settings);
+            if settings == expected {
+                let aliases = list_aliases(client).await?.into_iter().flatten().filter(|(_, target)| target == name);
+                return Ok(CollectionBackup {
+                    settings,
+                    aliases: aliases.map(|(alias, _)| alias).collect(),
+                    shards: result?,
+                });
+            }
+        }
+        anyhow::bail!("the collection's settings have changed {MAX_EXPORT_ATTEMPTS} times during the backup")
+    }
+
+    async fn back_up_shards(
+        &self,
+        client: &Client,
+        name: &str,
+        settings: &CollectionSettings,
+        base: Option<&CollectionBackup>,
+        concurrency: usize,
+    ) -> Result<Vec<ShardBackup>> {
         let collection = &client.open_collection(name);
         let back_up = |shard: ShardId| {
             let base = base.and_then(|base| base.shards.get(shard as usize)).filter(|base| self.is_usable_base(base));
             self.back_up_shard(collection, shard, base)
         };
         let shards: Vec<_> = stream::iter(0..settings.shards).map(back_up).buffered(concurrency).try_collect().await?;
-        let is_same_collection = shards.iter().all(|shard| shard.position.collection == shards[0].position.collection)
-            && client.get_collection(name).await?.settings == settings;
+        let is_same_collection = shards.iter().all(|shard| shard.position.collection == shards[0].position.collection);
         ensure!(is_same_collection, "the name has passed to another collection during the backup");
-        let aliases = list_aliases(client).await?.into_iter().flatten().filter(|(_, target)| target == name);
-        Ok(CollectionBackup { settings, aliases: aliases.map(|(alias, _)| alias).collect(), shards })
+        Ok(shards)
     }
 
     fn is_usable_base(&self, base: &ShardBackup) -> bool {

@@ -10,6 +10,7 @@ mod local_cluster;
 mod node;
 mod output;
 mod recover;
+mod reindex;
 mod search;
 mod signals;
 mod status;
@@ -53,6 +54,8 @@ enum Command {
     Upgrade(upgrade::Arguments),
     /// Recover the shards that have lost a majority of their replicas for good. It may lose acknowledged writes.
     Recover(recover::Arguments),
+    /// Change the shard count or the analyzer of a collection while it serves.
+    Reindex(reindex::Arguments),
     /// Search a collection.
     Search(search::Arguments),
     /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
@@ -102,6 +105,7 @@ fn run_command() -> Result<()> {
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Upgrade(arguments) => run_async(upgrade::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),
+        Command::Reindex(arguments) => run_async(reindex::run(arguments)),
         Command::Search(arguments) => run_on_this_thread(search::run(arguments)),
         Command::Export(arguments) => run_async(export::run(arguments)),
         Command::Backup(arguments) => run_async(backup::run_backup(arguments)),

@@ -12,7 +12,7 @@ use raftsearch_model::json::{
 };
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
-    ShardStatus, UpgradeStatus,
+    ReindexRequest, ReindexStatus, SettingsUpdate, ShardStatus, UpgradeStatus,
 };
 use serde::de::DeserializeOwned;
 
@@ -76,10 +76,31 @@ impl Client {
         Ok(created.settings)
     }
 
-    /// Returns a collection's settings and document count.
+    /// Returns a collection's settings, its document count and the progress of a reindex.
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
-        let collection: CollectionJson = self.get(format_collection_path(name)).await?;
-        Ok(CollectionInfo { settings: collection.settings, document_count: collection.document_count.unwrap_or(0) })
+        let CollectionJson { settings, document_count, reindex, .. } = self.get(format_collection_path(name)).await?;
+        Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex })
+    }
+
+    /// Begins to change a collection's shard count or analyzer online. Returns the progress, or `None` if the collection
+    /// has these settings. [`Client::get_collection`] shows the further progress.
+    pub async fn begin_reindex(&self, name: &str, request: &ReindexRequest) -> Result<Option<ReindexStatus>> {
+        let target = format!("{}/reindex", format_collection_path(name));
+        Ok(self.call::<CollectionJson>(Method::POST, target, json::encode(request)).await?.reindex)
+    }
+
+    /// Cancels a reindex. It fails with `not_found` if there is none, or it has switched.
+    pub async fn cancel_reindex(&self, name: &str) -> Result<()> {
+        let target = format!("{}/reindex/cancel", format_collection_path(name));
+        self.call::<SuccessJson>(Method::POST, target, Vec::new()).await.map(drop)
+    }
+
+    /// Changes a collection's replica count or default field weights in place, and returns the new settings.
+    pub async fn update_settings(&self, name: &str, update: &SettingsUpdate) -> Result<CollectionSettings> {
+        Ok(self
+            .call::<CollectionJson>(Method::PATCH, format_collection_path(name), json::encode(update))
+            .await?
+            .settings)
     }
 
     /// Returns the names of all collections.

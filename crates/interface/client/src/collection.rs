@@ -1,6 +1,5 @@
 //! Writes, reads and searches of one collection's documents.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use raftsearch_model::{
 use crate::client::escape;
 use crate::path::is_path_safe;
 use crate::retry::{Outcomes, send_idempotent, send_write};
+use crate::session::SessionTokens;
 use crate::transport::{DecodeBody, Request, Transport};
 use crate::{ClientError, Result};
 
@@ -26,8 +26,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Collection {
     pub(crate) transport: Arc<Transport>,
     pub(crate) path: String,
-    /// The newest token of each shard, if this handle is a session.
-    session_tokens: Option<Arc<Mutex<BTreeMap<ShardId, Token>>>>,
+    /// Only a session has them.
+    pub(crate) session_tokens: Option<Arc<Mutex<SessionTokens>>>,
     allows_dot_segments: bool,
 }
 
@@ -44,23 +44,6 @@ impl Collection {
     /// Returns a handle whose bulk writes may put ids and tenants that have the path segment `.` or `..`.
     pub fn allow_dot_segments(&self) -> Self {
         Self { allows_dot_segments: true, ..self.clone() }
-    }
-
-    /// Returns the session's newest token of each shard, for example to continue the session in another process.
-    pub fn get_tokens(&self) -> Vec<Token> {
-        self.session_tokens.as_ref().map_or_else(Vec::new, |tokens| tokens.lock().values().copied().collect())
-    }
-
-    /// Makes the session's searches reflect the writes of `tokens`. Does nothing if this handle is not a session.
-    pub fn add_tokens(&self, tokens: impl IntoIterator<Item = Token>) {
-        let Some(session_tokens) = &self.session_tokens else { return };
-        let mut newest_tokens = session_tokens.lock();
-        for token in tokens {
-            let newest = newest_tokens.entry(token.shard).or_insert(token);
-            if newest.index < token.index {
-                *newest = token;
-            }
-        }
     }
 
     /// Creates or replaces a document.
@@ -151,11 +134,13 @@ impl Collection {
     }
 
     /// Runs a search. A session adds its tokens to those of `search`.
-    pub async fn search(&self, mut search: SearchRequest) -> Result<SearchResponse> {
-        search.tokens.extend(self.get_tokens());
-        let body = json::encode_search_request(&search);
-        let request = Request::new(Method::POST, format!("{}/search", self.path), body, search.timeout);
-        send_idempotent(&self.transport, &request, json::decode_search_response).await
+    pub async fn search(&self, search: SearchRequest) -> Result<SearchResponse> {
+        let send = |search: &SearchRequest| {
+            let body = json::encode_search_request(search);
+            let request = Request::new(Method::POST, format!("{}/search", self.path), body, search.timeout);
+            async move { send_idempotent(&self.transport, &request, json::decode_search_response).await }
+        };
+        self.send_with_tokens(search, send).await
     }
 
     /// Returns the page at `cursor` of a shard's documents, or else the first page of a new export. Documents that have

@@ -27,6 +27,7 @@ mod error;
 mod path;
 mod retry;
 mod selection;
+mod session;
 mod transport;
 
 pub use client::{Client, ClientOptions};

@@ -120,15 +120,23 @@ impl Collection {
         fields: &[(&str, Value)],
         decode_body: DecodeBody<T>,
     ) -> Result<T> {
-        selection.tokens.extend(self.get_tokens());
-        selection.timeout = selection.timeout.max(default_timeout);
-        // The values stay unparsed, because a `Value` would round integers beyond 64 bits.
-        let mut body: BTreeMap<String, Box<RawValue>> =
-            json::decode(&json::encode_search_request(&selection)).map_err(crate::ClientError::Api)?;
-        body.extend(
-            fields.iter().map(|(name, value)| (name.to_string(), to_raw_value(value).expect("a value serializes"))),
-        );
-        self.call(Method::POST, route, json::encode(&body), selection.timeout, decode_body).await
+        let timeout = selection.timeout.max(default_timeout);
+        selection.timeout = timeout;
+        let send = |selection: &SearchRequest| {
+            let encoded = json::encode_search_request(selection);
+            async move {
+                // The values stay unparsed, because a `Value` would round integers beyond 64 bits.
+                let mut body: BTreeMap<String, Box<RawValue>> =
+                    json::decode(&encoded).map_err(crate::ClientError::Api)?;
+                body.extend(
+                    fields
+                        .iter()
+                        .map(|(name, value)| (name.to_string(), to_raw_value(value).expect("a value serializes"))),
+                );
+                self.call(Method::POST, route, json::encode(&body), timeout, decode_body).await
+            }
+        };
+        self.send_with_tokens(selection, send).await
     }
 
     async fn call<T>(

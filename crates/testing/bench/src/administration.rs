@@ -17,7 +17,12 @@ pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Driver {
-    async fn send_administrative<T: DeserializeOwned>(&self, method: Method, suffix: &str, body: Vec<u8>) -> Result<T> {
+    pub async fn send_administrative<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        suffix: &str,
+        body: Vec<u8>,
+    ) -> Result<T> {
         let path = format!("{}{suffix}", self.collection_path);
         let request = Request { body: body.into(), ..Request::new(method, path, REQUEST_TIMEOUT) };
         let response = self.endpoints.send_with_failover(&request, None).await;

@@ -210,8 +210,8 @@ pub(crate) struct TrafficOptions {
     /// SECOND:ACTION[:VALUE], run in order during `mixed`. With a node id: kill, stop, start, restart, upgrade (to this
     /// binary), roll-back (to --node-binary), replace (with an empty disk), pause, resume, drain, isolate (from its
     /// peers), starve (of CPU time), slow-disk (needs strace), heal (ends those three). With a number: join (nodes),
-    /// rate (searches/s), flood (searches/s of the largest tenant), writes (extra writes/s), import (documents of a new
-    /// tenant). Alone: wait (until every replica is ready).
+    /// rate (searches/s), flood (searches/s of the largest tenant), writes (extra writes/s), reindex (shard count),
+    /// import (documents of a new tenant). Alone: wait (until every replica is ready).
     #[arg(long, value_delimiter = ',', value_name = "EVENT")]
     pub events: Vec<Event>,
     /// Send traffic only to tenants with MIN to MAX documents, to measure their CPU time per search.

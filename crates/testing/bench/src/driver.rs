@@ -12,6 +12,7 @@ use raftsearch_workload::{Corpus, TenantIndex, Write};
 use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
 use crate::ledger::Ledger;
+use crate::reindexing::ShardCounts;
 use crate::report::Checks;
 use crate::verification::Sample;
 
@@ -24,7 +25,7 @@ pub(crate) struct Driver {
     /// `/v1/collections/NAME`.
     pub collection_path: String,
     /// The collection's shard count, once the collection has been opened.
-    pub shard_count: AtomicU64,
+    pub shard_counts: ShardCounts,
     pub ledger: Ledger,
     pub checks: Mutex<Checks>,
     pub samples: Mutex<Vec<Sample>>,
@@ -65,7 +66,7 @@ impl Driver {
         Ok(Self {
             endpoints,
             collection_path: format!("/v1/collections/{}", options.collection.collection),
-            shard_count: AtomicU64::new(0),
+            shard_counts: ShardCounts::default(),
             ledger: Ledger::new(options.corpus.documents),
             checks: Mutex::default(),
             samples: Mutex::default(),

@@ -26,6 +26,7 @@ pub(crate) enum Action {
     Flood(f64),
     Writes(f64),
     Import(u64),
+    Reindex(u32),
     Wait,
 }
 
@@ -84,6 +85,7 @@ impl FromStr for Event {
             "flood" => Action::Flood(parse_quantity(value)?),
             "writes" => Action::Writes(parse_quantity(value)?),
             "import" => Action::Import(parse_integer()?),
+            "reindex" => Action::Reindex(parse_integer()?.try_into().unwrap_or(u32::MAX)),
             "wait" if value.is_empty() => Action::Wait,
             _ => return Err(format!("\"{label}\" is not an action; see --help")),
         };

@@ -22,6 +22,7 @@ mod load;
 mod monitor;
 mod phases;
 mod recorder;
+mod reindexing;
 mod report;
 mod scenario;
 mod traffic;

@@ -1,7 +1,6 @@
 //! Runs the phases in order, then the checks.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -33,7 +32,7 @@ pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedClust
 
     runtime.block_on(prepare_collection(&driver))?;
     let settings = runtime.block_on(driver.get_collection())?.settings;
-    driver.shard_count.store(settings.shards.into(), Relaxed);
+    driver.shard_counts.add_generation(0, settings.shards);
     if let Some(start_at) = driver.options.traffic.start_at {
         thread::sleep(Duration::from_secs(start_at.into()).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));
     }

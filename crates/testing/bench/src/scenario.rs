@@ -54,6 +54,7 @@ impl Scenario<'_> {
             Action::Flood(rate) => self.rates.set_flood_rate(rate),
             Action::Writes(rate) => self.rates.set_extra_write_rate(rate),
             Action::Import(count) => self.runtime.block_on(self.driver.import_documents(count, self.recorder))?,
+            Action::Reindex(shard_count) => self.runtime.block_on(self.driver.reindex_collection(shard_count))?,
             Action::Wait => self.runtime.block_on(self.driver.wait_until_replicated(true))?,
         }
         self.recorder.record_event(&event.label, start);

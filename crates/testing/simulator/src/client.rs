@@ -26,11 +26,12 @@ pub(crate) const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Client<'a> {
     /// The cluster.
     pub cluster: &'a Cluster,
-    /// The collection's settings.
+    /// The collection's first settings.
     pub settings: CollectionSettings,
     /// The probability that the client disconnects before the response.
     pub(crate) cancel_probability: Cell<f64>,
-    history: RefCell<History>,
+    pub(crate) history: RefCell<History>,
+    pub(crate) replica_count: Cell<u32>,
     digests: RefCell<BTreeMap<(ShardId, LogIndex), String>>,
 }
 
@@ -45,7 +46,7 @@ impl<'a> Client<'a> {
         let settings = cluster.wait_until(PROGRESS_TIMEOUT, create).await?;
         let history = RefCell::new(History::new(settings.clone()));
         let (cancel_probability, digests) = Default::default();
-        Ok(Self { cluster, settings, cancel_probability, history, digests })
+        Ok(Self { cluster, replica_count: settings.replicas.into(), settings, cancel_probability, history, digests })
     }
 
     /// Sends a request, checks that the response meets `timeout`, and records what `create_calls` makes of it.
@@ -135,7 +136,6 @@ impl<'a> Client<'a> {
 
     /// Exports a shard, which is recorded as a read of each of its `keys`.
     pub(crate) async fn export_shard(&self, member: &Member, shard: ShardId, mut keys: Vec<DocumentKey>) {
-        keys.retain(|key| key.compute_shard(self.settings.shards) == shard);
         let request = |node: Node| async move {
             let (mut documents, mut cursor) = (Vec::new(), None);
             loop {
@@ -143,11 +143,17 @@ impl<'a> Client<'a> {
                 documents.extend(page.documents.changed);
                 cursor = page.next;
                 if cursor.is_none() {
-                    return Ok(documents);
+                    return Ok((documents, page.position.index));
                 }
             }
         };
-        self.send(member, PROGRESS_TIMEOUT, request, |result| create_reads(keys, result)).await;
+        let create_calls = |result: Option<Result<(_, LogIndex)>>| {
+            let Some(Ok((documents, position))) = result else { return Vec::new() };
+            let shard_count = self.history.borrow().get_settings(position).shards;
+            keys.retain(|key| key.compute_shard(shard_count) == shard);
+            create_reads(keys, Some(Ok(documents)))
+        };
+        self.send(member, PROGRESS_TIMEOUT, request, create_calls).await;
     }
 
     /// Reads the next page of `reader` through `member`, and records the reads of `keys` that it amounts to.

@@ -50,7 +50,7 @@ impl Client<'_> {
     async fn check_shards(&self, member: &Member) -> Result<(), String> {
         for status in self.get_shards(member).await? {
             let is_converged = status.leader.is_some()
-                && status.replicas.len() == self.settings.replicas as usize
+                && status.replicas.len() == self.replica_count.get() as usize
                 && status.replicas.iter().all(|replica| {
                     replica.state == ReplicaState::Ready
                         && replica.digest.is_some()
@@ -108,7 +108,7 @@ impl Workload<'_> {
     /// Returns the token of a new write to each shard.
     pub async fn write_to_every_shard(&self, member: &Member) -> Result<Vec<Token>, String> {
         let mut tokens = Vec::new();
-        for shard in 0..self.client.settings.shards {
+        for shard in 0..self.client.get_settings().shards {
             let write = async || {
                 let change = Change::Put(self.create_content());
                 let operation = Operation { key: self.find_key(shard), change, if_version: None };
@@ -122,6 +122,7 @@ impl Workload<'_> {
     /// Returns a key of `shard` that the clients did not use.
     fn find_key(&self, shard: u32) -> DocumentKey {
         let mut keys = (0..).map(|number| DocumentKey::new(&self.keys[0].tenant, format!("final-{number}")));
-        keys.find(|key| key.compute_shard(self.client.settings.shards) == shard).expect("the keys are endless")
+        let shard_count = self.client.get_settings().shards;
+        keys.find(|key| key.compute_shard(shard_count) == shard).expect("the keys are endless")
     }
 }

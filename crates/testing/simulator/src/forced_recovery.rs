@@ -9,7 +9,7 @@ use raftsearch_model::{
 use raftsearch_node::Node;
 
 use crate::Member;
-use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
+use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::workload::Workload;
 
@@ -33,6 +33,7 @@ impl Workload<'_> {
             let report = require_success(survivor.call(ADMINISTRATION_TIMEOUT, call).await)?;
             tracing::info!(?report);
             let emptied_groups = report.groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
+            let emptied_groups = emptied_groups.filter(|group| group.collection.as_deref() == Some(COLLECTION_NAME));
             emptied_shards.extend(emptied_groups.filter_map(|group| group.shard));
             Ok(())
         };
@@ -41,7 +42,7 @@ impl Workload<'_> {
         client.wait_until_converged().await?;
 
         let is_kept =
-            |document: &Document| !emptied_shards.contains(&document.key.compute_shard(client.settings.shards));
+            |document: &Document| !emptied_shards.contains(&document.key.compute_shard(client.get_settings().shards));
         let expected: Vec<_> = documents.into_iter().filter(is_kept).collect();
         let actual = self.read_documents().await?;
         if actual != expected {

@@ -24,6 +24,7 @@ mod faults;
 mod forced_recovery;
 mod inspection;
 mod member;
+mod reindexing;
 mod run;
 mod scenario;
 mod upgrade;
@@ -37,7 +38,7 @@ pub use client::Client;
 pub use cluster::Cluster;
 pub use counters::Counters;
 pub use member::Member;
-pub use run::{Report, run_seed, run_upgrade_seed};
+pub use run::{Report, run_reindex_seed, run_seed, run_upgrade_seed};
 pub use scenario::Scenario;
 
 /// A broken promise.

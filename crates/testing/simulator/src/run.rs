@@ -34,17 +34,22 @@ pub struct Report {
 ///
 /// Panics if a node does.
 pub fn run_seed(seed: u64) -> Report {
-    run_cluster(seed, None)
+    run_cluster(seed, None, false)
 }
 
 /// Like [`run_seed`], but the cluster begins at version 1, and an operator raises its version during the faults.
 pub fn run_upgrade_seed(seed: u64) -> Report {
-    run_cluster(seed, Some(FormatVersion::V1))
+    run_cluster(seed, Some(FormatVersion::V1), false)
 }
 
-fn run_cluster(seed: u64, held_version: Option<FormatVersion>) -> Report {
+/// Like [`run_seed`], but the collection is reindexed again and again during the faults.
+pub fn run_reindex_seed(seed: u64) -> Report {
+    run_cluster(seed, None, true)
+}
+
+fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bool) -> Report {
     let simulation = Simulation::new(seed);
-    let scenario = Scenario::sample(&mut simulation.create_generator());
+    let scenario = Scenario { has_reindexes, ..Scenario::sample(&mut simulation.create_generator()) };
     tracing::info!(seed, ?scenario);
     let cluster = Cluster::with_held_version(
         simulation,
@@ -119,10 +124,13 @@ async fn run_workload(
     };
     workload.client.cancel_probability.set(CANCEL_PROBABILITY);
     let clients = join_all((0..scenario.client_count).map(run_client));
-    let (_, churn_result, fault_result, ()) = futures::join!(clients, run_churn, injector.run_until(end), run_upgrade);
+    let run_reindexes =
+        async { if scenario.has_reindexes { workload.client.run_reindexes(end).await } else { Ok(()) } };
+    let (_, churn_result, fault_result, (), reindex_result) =
+        futures::join!(clients, run_churn, injector.run_until(end), run_upgrade, run_reindexes);
     workload.client.cancel_probability.set(0.0);
     tracing::info!("the faults have stopped");
-    fault_result.and(churn_result)?;
+    fault_result.and(churn_result).and(reindex_result)?;
 
     injector.finish_drains().await?;
     workload.check_progress().await?;

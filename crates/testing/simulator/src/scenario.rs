@@ -45,6 +45,8 @@ pub struct Scenario {
     pub(crate) has_final_power_loss: bool,
     /// Whether most disks are destroyed at the very end, and an operator recovers the cluster.
     pub(crate) has_forced_recovery: bool,
+    /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
+    pub(crate) has_reindexes: bool,
 }
 
 /// Returns one of `choices`, which must not be empty.
@@ -93,6 +95,7 @@ impl Scenario {
             has_collection_churn: generator.random_bool(0.2),
             has_final_power_loss: generator.random_bool(0.3),
             has_forced_recovery: generator.random_bool(0.1),
+            has_reindexes: false,
         }
     }
 }

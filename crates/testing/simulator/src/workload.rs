@@ -215,7 +215,7 @@ impl<'a> Workload<'a> {
                 self.client.get_documents(member, keys, timeout).await
             }
             50 => {
-                let shard = self.generator.borrow_mut().random_range(0..self.client.settings.shards);
+                let shard = self.generator.borrow_mut().random_range(0..self.client.get_settings().shards);
                 self.client.export_shard(member, shard, self.keys.clone()).await;
                 None
             }

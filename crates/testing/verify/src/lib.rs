@@ -25,6 +25,7 @@ mod history_file;
 mod http;
 mod nemesis;
 mod recorder;
+mod reindexing;
 mod round;
 mod workload;
 

@@ -36,6 +36,16 @@ impl Recorder {
         Ok(Self { cluster, path, history: Mutex::new(History::new(settings)), file: HistoryFile::create(file)? })
     }
 
+    /// Returns the settings after the last reindex, which may not have switched yet.
+    pub fn get_last_settings(&self) -> CollectionSettings {
+        self.history.lock().get_settings(u64::MAX).clone()
+    }
+
+    /// Tells the checker that the collection is about to be reindexed to `settings`.
+    pub fn record_reindex(&self, settings: CollectionSettings) {
+        self.history.lock().reindexes.push(settings);
+    }
+
     /// Writes `operations`, of which there is one unless `is_bulk`. With `cancel_after`, the client disconnects early.
     pub async fn write(
         &self,

@@ -26,6 +26,7 @@ use crate::history_file::HistoryFile;
 use crate::http::Request;
 use crate::nemesis::{Nemesis, remove_subdirectories};
 use crate::recorder::Recorder;
+use crate::reindexing::{finish_reindex, run_reindexes};
 use crate::workload::Workload;
 
 const WORKER_COUNT: usize = 3;
@@ -116,6 +117,9 @@ impl Round<'_> {
                 scope.spawn(|| self.runtime.block_on(run_edit_client(client)));
             }
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
+            let reindexes = self.arguments.reindex.then(|| {
+                scope.spawn(|| self.runtime.block_on(run_reindexes(&workload.recorder, Generator::new(self.seed, 8))))
+            });
             let run_client = |number| {
                 let generator = Generator::new(self.seed, 10 + number);
                 run_data_client(DataClient::new(cluster, data_history, generator), number)
@@ -132,12 +136,15 @@ impl Round<'_> {
                 Ok(())
             });
             cluster.stop_clients();
-            result
+            result.map(|()| reindexes.and_then(|thread| thread.join().expect("the reindexes do not panic")))
         });
-        let result = result.and_then(|()| {
+        let result = result.and_then(|last_reindex| {
             self.runtime.block_on(async {
+                if let Some(request) = last_reindex {
+                    finish_reindex(&workload.recorder, &request).await?;
+                }
                 cluster.wait_until(async || cluster.check_health(true).await).await?;
-                workload.read_back(generator, shard_count, &mut readers).await
+                workload.read_back(generator, workload.recorder.get_last_settings().shards, &mut readers).await
             })
         });
         // A crashed node explains other failures, so it is reported first.

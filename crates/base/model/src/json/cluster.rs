@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CollectionSettings, NodeStatus, ShardStatus};
+use crate::{CollectionSettings, NodeStatus, ReindexStatus, ShardStatus};
 
 /// The members of the cluster.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -30,9 +30,12 @@ pub struct CollectionJson {
     /// The settings.
     #[serde(flatten)]
     pub settings: CollectionSettings,
-    /// The live documents of all tenants. The response to a creation omits it.
+    /// The live documents of all tenants. The response to a change omits it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub document_count: Option<u64>,
+    /// The reindex in progress. It is omitted if there is none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reindex: Option<ReindexStatus>,
 }
 
 /// The shards of a collection.

@@ -5,6 +5,8 @@
 
 mod text;
 
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
     Change, Consistency, Deletion, DeletionPreview, DeletionRequest, Error, ErrorCode, Filter, NegationProbe,
@@ -18,13 +20,36 @@ use crate::{CollectionRoutes, Coordinator};
 /// The ids that a dry run returns.
 const SAMPLE_ID_COUNT: usize = 10;
 
+/// What the calls for one deletion have done. A reindex may end one of them, and the next continues on the new shards.
+#[derive(Default)]
+pub struct DeletionProgress {
+    deleted_count: AtomicU64,
+    has_written: AtomicBool,
+}
+
+impl DeletionProgress {
+    /// Returns the error of the deletion that ends with `cause`. After a write, any other code would claim that nothing
+    /// was applied.
+    pub fn describe_failure(&self, cause: Error) -> Error {
+        if !self.has_written.load(Ordering::Relaxed) {
+            return cause;
+        }
+        let deleted_count = self.deleted_count.load(Ordering::Relaxed);
+        let message =
+            format!("the deletion stopped after at least {deleted_count} documents, and a retry continues it: {cause}");
+        Error::new(ErrorCode::OutcomeUnknown, message)
+    }
+}
+
 impl Coordinator {
     /// Deletes every document that matches the tenant, text and filter of the selection throughout the call. A document
-    /// is deleted only at a version that matches. After an error, repeating the call continues the deletion.
+    /// is deleted only at a version that matches. After an error, repeating the call continues the deletion. Pass
+    /// the last error through [`DeletionProgress::describe_failure`].
     pub async fn delete_by_query(
         &self,
         routes: &CollectionRoutes,
         DeletionRequest { selection, is_dry_run }: &DeletionRequest,
+        progress: &DeletionProgress,
         deadline: Instant,
     ) -> Result<Deletion> {
         let version = self.get_cluster_version();
@@ -40,24 +65,24 @@ impl Coordinator {
         let verifier = text::prepare_text(self, routes, &mut request, deadline).await?;
         let mut probes = request.filter.as_ref().map_or(Ok(Vec::new()), Filter::plan_negation_probes)?;
         let mut preview = is_dry_run.then(DeletionPreview::default);
-        let mut deleted_count = 0;
-        let mut has_written = false;
+        if progress.has_written.load(Ordering::Relaxed) {
+            probes.clear();
+        }
         loop {
             let response = self.coordinate_search(routes, &request, None, deadline).await;
             if request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 request.limit = request.limit.div_ceil(8);
                 continue;
             }
-            let describe_error = move |error| if has_written { describe_failure(deleted_count, &error) } else { error };
-            let mut response = response.map_err(describe_error)?;
+            let mut response = response?;
             let Some(last_cursor) = response.hits.last_mut().map(|hit| hit.cursor.take()) else {
                 let positions = response.positions.into_iter().flatten();
                 let tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
-                return Ok(Deletion { deleted_count, preview, tokens });
+                return Ok(Deletion { deleted_count: progress.deleted_count.load(Ordering::Relaxed), preview, tokens });
             };
             if let Some(verifier) = &verifier {
                 let resources = SearchResources::new(self, routes, &request, deadline);
-                response.hits = verifier.retain_matches(&resources, response.hits).await.map_err(describe_error)?;
+                response.hits = verifier.retain_matches(&resources, response.hits).await?;
             }
             if response.hits.is_empty() {
                 request.search_after = last_cursor;
@@ -77,17 +102,18 @@ impl Coordinator {
                 change: Change::Delete,
                 if_version: Some(hit.document.version),
             });
-            has_written = true;
-            let results = self.write_bulk(routes, &Vec::from_iter(deletes), |_| Ok(()), None, deadline).await;
-            deleted_count +=
-                results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count() as u64;
+            let deletes = Vec::from_iter(deletes);
+            progress.has_written.store(true, Ordering::Relaxed);
+            let results = self.write_bulk(routes, &Vec::from_iter(&deletes), |_| Ok(()), None, deadline).await;
+            let deleted_count = results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count();
+            progress.deleted_count.fetch_add(deleted_count as u64, Ordering::Relaxed);
             let mut errors = results.iter().filter_map(|result| result.as_ref().err()).peekable();
             // A document that changed since the search may still match, so its page is searched again.
             if errors.peek().is_none() {
                 request.search_after = last_cursor;
             }
             if let Some(error) = errors.find(|error| error.code != ErrorCode::VersionConflict) {
-                return Err(describe_failure(deleted_count, error));
+                return Err(error.clone());
             }
         }
     }
@@ -114,11 +140,4 @@ impl Coordinator {
         }
         Ok(())
     }
-}
-
-/// Any other code would claim that nothing was applied.
-fn describe_failure(deleted_count: u64, cause: &Error) -> Error {
-    let message =
-        format!("the deletion stopped after at least {deleted_count} documents, and a retry continues it: {cause}");
-    Error::new(ErrorCode::OutcomeUnknown, message)
 }

@@ -134,6 +134,7 @@ impl Coordinator {
         batch: Option<Batch>,
         deadline: Instant,
     ) -> Result<SearchResponse> {
+        let request = &*routes.translate_search(request)?;
         let vector = match &request.similar_to {
             Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
             None => request.vector.clone(),
@@ -208,8 +209,7 @@ fn collect_minimum_indexes(
     let mut indexes: BTreeMap<_, _> = epochs.iter().map(|&(shard, epoch)| (shard, epoch << EPOCH_SHIFT)).collect();
     for token in &request.tokens {
         if token.collection != routes.id || token.shard >= routes.settings.shards {
-            let message = format!("`tokens` contains \"{token}\", which is not from collection \"{}\"", routes.name);
-            return Err(Error::new(ErrorCode::InvalidToken, message));
+            return Err(routes.create_foreign_token_error(token));
         }
         let index = indexes.entry(token.shard).or_default();
         *index = token.index.max(*index);

@@ -37,9 +37,17 @@ impl Node {
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        // The shards confirm that the collection exists, but not its settings or the progress of its reindex.
+        context.try_sync_catalog().await;
         let count = |entry: Arc<CollectionEntry>| async move {
             let document_count = member.coordinator.count_documents(&entry.routes, deadline).await?;
-            Ok(CollectionInfo { settings: entry.routes.settings.clone(), document_count })
+            let (state, routes) = (member.catalog.get_state(), &entry.routes);
+            if state.find_live_collection(&routes.name).is_some_and(|current| current.id != routes.id) {
+                // The settings of the old shards without a reindex would look like a cancellation.
+                return Err(create_not_found_error(name));
+            }
+            let reindex = state.get_reindex_status(&routes.name);
+            Ok(CollectionInfo { settings: routes.settings.clone(), document_count, reindex })
         };
         context.run_on_collection(name, |_| false, count).await
     }
@@ -49,8 +57,7 @@ impl Node {
         let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
         let state = context.member.catalog.get_state();
-        let collections = state.collections.values().filter(|collection| !collection.is_dropping);
-        Ok(collections.map(|collection| collection.name.clone()).collect())
+        Ok(state.collections.keys().filter(|name| state.find_live_collection(name).is_some()).cloned().collect())
     }
 
     /// Drops a collection, and returns once no node can serve it.
@@ -58,9 +65,11 @@ impl Node {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
-        let id = member.catalog.get_state().collections.get(name).ok_or_else(|| create_not_found_error(name))?.id;
+        let id =
+            member.catalog.get_state().collections.get(name).filter(|found| found.name == name).map(|found| found.id);
+        let id = id.ok_or_else(|| create_not_found_error(name))?;
         member.propose_command(Command::BeginDrop(id), deadline).await?;
-        member.finish_drop(id, deadline).await.map_err(|error| Error {
+        member.finish_drops(name, deadline).await.map_err(|error| Error {
             code: ErrorCode::OutcomeUnknown,
             message: format!(
                 "the drop has begun and continues in the background, but {error}; if these shards have lost their \
@@ -91,7 +100,7 @@ impl Context<'_> {
         loop {
             let state = member.catalog.get_state();
             match state.collections.get(name) {
-                Some(old) if old.is_dropping => member.finish_drop(old.id, deadline).await?,
+                Some(old) if old.is_dropping => member.finish_drops(name, deadline).await?,
                 Some(existing) => return check_equal_settings(existing, &request),
                 None => {
                     let is_alive = |node| member.multiraft.is_node_alive(node);

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_coordinator::DeletionProgress;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    ChangesPage, ChangesRequest, Deletion, DeletionRequest, Document, DocumentKey, Error, ExportPage, Filter, Result,
-    SearchRequest, ShardId, Token,
+    ChangesPage, ChangesRequest, Deletion, DeletionRequest, Document, DocumentKey, Error, ErrorCode, ExportPage,
+    Filter, Result, SearchRequest, ShardId, Token,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -85,11 +86,12 @@ impl Node {
         let request @ DeletionRequest { selection, .. } = &request;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, selection.timeout).await?;
         let _permit = member.admission.admit_bulk_request()?;
+        let progress = &DeletionProgress::default();
         let delete = |entry: Arc<CollectionEntry>| async move {
             entry.routes.settings.check_search(selection)?;
-            member.coordinator.delete_by_query(&entry.routes, request, deadline).await
+            member.coordinator.delete_by_query(&entry.routes, request, progress, deadline).await
         };
-        context.run_on_collection(collection, |_| false, delete).await
+        context.run_on_collection(collection, |_| false, delete).await.map_err(|error| progress.describe_failure(error))
     }
 
     /// Returns once no node's files hold a document of the collection that was deleted or replaced before the call.
@@ -98,8 +100,19 @@ impl Node {
         let _permit = member.admission.admit_bulk_request()?;
         context.sync_catalog().await?;
         let nodes: &Vec<_> = &member.catalog.get_state().nodes.keys().copied().collect();
-        let purge =
-            |entry: Arc<CollectionEntry>| async move { member.coordinator.purge(&entry.routes, nodes, deadline).await };
+        let purge = |entry: Arc<CollectionEntry>| async move {
+            let routes = &entry.routes;
+            if member.catalog.get_state().extension.reindexes.contains_key(&routes.name) {
+                let message = format!(
+                    "collection \"{}\" is being reindexed, and the copy may hold deleted documents; purge after the \
+                     reindex, or cancel it",
+                    routes.name
+                );
+                return Err(Error::new(ErrorCode::AlreadyExists, message));
+            }
+            member.finish_drops(&routes.name, deadline).await?;
+            member.coordinator.purge(routes, nodes, deadline).await
+        };
         context.run_on_collection(collection, |_| false, purge).await
     }
 

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use raftsearch_coordinator::is_fenced;
 use raftsearch_model::{
-    Change, Document, DocumentKey, FormatVersion, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
-    WriteResult,
+    Change, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result, SearchRequest, SearchResponse,
+    WriteOptions, WriteResult,
 };
 
 use super::{Access, Context, depends_on_collection};
@@ -42,14 +44,43 @@ impl Node {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
         let _permit = member.admission.admit_bulk_request()?;
         let (operations, key) = (&operations, options.idempotency_key.as_deref());
+        // The results so far, once a reindex or a drop has fenced some lines.
+        let known_results = &Mutex::new(Vec::<Result<WriteResult>>::new());
         let write = |entry: Entry| async move {
+            let mut results = known_results.lock().clone();
+            // A key stands for all lines of a shard, and makes repeating the applied ones harmless.
+            let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
+            let lines: Vec<_> = (0..operations.len()).filter(is_due).collect();
+            let due_operations = Vec::from_iter(lines.iter().map(|&line| &operations[line]));
             let check = |operation: &Operation| context.check_operation(&entry, operation);
-            Ok(member.coordinator.write_bulk(&entry.routes, operations, check, key, deadline).await)
+            let outcomes = member.coordinator.write_bulk(&entry.routes, &due_operations, check, key, deadline).await;
+            if results.is_empty() {
+                results = outcomes;
+            } else {
+                for (line, outcome) in lines.into_iter().zip(outcomes) {
+                    if results[line].as_ref().is_err_and(is_refusal) {
+                        results[line] = outcome;
+                    }
+                }
+            }
+            match results.iter().find(|result| is_fenced(result)).cloned() {
+                Some(fenced) => {
+                    *known_results.lock() = results;
+                    fenced.map(|_| Vec::new())
+                }
+                None => Ok(results),
+            }
         };
         let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
             results.iter().all(|result| result.as_ref().is_err_and(depends_on_collection))
         };
-        context.run_on_collection(collection, may_be_outdated, write).await
+        context.run_on_collection(collection, may_be_outdated, write).await.or_else(|error| {
+            let results = std::mem::take(&mut *known_results.lock());
+            if results.iter().all(is_fenced) {
+                return Err(error);
+            }
+            Ok(results.into_iter().map(|result| if is_fenced(&result) { Err(error.clone()) } else { result }).collect())
+        })
     }
 
     /// Reads a document linearizably.
@@ -77,6 +108,12 @@ impl Node {
         permit.finish_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result
     }
+}
+
+/// Returns whether `error` says that no shard has evaluated the write.
+fn is_refusal(error: &Error) -> bool {
+    use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, Overloaded};
+    matches!(error.code, CollectionNotFound | NoQuorum | Overloaded | DiskFull)
 }
 
 impl Context<'_> {

@@ -7,6 +7,7 @@ mod collections;
 mod data;
 mod documents;
 mod keys;
+mod reindex;
 mod synonyms;
 mod upgrade;
 
@@ -15,6 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_admission::{Access, Permit};
+use raftsearch_coordinator::{CollectionRoutes, is_fenced};
+use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
@@ -26,6 +29,9 @@ use crate::member::Member;
 const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request that has an answer already waits for newer metadata.
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a fenced request waits for a switch before it checks whether this node's metadata is current.
+const SWITCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const FENCE_BACKOFF: Duration = Duration::from_millis(5);
 
 fn create_unavailable_error(access: Access, cause: &str) -> Error {
     match access {
@@ -77,7 +83,7 @@ impl<'a> Context<'a> {
 
     /// Runs `action` on the collection called `name`. The catalog may be out of date, so an unknown name, or a result
     /// that `may_be_outdated`, is checked against the metadata group, and `action` runs again if the name has moved on.
-    /// An alias is resolved only after that check.
+    /// An alias is resolved only after that check. A request that a reindex has fenced waits for the end of the switch.
     async fn run_on_collection<T, F: Future<Output = Result<T>>>(
         &self,
         name: &str,
@@ -85,33 +91,73 @@ impl<'a> Context<'a> {
         action: impl Fn(Arc<CollectionEntry>) -> F,
     ) -> Result<T> {
         let catalog = &self.member.catalog;
-        let version = catalog.get_cluster_version();
-        let first_attempt = match catalog.find_by_name(name) {
-            Some(entry) => {
-                let id = entry.routes.id;
-                let result = action(entry).await;
-                if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
-                    return result;
-                }
-                let is_dropped = result
-                    .as_ref()
-                    .is_err_and(|error| matches!(error.code, ErrorCode::CollectionNotFound | ErrorCode::CursorExpired));
-                if !self.try_sync_catalog().await {
-                    return if is_dropped { Err(self.create_metadata_error()) } else { result };
-                }
-                Some((id, result))
-            }
+        let mut entry = match catalog.find_by_name(name) {
+            Some(entry) => entry,
             None => {
                 self.sync_catalog().await?;
-                None
+                catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?
             }
         };
-        let was_refused_by_version = |result: &Result<T>| result.is_err() && version < catalog.get_cluster_version();
-        match (catalog.find_by_name_or_alias(name), first_attempt) {
-            (Some(entry), Some((id, result))) if entry.routes.id == id && !was_refused_by_version(&result) => result,
-            (Some(entry), _) => action(entry).await,
-            (None, _) => Err(create_not_found_error(name)),
+        loop {
+            let (version, routes) = (catalog.get_cluster_version(), entry.routes.clone());
+            let result = action(entry).await;
+            if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
+                return result;
+            }
+            if is_fenced(&result) {
+                entry = Box::pin(self.wait_for_successor(name, &routes)).await?;
+                continue;
+            }
+            if !self.try_sync_catalog().await {
+                // A token or a cursor may be from the new shards of a reindex that this node has not learned of.
+                let is_uncertain = result
+                    .as_ref()
+                    .is_err_and(|error| matches!(error.code, ErrorCode::InvalidToken | ErrorCode::CursorExpired));
+                return if is_uncertain { Err(self.create_metadata_error()) } else { result };
+            }
+            entry = catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
+            let was_refused_by_version = result.is_err() && version < catalog.get_cluster_version();
+            if entry.routes.id == routes.id && !was_refused_by_version {
+                return result;
+            }
         }
+    }
+
+    /// Returns the entry on which to repeat a request that the shards of `fenced` have refused.
+    async fn wait_for_successor(&self, name: &str, fenced: &CollectionRoutes) -> Result<Arc<CollectionEntry>> {
+        let Self { member, deadline, .. } = *self;
+        let is_switching = |state: &ClusterState| {
+            state.extension.reindexes.get(&fenced.name).is_some_and(|it| !matches!(it.phase, Phase::Copying { .. }))
+        };
+        // During a switch, the next step reaches the catalog by itself. Asking for it would only add load.
+        let retry_time = deadline.min(member.runtime.now() + SWITCH_RETRY_INTERVAL);
+        let mut is_waiting = false;
+        loop {
+            let (state, entry) = (member.catalog.get_state(), member.catalog.find_by_name_or_alias(name));
+            match entry {
+                Some(entry) if is_waiting && !is_switching(&state) => return Ok(entry),
+                Some(entry) if entry.routes.id != fenced.id && entry.routes.name == name => return Ok(entry),
+                _ if !is_switching(&state) || member.runtime.now() >= retry_time => break,
+                _ => member.wait_for_metadata_change(state.index, retry_time).await,
+            }
+            is_waiting = true;
+        }
+        if matches!(self.access, Access::Write)
+            && member.runtime.now() >= deadline
+            && is_switching(&member.catalog.get_state())
+        {
+            let cause = format!("collection \"{name}\" has not finished the switch of its reindex by the deadline");
+            return Err(create_unavailable_error(self.access, &cause));
+        }
+        if !self.try_sync_catalog().await {
+            return Err(self.create_metadata_error());
+        }
+        let entry = member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
+        if entry.routes.id == fenced.id && !is_waiting {
+            // A shard lifts its fence a moment after the metadata has aborted the switch.
+            member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + FENCE_BACKOFF)).await;
+        }
+        Ok(entry)
     }
 }
 

@@ -12,6 +12,7 @@ mod readiness;
 mod reclamation;
 mod reconciler;
 mod registration;
+mod reindex;
 mod scrub;
 mod warmup;
 
@@ -36,6 +37,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
             reclamation::reclaim_space(member),
+            reindex::run_reindexes(member),
             scrub::scrub_replicas(member),
             cache::maintain_block_cache(member),
             warmup::warm_up_replicas(member),

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use raftsearch_coordinator::{CollectionRoutes, Placement};
+use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
 use raftsearch_model::{NodeId, ShardId};
@@ -59,13 +59,15 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     }
     let topology = Topology::new(&state, |_| false);
     let mut entries = BTreeMap::new();
-    for collection in state.collections.values() {
-        let Some(entry) =
-            previous.entries.get(&collection.first_group).cloned().or_else(|| create_entry(member, collection))
-        else {
-            continue;
-        };
-        let old_collection = previous.state.collections.get(&collection.name);
+    // A generation's routes refer to those of its predecessors, whose groups are lower.
+    let mut collections = Vec::from_iter(&state.collections);
+    collections.sort_unstable_by_key(|(_, collection)| collection.first_group);
+    for (key, collection) in collections {
+        let old_entry = previous.entries.get(&collection.first_group);
+        let generation = describe_generation(&state, collection, &entries);
+        let Some(entry) = update_entry(member, collection, generation, old_entry) else { continue };
+        let old_collection =
+            previous.state.collections.get(key).filter(|_| old_entry.is_some_and(|old| Arc::ptr_eq(old, &entry)));
         if have_nodes_changed || !old_collection.is_some_and(|old| Arc::ptr_eq(old, collection)) {
             set_placements(&entry.routes, collection, &topology, member.config.id);
             create_groups(member, &state, collection);
@@ -135,13 +137,54 @@ fn destroy_dropped_groups(member: &Member, state: &ClusterState, groups: impl In
     }
 }
 
-fn create_entry(member: &Member, collection: &Collection) -> Option<Arc<CollectionEntry>> {
+/// `entries` has the earlier generations of `collection`.
+fn describe_generation(
+    state: &ClusterState,
+    collection: &Collection,
+    entries: &BTreeMap<u64, Arc<CollectionEntry>>,
+) -> Generation {
+    let name = &collection.name;
+    let is_closed = state.extension.reindexes.get(name).is_some_and(|reindex| reindex.target == collection.id);
+    if state.find_live_collection(name).is_none_or(|current| current.id != collection.id) {
+        let is_retired = state.iter_retired_generations(name).any(|retired| retired.id == collection.id);
+        return Generation { is_closed, is_retired, ..Generation::default() };
+    }
+    let retired = state.iter_retired_generations(name).filter_map(|retired| entries.get(&retired.first_group));
+    let retired_routes = retired.map(|entry| entry.routes.clone()).collect();
+    Generation {
+        is_closed,
+        is_retired: false,
+        lineage: state.extension.lineages.get(name).cloned().unwrap_or_default(),
+        retired_routes,
+    }
+}
+
+/// Returns `old_entry` if it is current.
+fn update_entry(
+    member: &Member,
+    collection: &Collection,
+    generation: Generation,
+    old_entry: Option<&Arc<CollectionEntry>>,
+) -> Option<Arc<CollectionEntry>> {
     let Collection { id, name, first_group, settings, .. } = collection;
-    let routes = CollectionRoutes::new(*id, name.clone(), *first_group, settings.clone());
-    let routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
-    let directory_path = member.multiraft.get_scratch_directory();
-    let combined = Arc::new(CombinedIndex::new(settings.clone(), member.config.tuning.index.clone(), directory_path));
-    Some(Arc::new(CollectionEntry { routes, replicas: ArcSwap::default(), combined }))
+    let routes = match old_entry {
+        Some(old) if old.routes.settings == *settings && old.routes.generation == generation => {
+            return Some(old.clone());
+        }
+        Some(old) => old.routes.derive_routes(settings.clone()),
+        None => CollectionRoutes::new(*id, name.clone(), *first_group, settings.clone()),
+    };
+    let mut routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
+    routes.generation = generation;
+    let create_combined = || {
+        Arc::new(CombinedIndex::new(
+            settings.clone(),
+            member.config.tuning.index.clone(),
+            member.multiraft.get_scratch_directory(),
+        ))
+    };
+    let combined = old_entry.map_or_else(create_combined, |old| old.combined.clone());
+    Some(Arc::new(CollectionEntry { routes: Arc::new(routes), replicas: ArcSwap::default(), combined }))
 }
 
 /// Searches prefer this node's failure domain, which usually holds one full copy. Votes and a failed node's searches go to
@@ -196,10 +239,13 @@ fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collec
         follow_target(member, &handle, &placement.target);
         LocalReplica::new(handle)
     });
+    let generation = &entry.routes.generation;
     entry.replicas.store(Arc::new(LocalReplicas {
         by_shard: replicas.collect(),
         views: ArcSwap::default(),
         combined: Some(entry.combined.clone()),
+        is_importing: generation.is_closed && generation.lineage.ancestors.is_empty(),
+        import_indexes: generation.lineage.import_indexes.clone(),
     }));
     if entry.replicas.load().by_shard.iter().flatten().any(|replica| replica.handle.is_cold()) {
         member.catalog.cold_replica_found.notify(usize::MAX);

@@ -8,7 +8,6 @@ use metrics::gauge;
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::{HashMap, Instant, Pool};
 
-use crate::catalog::CollectionEntry;
 use crate::member::Member;
 
 /// The time between two rounds while a replica is cold, and otherwise.
@@ -48,7 +47,7 @@ pub(super) async fn warm_up_replicas(member: &Member) -> Infallible {
 
         let (now, previous_deadlines) = (runtime.now(), std::mem::take(&mut deadlines));
         for (entry, replicas) in cold_replicas {
-            let is_combined = warm_up_combined_index(&entry);
+            let is_combined = entry.warm_up_combined_index();
             for replica in replicas {
                 let group = replica.handle.get_group();
                 let deadline = previous_deadlines.get(&group).copied().unwrap_or(now + COMBINED_INDEX_TIMEOUT);
@@ -87,11 +86,4 @@ async fn preload_segments(member: &Member, job_count: usize) -> bool {
         member.runtime.run_blocking(Pool::Disk, move || cache.preload_files(PRELOAD_JOB_BYTES))
     });
     !join_all(jobs).await.contains(&true)
-}
-
-/// Returns whether searches need not wait for the combined index of `entry`.
-fn warm_up_combined_index(entry: &CollectionEntry) -> bool {
-    let replicas = entry.replicas.load();
-    let shards = (0..).zip(&replicas.by_shard).filter_map(|(shard, replica)| replica.as_ref().and(Some(shard)));
-    entry.combined.warm_up(shards, || replicas.list_ready_views())
 }

@@ -75,7 +75,7 @@ impl Planner<'_> {
         let known_indexes = known_indexes.chain(shard.map(|(_, _, placement)| placement.configuration_index));
         let epoch = get_epoch(known_indexes.max().unwrap_or(0)) + 1;
         let describe = |cause, node, last_kept_index| GroupRecovery {
-            collection: shard.map(|(collection, ..)| collection.name.clone()),
+            collection: shard.map(|(collection, ..)| self.state.get_key(collection).to_owned()),
             shard: shard.map(|(_, shard, _)| shard),
             cause,
             node,

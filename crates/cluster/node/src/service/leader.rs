@@ -29,6 +29,7 @@ impl Service {
         let response = async {
             match action {
                 LeaderAction::Propose(entry) => Ok(self.propose_entry(&handle, entry).await),
+                LeaderAction::FindOutput(entry) => Ok(find_output(&handle, &entry).ok_or(Refusal::NotLeader(None))),
                 LeaderAction::ReadIndex => Ok(get_read_index(&handle).await.map(create_reply)),
                 LeaderAction::Get(key) => get_document(handle, &key).await,
             }
@@ -38,10 +39,12 @@ impl Service {
     }
 
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
+        if let Some(reply) = find_output(handle, &entry) {
+            return Ok(reply);
+        }
         let memory = &self.runtime.memory;
         if memory.get_used_bytes(MemoryUse::Memtables) > memory.get_share_bytes(MemoryUse::Memtables)
-            && let Some(reader) = handle.get_reader().and_then(|reader| reader.downcast_ref::<ShardReader>())
-            && reader.lacks_memory(&entry, memory)
+            && get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, memory))
         {
             return Err(Refusal::Overloaded);
         }
@@ -63,6 +66,16 @@ impl Service {
             Err(ProposeError::Unknown) => Err(Refusal::Unknown),
         }
     }
+}
+
+fn get_shard_reader(handle: &ReplicaHandle) -> Option<&ShardReader> {
+    handle.get_reader()?.downcast_ref()
+}
+
+/// Answers a write if the replica is retired.
+fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<LeaderReply> {
+    let output = get_shard_reader(handle)?.answer_retired_write(entry)?;
+    Some(LeaderReply { output, ..create_reply(handle.get_applied_index()) })
 }
 
 fn create_reply(index: LogIndex) -> LeaderReply {

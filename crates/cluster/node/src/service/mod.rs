@@ -13,6 +13,7 @@ mod views;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use raftsearch_admission::{ExecutionError, SearchExecutor};
 use raftsearch_coordinator::protocol::{Request, Response};
@@ -85,6 +86,19 @@ impl Service {
             Request::Forward(_) | Request::FindGrouping(_) => Ok(Response::Overloaded),
         };
         response.unwrap_or(Response::Dropped)
+    }
+
+    /// Waits briefly until this node learns of the switch of a reindex, which the caller's coordinator has seen.
+    async fn wait_for_switch(&self, collection: u64, deadline: Instant) -> Result<Arc<LocalReplicas>, DroppedError> {
+        const TIMEOUT: Duration = Duration::from_millis(50);
+        let deadline = deadline.min(self.runtime.now() + TIMEOUT);
+        loop {
+            let replacement = self.catalog.replaced.listen();
+            let replicas = self.get_replicas(collection)?;
+            if !replicas.is_importing || self.runtime.timeout_at(deadline, replacement).await.is_err() {
+                return Ok(replicas);
+            }
+        }
     }
 
     /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has

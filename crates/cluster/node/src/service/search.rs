@@ -35,7 +35,10 @@ impl Service {
     ) -> Result<Response, DroppedError> {
         self.multiraft.record_read();
         self.search_call_count.fetch_add(1, Ordering::Relaxed);
-        let replicas = self.get_replicas(call.collection)?;
+        let mut replicas = self.get_replicas(call.collection)?;
+        if replicas.is_importing {
+            replicas = Box::pin(self.wait_for_switch(call.collection, deadline)).await?;
+        }
         self.wait_for_indexes(&replicas, &call).await;
         let (views, omissions, Findings { positions, mut candidates }) =
             match self.schedule_search(&replicas, &call, deadline).await {

@@ -37,7 +37,7 @@ pub(super) fn take_views(
             Arc::make_mut(&mut views).set_view(shard, view);
             has_changed = true;
         }
-        if position < Some(get_minimum_index(call, shard)) {
+        if position < Some(get_minimum_index(call, shard).max(replicas.get_import_index(shard))) {
             omissions.push((shard, Omission::Lagging));
         } else if call.is_validated && !replica.handle.has_quorum_contact() {
             omissions.push((shard, Omission::Unavailable));

@@ -130,6 +130,8 @@ fn tenant_key_reaches_no_other_tenant() {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
             "changes" => json!({"tenant": "globex"}),
+            // It takes no tenant, and returns only tokens.
+            "resolve_tokens" => continue,
             _ => json!({"tenant": "globex", "text": "ticket"}),
         };
         let reply = cluster.send(&acme, method, &path, body);

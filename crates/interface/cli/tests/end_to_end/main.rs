@@ -29,6 +29,7 @@ mod memory;
 mod operation;
 mod ranking;
 mod recovery;
+mod reindex;
 mod relevance;
 mod routes;
 mod search;

@@ -10,6 +10,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::harness::{Resource, TIMEOUT, TestCluster};
+use crate::reindex::reindex;
 
 const DOCUMENT_COUNT: u64 = 20_000;
 const WRITES_PER_ROUND: u64 = 3000;
@@ -27,7 +28,7 @@ struct Fixture {
     oracle: Oracle,
     nodes: Vec<Resource>,
     documents: BTreeMap<DocumentKey, Document>,
-    tokens: BTreeMap<ShardId, Token>,
+    tokens: BTreeMap<(u64, ShardId), Token>,
 }
 
 impl Fixture {
@@ -82,7 +83,7 @@ impl Fixture {
     }
 
     fn apply(&mut self, Operation { key, change, .. }: Operation, token: Token) {
-        self.tokens.insert(token.shard, token);
+        self.tokens.insert((token.collection, token.shard), token);
         let content = match (change, self.documents.remove(&key)) {
             (Change::Put(content), _) => content,
             (Change::Patch(patch), Some(Document { mut content, .. })) => {
@@ -158,6 +159,21 @@ fn check_ranking(shard_count: u32, metric: &str) {
 
     fixture.write_round(1);
     fixture.check_searches();
+    fixture.nodes[2].wait_until_converged(3);
+}
+
+#[test]
+fn results_equal_the_oracle_after_reindexes_to_512_shards_and_to_1() {
+    let cluster = TestCluster::start(3);
+    let mut fixture = Fixture::create(&cluster, 3, "cosine");
+    fixture.load_corpus();
+    for (round, request) in (0..).zip([json!({"shards": 512}), json!({"shards": 1, "analyzer": "english"})]) {
+        fixture.nodes[0].post("/reindex", request.clone()).expect_success();
+        fixture.write_round(round);
+        let collection: CollectionJson = serde_json::from_value(reindex(&fixture.nodes[1], request)).unwrap();
+        fixture.oracle = Oracle::new(&collection.settings).unwrap();
+        fixture.check_searches();
+    }
     fixture.nodes[2].wait_until_converged(3);
 }
 

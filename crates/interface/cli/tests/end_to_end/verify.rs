@@ -27,6 +27,11 @@ fn a_history_under_faults_has_no_violation() {
 }
 
 #[test]
+fn a_history_with_reindexes_under_faults_has_no_violation() {
+    run_verify("--faults 8 --reindex");
+}
+
+#[test]
 fn a_running_cluster_is_checked_through_its_urls() {
     let cluster = TestCluster::start(3);
     let counts = run_verify(&format!("--duration 2 --urls {}", cluster.list_urls().join(",")));

@@ -51,10 +51,10 @@ pub(super) async fn create_collection(
     let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     request.check()?;
     let settings = state.node.create_collection(&collection, request).await?;
-    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None }))
+    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None, reindex: None }))
 }
 
-/// Returns a collection's settings and document count.
+/// Returns a collection's settings, its document count and the progress of a reindex.
 #[utoipa::path(get, path = "/v1/collections/{collection}", tag = "collections", params(CollectionPath),
     responses((status = 200, description = "The collection.", body = CollectionJson)))]
 pub(super) async fn get_collection(
@@ -63,8 +63,8 @@ pub(super) async fn get_collection(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
     caller.authorize_collection(DESCRIPTION, &collection)?;
-    let CollectionInfo { settings, document_count } = state.node.get_collection(&collection).await?;
-    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: Some(document_count) }))
+    let CollectionInfo { settings, document_count, reindex } = state.node.get_collection(&collection).await?;
+    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: Some(document_count), reindex }))
 }
 
 /// Drops a collection with all its documents.

@@ -11,6 +11,7 @@ mod data;
 mod documents;
 mod export;
 mod keys;
+mod reindex;
 mod resource_header;
 mod search;
 mod synonyms;
@@ -62,6 +63,10 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(cluster::force_recovery))
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))
+        .routes(routes!(reindex::update_settings))
+        .routes(routes!(reindex::begin_reindex))
+        .routes(routes!(reindex::cancel_reindex))
+        .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))
         .routes(routes!(documents::put_document, documents::patch_document))

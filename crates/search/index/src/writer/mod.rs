@@ -224,6 +224,12 @@ impl Index {
         self.state.lock().purge();
     }
 
+    /// Removes every document at once, and asks for the checkpoint that frees their files. It does not record the removals
+    /// in the history, so no combined index may follow this index afterwards.
+    pub fn clear(&mut self) {
+        self.state.lock().clear();
+    }
+
     /// Returns the version of the checkpoints and of the segments that the log calls for from now on.
     pub fn get_format_version(&self) -> FormatVersion {
         self.state.lock().builder.format_version

@@ -247,6 +247,13 @@ impl State {
         self.rewrite_segments(|_, size| size.garbage > 0);
     }
 
+    pub fn clear(&mut self) {
+        self.has_unpublished_changes = true;
+        std::mem::take(&mut self.layout).segments.iter().for_each(LogicalSegment::cancel_build);
+        self.replace_snapshots(0..self.snapshots.len(), None);
+        self.checkpoint_request.store(true, Ordering::Relaxed);
+    }
+
     pub fn rewrite_outdated_segment(&mut self) {
         self.has_unpublished_changes = true;
         if let Some(index) = self.layout.segments.iter().position(|segment| self.is_outdated(segment)) {

@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 use crate::http::Failure;
 use crate::ledger::Ledger;
+use crate::reindexing::ShardCounts;
 
 #[derive(Deserialize)]
 pub(super) struct Response<'a> {
@@ -55,11 +56,11 @@ impl<'a> Response<'a> {
         search: &Search,
         corpus: &Corpus,
         ledger: &Ledger,
-        shard_count: u64,
+        shard_counts: &ShardCounts,
         start_time: u64,
     ) -> Result<(), Violation> {
         let Self { hits, total_shards, unreachable_shards } = self;
-        if *total_shards != shard_count || !unreachable_shards.is_empty() {
+        if !shard_counts.contains_count(*total_shards) || !unreachable_shards.is_empty() {
             return Err((
                 "partial_search",
                 format!("{total_shards} shards, of which {unreachable_shards:?} are unreachable"),
@@ -109,14 +110,21 @@ mod tests {
             ledger
                 .settle_write(&Write { index: 0, kind, document, tenant: 0, agent: 0, has_follow_up: false }, Some(9));
         }
+        let shard_counts = ShardCounts::default();
+        shard_counts.add_generation(0, 4);
         let check = |pointer: &str, value: Value| {
             let hit =
                 |id| json!({"id": id, "tenant": "t0000", "version": 9, "score": 1.0, "metadata": {"status": "open"}});
             let mut body = json!({"hits": [hit("0"), hit("1")], "total_shards": 4, "unreachable_shards": []});
             *body.pointer_mut(pointer).unwrap() = value;
             let body = body.to_string();
-            let result =
-                Response::parse(body.as_bytes()).unwrap().check(&search, &corpus, &ledger, 4, ledger.get_time());
+            let result = Response::parse(body.as_bytes()).unwrap().check(
+                &search,
+                &corpus,
+                &ledger,
+                &shard_counts,
+                ledger.get_time(),
+            );
             result.err().map(|(name, _)| name)
         };
         assert_eq!(check("/total_shards", json!(4)), None);

@@ -1,7 +1,6 @@
 //! Searches, and the checks of each response.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -60,9 +59,8 @@ impl Driver {
         if kind == RequestKind::Search {
             recorder.record_tenant_latency(self.get_size_class(search.tenant), scheduled);
         }
-        let shard_count = self.shard_count.load(Relaxed);
         match Response::parse(&body)
-            .map(|response| response.check(&search, &self.corpus, &self.ledger, shard_count, start_time))
+            .map(|response| response.check(&search, &self.corpus, &self.ledger, &self.shard_counts, start_time))
         {
             Ok(Ok(())) => self.checks.lock().count("responses", 1),
             Ok(Err((name, cause))) => self.report_violation(name, format!("tenant {}: {cause}", search.request.tenant)),
@@ -81,9 +79,12 @@ impl Driver {
         let before = self.ledger.get_snapshot(write.document);
         let mut search = self.corpus.generate_follow_up(write, before.revision);
         search.request.tokens = self.get_agent_tokens(search.agent);
-        let shard = self.corpus.get_key(write.document).compute_shard(self.shard_count.load(Relaxed) as u32);
-        let is_covered =
-            search.request.tokens.iter().any(|token| token.shard == shard && token.index >= before.version);
+        let key = self.corpus.get_key(write.document);
+        let is_covered = search
+            .request
+            .tokens
+            .iter()
+            .any(|token| self.shard_counts.has_key(token, &key) && token.index >= before.version);
         let Some(body) = self.send_search(RequestKind::Search, search, writer, Instant::now(), recorder).await else {
             return;
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use raftsearch_model::json::decode_search_response;
-use raftsearch_model::{CollectionSettings, Document, Hit, LogIndex, SearchRequest};
+use raftsearch_model::{CollectionSettings, Document, Hit, LogIndex, SearchRequest, Token};
 use raftsearch_oracle::{Case, DocumentSource, Oracle};
 use raftsearch_workload::{Search, TenantIndex};
 use rayon::prelude::*;
@@ -48,12 +48,14 @@ impl Driver {
         for Sample { search, body } in std::mem::take(&mut *self.samples.lock()) {
             let response = decode_search_response(&body)?;
             let (shards, positions): (Vec<_>, Vec<_>) = response.positions.into_iter().flatten().unzip();
-            if !shards.iter().copied().eq(0..settings.shards) {
+            if !shards.iter().copied().eq(0..self.shard_counts.get_count(positions.first().copied().unwrap_or(0))) {
                 self.report_violation("partial_search", format!("`positions` names only the shards {shards:?}"));
                 continue;
             }
-            for token in search.request.tokens.iter().filter(|token| positions[token.shard as usize] < token.index) {
-                let position = positions[token.shard as usize];
+            // After a reindex, all positions are above the tokens of the old shards.
+            let get_position = |token: &Token| positions[token.shard as usize % positions.len()];
+            for token in search.request.tokens.iter().filter(|token| get_position(token) < token.index) {
+                let position = get_position(token);
                 self.report_violation("token_not_honored", format!("a search with {token:?} saw position {position}"));
             }
             let sample = DecodedSample { request: search.request, hits: response.hits, positions };
@@ -65,8 +67,7 @@ impl Driver {
             }
         }
         tenants.into_par_iter().for_each(|(tenant, (samples, written_documents))| {
-            TenantSource { driver: self, tenant, shard_count: settings.shards, samples, written_documents }
-                .check(&oracle);
+            TenantSource { driver: self, tenant, samples, written_documents }.check(&oracle);
         });
         Ok(())
     }
@@ -76,7 +77,6 @@ impl Driver {
 struct TenantSource<'a> {
     driver: &'a Driver,
     tenant: TenantIndex,
-    shard_count: u32,
     samples: Vec<DecodedSample>,
     /// In ascending order.
     written_documents: Vec<u64>,
@@ -109,11 +109,13 @@ impl TenantSource<'_> {
         if self.written_documents.binary_search(&index).is_err() {
             return visit(&State::LOADED.generate_document(corpus, index), &|_| true);
         }
-        let shard = corpus.get_key(index).compute_shard(self.shard_count) as usize;
+        let key = corpus.get_key(index);
+        let get_position =
+            |sample: &DecodedSample| sample.positions[key.compute_shard(sample.positions.len() as u32) as usize];
         let states = self.driver.ledger.list_states(index);
         let ends = states.iter().skip(1).map(|&(start, _)| start).chain([LogIndex::MAX]);
         for (&(start, state), end) in states.iter().zip(ends) {
-            let is_visible = |sample: usize| (start..end).contains(&self.samples[sample].positions[shard]);
+            let is_visible = |sample: usize| (start..end).contains(&get_position(&self.samples[sample]));
             if let Some(state) = state.filter(|_| (0..self.samples.len()).any(is_visible)) {
                 visit(&state.generate_document(corpus, index), &is_visible);
             }

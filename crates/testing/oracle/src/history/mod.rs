@@ -20,7 +20,8 @@ use std::fmt;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest, SearchResponse, WriteResult,
+    CollectionSettings, Document, DocumentKey, LogIndex, Operation, Result, SearchRequest, SearchResponse, ShardId,
+    WriteResult, get_epoch,
 };
 
 pub use feed::FeedReader;
@@ -31,8 +32,10 @@ pub use feed::FeedReader;
 /// Retries under one idempotency key must follow within the time for which keys are remembered.
 #[derive(Clone, Debug)]
 pub struct History {
-    /// The collection's settings.
+    /// The collection's first settings.
     pub settings: CollectionSettings,
+    /// The settings that each reindex has switched to, or may have. The log indexes after `n` of them are of epoch `n`.
+    pub reindexes: Vec<CollectionSettings>,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
 }
@@ -40,7 +43,26 @@ pub struct History {
 impl History {
     /// Creates an empty history.
     pub fn new(settings: CollectionSettings) -> Self {
-        Self { settings, events: Vec::new() }
+        Self { settings, reindexes: Vec::new(), events: Vec::new() }
+    }
+
+    /// Returns the settings of the shards whose logs have `index`.
+    pub fn get_settings(&self, index: LogIndex) -> &CollectionSettings {
+        self.reindexes.iter().take(get_epoch(index) as usize).next_back().unwrap_or(&self.settings)
+    }
+
+    /// Returns the number of key classes, whose keys share a shard under all settings. Without a reindex these are the
+    /// shards. The checker treats the logs that a class passes through as one, because their indexes ascend.
+    fn count_classes(&self) -> u32 {
+        self.reindexes.iter().fold(self.settings.shards, |count, next| {
+            (1..).map(|factor| count * factor).find(|multiple| multiple % next.shards == 0).expect("a multiple exists")
+        })
+    }
+
+    /// Returns the classes that share the log which has `index` with `class`, which is one of them.
+    fn list_log_classes(&self, class: ShardId, index: LogIndex) -> impl Iterator<Item = usize> {
+        let shard_count = self.get_settings(index).shards;
+        ((class % shard_count) as usize..self.count_classes() as usize).step_by(shard_count as usize)
     }
 
     /// Appends `event`.

@@ -47,6 +47,13 @@ impl ShardOrder {
         after < last && count_up_to(last) - count_up_to(after) < last - after
     }
 
+    /// Returns whether a known write has an index above `after`, up to `last`.
+    pub fn has_used_index(&self, after: LogIndex, last: LogIndex) -> bool {
+        self.used_indexes
+            .get(self.used_indexes.partition_point(|&index| index <= after))
+            .is_some_and(|&index| index <= last)
+    }
+
     /// Sorts the evidence and drops what other evidence implies.
     fn sort_evidence(&mut self) {
         self.commits.sort_by_key(|evidence| evidence.time);
@@ -65,23 +72,27 @@ pub(super) fn build_orders(
     searches: &[Search<'_>],
     verdict: &mut Verdict,
 ) -> Vec<ShardOrder> {
-    let mut orders = vec![ShardOrder::default(); history.settings.shards as usize];
+    let mut orders = vec![ShardOrder::default(); history.count_classes() as usize];
     let create_commit = |event: usize, index| Evidence { time: history.events[event].end, index, event };
     let mut located: Vec<_> = writes.iter().filter_map(|write| Some((write.index?, write))).collect();
     located.sort_by_key(|&(index, write)| (write.shard, index));
     for &(index, write) in &located {
-        let order = &mut orders[write.shard as usize];
-        order.proposals.push(Evidence { time: write.start, index, event: write.event });
-        if write.outcome != Outcome::Unknown {
-            order.commits.push(Evidence { time: write.end, index, event: write.event });
+        for class in history.list_log_classes(write.shard, index) {
+            orders[class].proposals.push(Evidence { time: write.start, index, event: write.event });
+            if write.outcome != Outcome::Unknown {
+                orders[class].commits.push(Evidence { time: write.end, index, event: write.event });
+            }
         }
+        let order = &mut orders[write.shard as usize];
         if order.used_indexes.last() != Some(&index) {
             order.used_indexes.push(index);
         }
     }
     for read in reads.iter().filter(|read| read.position.is_none()) {
-        let commits = &mut orders[read.key.compute_shard(history.settings.shards) as usize].commits;
-        commits.extend(read.document.map(|document| create_commit(read.event, document.version)));
+        let Some(document) = read.document else { continue };
+        for class in history.list_log_classes(read.key.compute_shard(history.count_classes()), document.version) {
+            orders[class].commits.push(create_commit(read.event, document.version));
+        }
     }
     for search in searches {
         for (order, position) in orders.iter_mut().zip(&search.positions) {

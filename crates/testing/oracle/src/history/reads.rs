@@ -45,7 +45,7 @@ pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], v
                 event: search.event,
                 key: &document.key,
                 document: Some(document),
-                position: search.positions[document.key.compute_shard(history.settings.shards) as usize],
+                position: search.positions[document.key.compute_shard(history.count_classes()) as usize],
                 is_current: search.request.consistency != Consistency::Local,
             });
         }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use raftsearch_model::{Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse};
+use raftsearch_model::{
+    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, get_epoch,
+};
 
 use super::order::ShardOrder;
 use super::register::State;
@@ -23,7 +25,7 @@ pub(super) struct Search<'a> {
     pub event: usize,
     pub request: &'a SearchRequest,
     pub response: &'a SearchResponse,
-    /// By shard; `None` for an unreachable one.
+    /// By key class; `None` for that of an unreachable shard.
     pub positions: Vec<Option<LogIndex>>,
 }
 
@@ -33,7 +35,7 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Search { request, result: Some(result) } = call else { continue };
         match result {
-            Ok(response) => match check_envelope(history.settings.shards, request, response) {
+            Ok(response) => match check_envelope(history, request, response) {
                 Ok(positions) => searches.push(Search { event, request, response, positions }),
                 Err((kind, message)) => verdict.report(kind, event, message),
             },
@@ -50,12 +52,18 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
 }
 
 fn check_envelope(
-    shard_count: u32,
+    history: &History,
     request: &SearchRequest,
     response: &SearchResponse,
 ) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
     let SearchResponse { hits, total_shards, unreachable_shards, positions, .. } = response;
     let reported = positions.as_deref().unwrap_or_default();
+    // A search that reaches no shard does not show whether it followed a reindex.
+    let settings = match reported.first() {
+        Some(&(_, index)) => history.get_settings(index),
+        None => history.reindexes.iter().find(|next| next.shards == *total_shards).unwrap_or(&history.settings),
+    };
+    let (shard_count, class_count) = (settings.shards, history.count_classes());
     let mut shards: Vec<_> = reported.iter().map(|&(shard, _)| shard).chain(unreachable_shards.clone()).collect();
     shards.sort_unstable();
     let is_complete = *total_shards == shard_count && shards.into_iter().eq(0..shard_count);
@@ -67,16 +75,18 @@ fn check_envelope(
         );
         return Err((ViolationKind::ShardDropped, message));
     }
-    let mut positions = vec![None; shard_count as usize];
-    reported.iter().for_each(|&(shard, index)| positions[shard as usize] = Some(index));
+    let mut positions = vec![None; class_count as usize];
+    for &(shard, index) in reported {
+        history.list_log_classes(shard, index).for_each(|class| positions[class] = Some(index));
+    }
     for token in &request.tokens {
-        let position = positions[token.shard as usize];
+        let position = history.list_log_classes(token.shard, token.index).map(|class| positions[class]).min().flatten();
         if position < Some(token.index) {
             return Err((ViolationKind::TokenIgnored, format!("the position of {token:?} is {position:?}")));
         }
     }
     for Document { key, version, .. } in hits.iter().map(|hit| &hit.document) {
-        let position = positions[key.compute_shard(shard_count) as usize];
+        let position = positions[key.compute_shard(class_count) as usize];
         if key.tenant != request.tenant {
             return Err((ViolationKind::ForeignDocument, format!("tenant {:?} got the hit {key:?}", request.tenant)));
         }
@@ -98,19 +108,26 @@ pub(super) fn check_answers(
     for search in searches.iter().filter(|search| search.request.consistency == Consistency::Linearizable) {
         for (shard, (order, position)) in orders.iter().zip(&search.positions).enumerate() {
             let floor = order.get_floor(history.events[search.event].start);
-            if let Some(position) = position.filter(|&position| position < floor.index) {
+            // Until the new shards of a reindex accept a write, the old ones have the same documents.
+            let is_equivalent = |position| {
+                !history.reindexes.is_empty()
+                    && get_epoch(position) < get_epoch(floor.index)
+                    && !order.has_used_index(position, floor.index)
+            };
+            if let Some(position) = position.filter(|&position| position < floor.index && !is_equivalent(position)) {
                 let (event, index) = (floor.event, floor.index);
                 let message = format!("shard {shard} has position {position}, but event {event} saw {index} before");
                 verdict.report(ViolationKind::StaleSearch, search.event, message);
             }
         }
     }
-    let oracle = Oracle::new(&history.settings).expect("the settings of a collection name a known analyzer");
     let mut timelines_by_tenant = BTreeMap::<&str, Vec<&Timeline>>::new();
     timelines.iter().for_each(|(key, timeline)| timelines_by_tenant.entry(&key.tenant).or_default().push(timeline));
     let (mut wrong_count, mut explanations) = (0, BTreeMap::new());
     for search in searches {
         let timelines = timelines_by_tenant.get(search.request.tenant.as_str()).map_or(&[][..], Vec::as_slice);
+        let settings = history.get_settings(search.positions.iter().flatten().next().copied().unwrap_or(0));
+        let oracle = Oracle::new(settings).expect("the settings of a collection name a known analyzer");
         match check_ranking(&oracle, search, timelines, &mut explanations) {
             Ranking::Right => verdict.ranked_search_count += 1,
             Ranking::Undecided => verdict.undecided_events.push(search.event),

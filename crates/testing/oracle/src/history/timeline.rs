@@ -71,7 +71,7 @@ pub(super) fn replay_documents<'a>(
     }
     reads.iter().for_each(|read| records_by_key.entry(read.key).or_default().reads.push(read));
     let replay = |(key, records): (&'a DocumentKey, Records<'a>)| {
-        let shard = key.compute_shard(history.settings.shards);
+        let shard = key.compute_shard(history.count_classes());
         let order = &orders[shard as usize];
         let may_be_version_1 = history.settings.analyzer_version == 1;
         let mut timeline =

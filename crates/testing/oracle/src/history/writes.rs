@@ -74,10 +74,10 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
         let Call::Write { operations, is_bulk, idempotency_key, result } = call else { continue };
         let mut lines_by_shard = BTreeMap::<ShardId, Vec<usize>>::new();
         for (line, operation) in operations.iter().enumerate() {
-            lines_by_shard.entry(operation.key.compute_shard(history.settings.shards)).or_default().push(line);
+            lines_by_shard.entry(operation.key.compute_shard(history.count_classes())).or_default().push(line);
         }
         for (shard, lines) in lines_by_shard {
-            let (outcome, index) = classify_lines(shard, &lines, result).unwrap_or_else(|message| {
+            let (outcome, index) = classify_lines(history, shard, &lines, result).unwrap_or_else(|message| {
                 verdict.report(ViolationKind::UnexpectedResponse, event, message);
                 (Outcome::Unknown, None)
             });
@@ -113,6 +113,7 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
 
 /// Returns the outcome and the log index of the `lines` of one attempt that belong to `shard`.
 fn classify_lines(
+    history: &History,
     shard: ShardId,
     lines: &[usize],
     result: &Option<Result<Vec<Result<WriteResult>>>>,
@@ -134,7 +135,9 @@ fn classify_lines(
     }
     let token = results.iter().flatten().map(|result| result.token).next();
     let is_evaluated = results.iter().all(|result| match result {
-        Ok(result) => Some(result.token) == token && result.token.shard == shard,
+        Ok(result) => {
+            Some(result.token) == token && result.token.shard == shard % history.get_settings(result.token.index).shards
+        }
         Err(error) => {
             matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound | ErrorCode::InvalidRequest)
         }

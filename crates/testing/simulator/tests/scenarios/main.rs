@@ -13,6 +13,7 @@ mod loading;
 mod membership;
 mod ranking;
 mod readiness;
+mod reindex;
 mod shared_tenant;
 mod time_slots;
 mod visibility;

@@ -1,0 +1,116 @@
+//! Keeps the tokens and idempotency keys of shards that a reindex has replaced meaningful, and fills the new shards.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use raftsearch_model::{
+    DocumentKey, Error, ErrorCode, Lineage, LogIndex, ReplacedGeneration, Result, SearchRequest, ShardId, Token,
+    get_epoch,
+};
+use raftsearch_runtime::Instant;
+use raftsearch_shard::{Command, Import, decode_output};
+
+use crate::protocol::LeaderAction;
+use crate::{CollectionRoutes, Coordinator};
+
+/// How a collection's shards relate to those that they replace.
+#[derive(Clone, Default)]
+pub struct Generation {
+    /// Whether writes must wait, because the shards are still being filled or their predecessors may still serve reads.
+    pub is_closed: bool,
+    /// Whether the shards have been replaced, so that a write only asks what they remember of it.
+    pub is_retired: bool,
+    /// All replaced generations.
+    pub lineage: Arc<Lineage>,
+    /// The replaced generations that still remember their idempotency keys, oldest first.
+    pub retired_routes: Vec<Arc<CollectionRoutes>>,
+}
+
+impl PartialEq for Generation {
+    fn eq(&self, other: &Self) -> bool {
+        (self.is_closed, self.is_retired, &self.lineage) == (other.is_closed, other.is_retired, &other.lineage)
+            && self.retired_routes.iter().map(Arc::as_ptr).eq(other.retired_routes.iter().map(Arc::as_ptr))
+    }
+}
+
+/// Returns whether `result` says that the shards have not applied the write, because they are dropped, frozen or replaced.
+pub fn is_fenced<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.code == ErrorCode::CollectionNotFound)
+}
+
+fn compute_greatest_common_divisor(left: u32, right: u32) -> u32 {
+    if right == 0 { left } else { compute_greatest_common_divisor(right, left % right) }
+}
+
+impl CollectionRoutes {
+    /// Returns whether `token` is from these shards or from some that they have replaced.
+    pub fn has_issued(&self, token: &Token) -> bool {
+        token.collection == self.id || self.find_ancestor(token).is_some()
+    }
+
+    /// Replaces each token of a replaced shard by the tokens of the shards that have received its documents.
+    pub fn translate_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
+        let (mut translated, mut residues) = (Vec::new(), BTreeSet::new());
+        for token in tokens {
+            let Some(ancestor) = self.find_ancestor(token) else {
+                translated.push(*token);
+                continue;
+            };
+            if ancestor.epochs.get(token.shard as usize) != Some(&get_epoch(token.index)) {
+                let message = format!("`tokens` contains \"{token}\", which is from before a forced recovery");
+                return Err(Error::new(ErrorCode::InvalidToken, message));
+            }
+            // A shard is a hash modulo the shard count, so two shards share keys only if they are congruent modulo this.
+            let modulus = compute_greatest_common_divisor(ancestor.epochs.len() as u32, self.settings.shards);
+            residues.insert((token.shard % modulus, modulus));
+        }
+        let shards =
+            residues.into_iter().flat_map(|(first, modulus)| (first..self.settings.shards).step_by(modulus as usize));
+        let positions =
+            BTreeSet::from_iter(shards).into_iter().map(|it| (it, self.generation.lineage.import_indexes[it as usize]));
+        translated.extend(positions.map(|(shard, index)| Token { collection: self.id, shard, index }));
+        Ok(translated)
+    }
+
+    /// Returns `request` with translated tokens.
+    pub(crate) fn translate_search<'a>(&self, request: &'a SearchRequest) -> Result<Cow<'a, SearchRequest>> {
+        if request.tokens.iter().all(|token| token.collection == self.id) {
+            return Ok(Cow::Borrowed(request));
+        }
+        Ok(Cow::Owned(SearchRequest { tokens: self.translate_tokens(&request.tokens)?, ..request.clone() }))
+    }
+
+    fn find_ancestor(&self, token: &Token) -> Option<&ReplacedGeneration> {
+        self.generation.lineage.ancestors.iter().find(|ancestor| ancestor.id == token.collection)
+    }
+}
+
+impl Coordinator {
+    /// Divides `page` among the shards of `target`, and commits it. Returns the log index of each entry. After an
+    /// error, the same or a later page of changes may be imported again.
+    pub async fn import_changes(
+        &self,
+        target: &CollectionRoutes,
+        page: Import,
+        deadline: Instant,
+    ) -> Result<Vec<(ShardId, LogIndex)>> {
+        let (Import { source, is_bulk, changes, deleted_versions }, shard_count) = (page, target.settings.shards);
+        let mut batches = BTreeMap::<ShardId, Import>::new();
+        for change in changes {
+            batches.entry(change.get_key().compute_shard(shard_count)).or_default().changes.push(change);
+        }
+        for version in deleted_versions {
+            let shard = DocumentKey::compute_shard_of_hash(version.key_hash, shard_count);
+            batches.entry(shard).or_default().deleted_versions.push(version);
+        }
+        let imports = batches.into_iter().map(|(shard, batch)| async move {
+            let action = LeaderAction::Propose(Command::Import(Import { source, is_bulk, ..batch }).encode());
+            let reply = self.call_leader(target.get_group(shard), action, deadline).await;
+            let reply = reply.map_err(|failure| target.describe_write_failure(shard, failure))?;
+            decode_output(&reply.output).map(|_| (shard, reply.index))
+        });
+        join_all(imports).await.into_iter().collect()
+    }
+}

@@ -1,0 +1,385 @@
+//! The replicated state of online reindexing. `journal/reindex.md` has the protocol's argument.
+//!
+//! A collection's shards form a *generation*, which is one [`Collection`] with its own id. A reindex fills a hidden
+//! generation, and one entry of this log swaps the two. Hidden generations are placed and moved like any other.
+
+use std::sync::Arc;
+
+use raftsearch_model::{
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FeedPosition, LogIndex, MAX_FIRST_EPOCH, NodeId,
+    ReindexPhase, ReindexRequest, ReindexStatus, ReplacedGeneration, Result, ShardId, get_epoch,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::place_shards;
+use crate::{ClusterState, Collection, Outcome, ShardPlacement};
+
+/// The step of a [`Reindex`]. The numbers are indexes of this log, so they are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// The source accepts writes, and its changes are copied.
+    Copying {
+        /// The start of the reindex, or the last aborted switch.
+        round: LogIndex,
+    },
+    /// The source's shards stop accepting writes, and their last changes are copied.
+    Freezing {
+        /// Identifies this attempt to switch.
+        attempt: LogIndex,
+    },
+    /// The target has the name, but accepts no write until every shard of the source has stopped serving reads.
+    Retiring,
+}
+
+/// How far one shard of the source has been copied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardProgress {
+    /// The shard's log index when its copy began. It identifies the feed that `cursor` belongs to.
+    pub start_index: LogIndex,
+    /// The target has committed every change up to here.
+    pub cursor: FeedPosition,
+    /// It has also committed the external versions of the deletions through this log index.
+    pub deleted_versions_index: LogIndex,
+    /// The shard's documents at `start_index`.
+    pub total_count: u64,
+    /// How many of them are copied.
+    pub copied_count: u64,
+    /// The phase whose work the shard has finished, if that may be the current one.
+    pub finished_phase: Option<Phase>,
+}
+
+/// A reindex in progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reindex {
+    /// The generation that is copied.
+    pub source: CollectionId,
+    /// The generation that is filled.
+    pub target: CollectionId,
+    /// The current step.
+    pub phase: Phase,
+    /// Limits the copy of the existing documents.
+    pub max_documents_per_second: Option<u32>,
+    /// The progress of each shard of the source that has begun.
+    pub shards: Vec<Option<ShardProgress>>,
+    /// The recovery epoch of each shard of the source at the start.
+    pub source_epochs: Vec<u64>,
+    /// The last reported import of each shard of the target.
+    pub import_indexes: Vec<LogIndex>,
+    /// How many attempts to switch were aborted.
+    pub aborted_count: u32,
+    /// Whether the target may lack a change or hold a lost one, so that it has to be replaced by an empty one.
+    pub needs_restart: bool,
+}
+
+impl Reindex {
+    /// Returns whether every shard of the source has finished the work of the current phase.
+    pub fn is_phase_finished(&self) -> bool {
+        !self.needs_restart
+            && self.shards.iter().all(|shard| shard.as_ref().is_some_and(|it| it.finished_phase == Some(self.phase)))
+    }
+}
+
+/// What the leader of one shard of the source has done.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProgressReport {
+    /// The reindex's target.
+    pub target: CollectionId,
+    /// The shard of the source.
+    pub shard: ShardId,
+    /// `None` if the shard's changes can no longer be read from the cursor.
+    pub progress: Option<ShardProgress>,
+    /// The log index of the leader's last import into each shard of the target.
+    pub import_indexes: Vec<(ShardId, LogIndex)>,
+}
+
+/// A step of a reindex. Each names the target, so a late duplicate cannot affect a later reindex.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReindexCommand {
+    /// Creates the hidden generation that [`plan_reindex`] placed, in place of a target that needs a restart.
+    Begin {
+        /// The current generation.
+        source: CollectionId,
+        /// The new generation.
+        target: Collection,
+        /// Limits the copy.
+        max_documents_per_second: Option<u32>,
+        /// The index of the state that was planned on.
+        base_index: LogIndex,
+    },
+    /// Changes the limit of the copy.
+    SetRate(CollectionId, Option<u32>),
+    /// Records progress. The report that finishes `Freezing` switches, and the one that finishes `Retiring` ends the reindex.
+    Report(Vec<ProgressReport>),
+    /// Begins an attempt to switch, if every shard has caught up.
+    Freeze(CollectionId),
+    /// Ends this attempt to switch, unless it has succeeded.
+    AbortSwitch(CollectionId, LogIndex),
+    /// Drops the target, unless the switch has happened.
+    Cancel(CollectionId),
+    /// Drops a generation that a finished reindex has replaced.
+    DropAncestor(CollectionId),
+}
+
+/// Returns the settings of `source` after `request`, whose analyzer has `analyzer_version`.
+pub fn resolve_reindex_settings(
+    source: &CollectionSettings,
+    request: &ReindexRequest,
+    analyzer_version: u32,
+) -> CollectionSettings {
+    let mut settings = CollectionSettings { shards: request.shards.unwrap_or(source.shards), ..source.clone() };
+    if let Some(analyzer) = &request.analyzer {
+        (settings.analyzer, settings.analyzer_version) = (analyzer.clone(), analyzer_version);
+    }
+    settings
+}
+
+/// Places the generation `id` that replaces `source`. It begins in a later recovery epoch, so its versions exceed all
+/// that the copied documents keep.
+pub fn plan_reindex(
+    state: &ClusterState,
+    source: &Collection,
+    id: CollectionId,
+    settings: CollectionSettings,
+    is_alive: impl Fn(NodeId) -> bool,
+) -> Result<Collection> {
+    let first_epoch = source.shards.iter().map(ShardPlacement::get_epoch).max().unwrap_or(0) + 1;
+    if first_epoch > MAX_FIRST_EPOCH {
+        return Err(Error::invalid_request(format!(
+            "collection \"{}\" has reached the limit of {MAX_FIRST_EPOCH} reindexes, restores and forced recoveries",
+            source.name
+        )));
+    }
+    state.check_replica_count(settings.replicas)?;
+    let mut shards = place_shards(state, &settings, is_alive);
+    shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
+    Ok(Collection { id, name: source.name.clone(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
+}
+
+/// Returns a key of [`ClusterState::collections`] that is no valid name. Reports of health and recovery show it.
+fn format_hidden_key(generation: &Collection) -> String {
+    format!("{} (generation {:016x})", generation.name, generation.id)
+}
+
+impl ClusterState {
+    /// Returns the generation `id`, which may be hidden or dropping.
+    pub fn find_generation(&self, id: CollectionId) -> Option<&Collection> {
+        self.collections.values().map(Arc::as_ref).find(|collection| collection.id == id)
+    }
+
+    /// Returns the key of `generation` in [`ClusterState::collections`].
+    pub fn get_key<'a>(&'a self, generation: &'a Collection) -> &'a str {
+        self.collections.iter().find(|(_, found)| found.id == generation.id).map_or(&generation.name, |(key, _)| key)
+    }
+
+    /// Returns the reindex that fills `target`.
+    pub fn find_reindex(&self, target: CollectionId) -> Option<&Reindex> {
+        self.extension.reindexes.values().map(Arc::as_ref).find(|reindex| reindex.target == target)
+    }
+
+    /// Returns the earlier generations of the collection called `name` that still answer retries, oldest first.
+    pub fn iter_retired_generations(&self, name: &str) -> impl Iterator<Item = &Collection> {
+        let ancestors = self.extension.lineages.get(name).into_iter().flat_map(|lineage| &lineage.ancestors);
+        ancestors.filter_map(|ancestor| self.find_generation(ancestor.id)).filter(|found| !found.is_dropping)
+    }
+
+    /// Returns the progress of the reindex of the collection called `name`.
+    pub fn get_reindex_status(&self, name: &str) -> Option<ReindexStatus> {
+        let reindex = self.extension.reindexes.get(name)?;
+        let settings = &self.find_generation(reindex.target)?.settings;
+        let sum = |get_count: fn(&ShardProgress) -> u64| reindex.shards.iter().flatten().map(get_count).sum();
+        let (copied_documents, total_documents) = (sum(|shard| shard.copied_count), sum(|shard| shard.total_count));
+        let phase = match reindex.phase {
+            Phase::Copying { .. } if copied_documents < total_documents || reindex.shards.contains(&None) => {
+                ReindexPhase::Copying
+            }
+            Phase::Copying { .. } => ReindexPhase::Following,
+            Phase::Freezing { .. } | Phase::Retiring => ReindexPhase::Switching,
+        };
+        Some(ReindexStatus {
+            phase,
+            shards: settings.shards,
+            analyzer: settings.analyzer.clone(),
+            max_documents_per_second: reindex.max_documents_per_second,
+            copied_documents,
+            total_documents,
+            aborted_switches: reindex.aborted_count,
+        })
+    }
+
+    pub(crate) fn apply_reindex_command(&mut self, index: LogIndex, command: ReindexCommand) -> Outcome {
+        match command {
+            ReindexCommand::Begin { source, target, max_documents_per_second, base_index } => {
+                return self.begin_reindex(source, target, max_documents_per_second, base_index, index);
+            }
+            ReindexCommand::SetRate(target, rate) => {
+                self.find_reindex_mut(target).into_iter().for_each(|reindex| reindex.max_documents_per_second = rate);
+            }
+            ReindexCommand::Report(reports) => reports.into_iter().for_each(|report| self.record_progress(report)),
+            ReindexCommand::Freeze(target) => {
+                if let Some(reindex) = self.find_reindex_mut(target)
+                    && matches!(reindex.phase, Phase::Copying { .. })
+                    && reindex.is_phase_finished()
+                {
+                    reindex.phase = Phase::Freezing { attempt: index };
+                }
+            }
+            ReindexCommand::AbortSwitch(target, attempt) => {
+                if let Some(reindex) = self.find_reindex_mut(target)
+                    && reindex.phase == (Phase::Freezing { attempt })
+                {
+                    reindex.phase = Phase::Copying { round: index };
+                    reindex.aborted_count = reindex.aborted_count.saturating_add(1);
+                }
+            }
+            ReindexCommand::Cancel(target) => self.cancel_reindex(target),
+            ReindexCommand::DropAncestor(id) => {
+                let mut ancestors = self.extension.lineages.values().flat_map(|lineage| &lineage.ancestors);
+                if ancestors.any(|ancestor| ancestor.id == id)
+                    && self.extension.reindexes.values().all(|reindex| reindex.source != id)
+                {
+                    self.mark_dropping(|generation| generation.id == id);
+                }
+            }
+        }
+        Outcome::Done
+    }
+
+    /// Marks every generation of the collection that has or had the generation `id` as dropping.
+    pub(crate) fn begin_drop(&mut self, id: CollectionId) {
+        let has_id = |collection: &&Arc<Collection>| {
+            let lineage = self.extension.lineages.get(&collection.name);
+            collection.id == id || lineage.is_some_and(|it| it.ancestors.iter().any(|ancestor| ancestor.id == id))
+        };
+        let mut visible = self.collections.iter().filter(|(key, found)| **key == found.name).map(|(_, found)| found);
+        let Some(name) = visible.find(has_id).map(|collection| collection.name.clone()) else { return };
+        self.aliases.retain(|_, target| *target != name);
+        self.extension.synonyms.remove_collection(&name);
+        self.extension.lineages.remove(&name);
+        self.extension.reindexes.remove(&name);
+        self.mark_dropping(|generation| generation.name == name);
+    }
+
+    /// A forced recovery loses entries that the other generation's state may depend on.
+    pub(crate) fn detect_recovered_reindexes(&mut self) {
+        let has_recovered = |reindex: &&Arc<Reindex>| {
+            let (Some(source), Some(target)) =
+                (self.find_generation(reindex.source), self.find_generation(reindex.target))
+            else {
+                return false;
+            };
+            !source.shards.iter().map(ShardPlacement::get_epoch).eq(reindex.source_epochs.iter().copied())
+                || target.shards.iter().any(|placement| placement.get_epoch() != target.first_epoch)
+        };
+        let targets = Vec::from_iter(self.extension.reindexes.values().filter(has_recovered).map(|it| it.target));
+        targets.into_iter().for_each(|target| self.require_restart(target));
+    }
+
+    fn require_restart(&mut self, target: CollectionId) {
+        if let Some(reindex) = self.find_reindex_mut(target).filter(|reindex| reindex.phase != Phase::Retiring) {
+            reindex.needs_restart = true;
+        }
+    }
+
+    fn find_reindex_mut(&mut self, target: CollectionId) -> Option<&mut Reindex> {
+        self.extension.reindexes.values_mut().find(|reindex| reindex.target == target).map(Arc::make_mut)
+    }
+
+    fn mark_dropping(&mut self, is_match: impl Fn(&Collection) -> bool) {
+        for generation in self.collections.values_mut().filter(|generation| is_match(generation)) {
+            Arc::make_mut(generation).is_dropping = true;
+        }
+    }
+
+    fn cancel_reindex(&mut self, target: CollectionId) {
+        if self.find_reindex(target).is_some_and(|reindex| reindex.phase != Phase::Retiring) {
+            self.extension.reindexes.retain(|_, reindex| reindex.target != target);
+            self.mark_dropping(|generation| generation.id == target);
+        }
+    }
+
+    fn begin_reindex(
+        &mut self,
+        source: CollectionId,
+        target: Collection,
+        max_documents_per_second: Option<u32>,
+        base_index: LogIndex,
+        index: LogIndex,
+    ) -> Outcome {
+        let running = self.extension.reindexes.get(&target.name);
+        let source = self.find_live_collection(&target.name).filter(|found| found.id == source);
+        let Some(source) = source.filter(|source| source.shards.iter().all(|it| it.get_epoch() < target.first_epoch))
+        else {
+            return Outcome::Outdated;
+        };
+        let last_change_index = self.extension.last_settings_index.max(self.last_drop_index);
+        if base_index < last_change_index || running.is_some_and(|it| !it.needs_restart) || !self.can_place(&target) {
+            return Outcome::Outdated;
+        }
+        let reindex = Reindex {
+            source: source.id,
+            target: target.id,
+            phase: Phase::Copying { round: index },
+            max_documents_per_second,
+            shards: vec![None; source.shards.len()],
+            source_epochs: source.shards.iter().map(ShardPlacement::get_epoch).collect(),
+            import_indexes: vec![target.first_epoch << EPOCH_SHIFT; target.shards.len()],
+            aborted_count: 0,
+            needs_restart: false,
+        };
+        if let Some(failed_target) = running.map(|reindex| reindex.target) {
+            self.cancel_reindex(failed_target);
+        }
+        self.extension.last_settings_index = index;
+        self.extension.reindexes.insert(target.name.clone(), Arc::new(reindex));
+        self.insert_collection(format_hidden_key(&target), target, index);
+        Outcome::Done
+    }
+
+    fn record_progress(&mut self, ProgressReport { target, shard, progress, import_indexes }: ProgressReport) {
+        let Some(first_epoch) = self.find_generation(target).map(|target| target.first_epoch) else { return };
+        let Some(reindex) = self.find_reindex_mut(target) else { return };
+        let (Some(stored), Some(&source_epoch)) =
+            (reindex.shards.get_mut(shard as usize), reindex.source_epochs.get(shard as usize))
+        else {
+            return;
+        };
+        let is_usable = |progress: &ShardProgress| {
+            get_epoch(progress.start_index) == source_epoch
+                && import_indexes.iter().all(|&(_, index)| get_epoch(index) == first_epoch)
+        };
+        let Some(mut progress) = progress.filter(is_usable) else { return self.require_restart(target) };
+        // All leaders of a shard follow the feed of the first report, which has every deletion of a copied document.
+        if let Some(stored) = stored {
+            if stored.start_index != progress.start_index {
+                return;
+            }
+            if !matches!(reindex.phase, Phase::Copying { .. }) && stored.finished_phase == Some(reindex.phase) {
+                progress.finished_phase = stored.finished_phase;
+            }
+        }
+        *stored = Some(progress);
+        for (shard, index) in import_indexes {
+            reindex.import_indexes.get_mut(shard as usize).into_iter().for_each(|last| *last = index.max(*last));
+        }
+        match reindex.phase {
+            Phase::Freezing { .. } if reindex.is_phase_finished() => self.switch_generations(target),
+            Phase::Retiring if reindex.is_phase_finished() => {
+                self.extension.reindexes.retain(|_, reindex| reindex.target != target);
+            }
+            _ => {}
+        }
+    }
+
+    fn switch_generations(&mut self, target: CollectionId) {
+        let hidden_key = self.find_generation(target).map(format_hidden_key);
+        let Some(target) = hidden_key.and_then(|key| self.collections.remove(&key)) else { return };
+        let Some(reindex) = self.extension.reindexes.get_mut(&target.name).map(Arc::make_mut) else { return };
+        reindex.phase = Phase::Retiring;
+        let lineage = Arc::make_mut(self.extension.lineages.entry(target.name.clone()).or_default());
+        lineage.ancestors.push(ReplacedGeneration { id: reindex.source, epochs: reindex.source_epochs.clone() });
+        lineage.import_indexes = reindex.import_indexes.clone();
+        if let Some(source) = self.collections.insert(target.name.clone(), target) {
+            self.collections.insert(format_hidden_key(&source), source);
+        }
+    }
+}

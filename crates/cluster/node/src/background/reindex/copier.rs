@@ -1,0 +1,254 @@
+//! Copies one shard of a reindex's source from its change feed, and fences it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_metadata::{Phase, ProgressReport, Reindex, ShardProgress};
+use raftsearch_model::{
+    ChangeQuery, CollectionId, DocumentChange, FeedPosition, FormatVersion, LogIndex, ShardChanges, ShardId,
+};
+use raftsearch_runtime::{Instant, Pool};
+use raftsearch_shard::{Command, Fence, Import};
+
+use super::reports::Reports;
+use super::{commit_command, plan_cleanup};
+use crate::background::PROPOSAL_TIMEOUT;
+use crate::catalog::{CollectionEntry, LocalReplica};
+use crate::member::Member;
+
+const MAX_PAGE_BYTES: usize = 4 << 20;
+const MAX_PAGE_VERSIONS: usize = 4096;
+/// The wait between two reads of a shard that has no further change. Its changes are the work of the switch.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_BACKOFF: Duration = Duration::from_millis(20);
+/// The throttle delays a page for at most this long, so that the copy ends under any load.
+const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(500);
+/// How long the switch waits for the target's builds, which never end during a bulk load.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The work of one leader on one shard.
+pub(super) struct Copier<'a> {
+    member: &'a Member,
+    reports: &'a Reports,
+    replica: &'a LocalReplica,
+    target: CollectionId,
+    shard: ShardId,
+    import_indexes: BTreeMap<ShardId, LogIndex>,
+    /// When the rate limit allows the next page.
+    next_page_time: Instant,
+    /// The local shards of the target whose builds have not ended since the copy, and the end of the wait for them.
+    settling: Option<(Vec<ShardId>, Instant)>,
+}
+
+/// The result of copying one page.
+#[derive(PartialEq, Eq)]
+enum PageOutcome {
+    Incomplete,
+    /// The target has every change of the view that was read.
+    Complete,
+    Failed,
+    Expired,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(member: &'a Member, reports: &'a Reports, replica: &'a LocalReplica, target: CollectionId) -> Self {
+        let shard = replica.reader.get_descriptor().shard;
+        let (import_indexes, next_page_time) = (BTreeMap::new(), member.runtime.now());
+        Self { member, reports, replica, target, shard, import_indexes, next_page_time, settling: None }
+    }
+
+    /// Returns once the reindex has ended or the replica no longer leads.
+    pub async fn copy_shard(mut self) {
+        let (member, replica) = (self.member, self.replica);
+        let mut own_progress: Option<ShardProgress> = None;
+        while replica.handle.is_leader() && !replica.handle.is_closed() {
+            let snapshot = member.catalog.snapshot.load_full();
+            let reindex = snapshot.state.find_reindex(self.target).filter(|reindex| !reindex.needs_restart);
+            let Some(reindex) = reindex else { return };
+            let [Some(source), Some(target)] = [reindex.source, reindex.target].map(|id| snapshot.find_by_id(id))
+            else {
+                return;
+            };
+            if let Some(command) = plan_cleanup(&snapshot.state, &source.routes, replica) {
+                commit_command(member, replica, command).await;
+            }
+            let pause = match &reindex.shards[self.shard as usize] {
+                Some(stored) => {
+                    let progress = own_progress.get_or_insert_with(|| stored.clone());
+                    self.advance_phase(reindex, target, progress).await
+                }
+                None => self.report_start(),
+            };
+            let (index, resume_time) = (snapshot.state.index, member.runtime.now() + pause);
+            drop(snapshot);
+            member.wait_for_metadata_change(index, resume_time).await;
+        }
+    }
+
+    /// Proposes the position that the copy begins at. No page is read until the metadata has chosen one, because a feed
+    /// that began later would omit the deletion of a document that an earlier leader has copied.
+    fn report_start(&self) -> Duration {
+        let view = self.replica.reader.get_view();
+        if view.get_format_version() >= FormatVersion::V2 && self.replica.is_ready() {
+            let (start_index, total_count) = (view.get_log_index(), view.get_document_count());
+            let cursor = FeedPosition { start: start_index, ..FeedPosition::default() };
+            let progress = ShardProgress {
+                start_index,
+                cursor,
+                deleted_versions_index: 0,
+                total_count,
+                copied_count: 0,
+                finished_phase: None,
+            };
+            self.report_progress(Some(progress), true);
+        }
+        FOLLOW_INTERVAL
+    }
+
+    fn report_progress(&self, progress: Option<ShardProgress>, is_urgent: bool) {
+        let import_indexes = self.import_indexes.iter().map(|(&shard, &index)| (shard, index)).collect();
+        let report = ProgressReport { target: self.target, shard: self.shard, progress, import_indexes };
+        self.reports.submit_report(report, is_urgent);
+    }
+
+    /// Does one step of the work of the current phase. Returns the pause before the next.
+    async fn advance_phase(
+        &mut self,
+        reindex: &Reindex,
+        target: &CollectionEntry,
+        progress: &mut ShardProgress,
+    ) -> Duration {
+        let (member, replica, phase) = (self.member, self.replica, reindex.phase);
+        let (stored, now) = (reindex.shards[self.shard as usize].as_ref(), member.runtime.now());
+        let was_finished = progress.finished_phase == Some(phase);
+        let outcome = match phase {
+            Phase::Copying { .. } if now < self.next_page_time && reindex.max_documents_per_second.is_some() => {
+                return FOLLOW_INTERVAL.min(self.next_page_time - now);
+            }
+            Phase::Copying { .. } => self.copy_page(reindex, target, progress).await,
+            Phase::Freezing { .. } | Phase::Retiring if was_finished => PageOutcome::Complete,
+            Phase::Freezing { attempt } => {
+                let fence = Fence::Frozen(attempt);
+                if replica.reader.get_fence() == fence
+                    || commit_command(member, replica, Command::SetFence(fence)).await
+                {
+                    self.copy_page(reindex, target, progress).await
+                } else {
+                    PageOutcome::Failed
+                }
+            }
+            Phase::Retiring => match commit_command(member, replica, Command::SetFence(Fence::Retired)).await {
+                true => PageOutcome::Complete,
+                false => PageOutcome::Failed,
+            },
+        };
+        let is_copying = matches!(phase, Phase::Copying { .. });
+        let is_finished = outcome == PageOutcome::Complete && (!is_copying || self.has_settled(target));
+        progress.finished_phase = is_finished.then_some(phase);
+        if outcome == PageOutcome::Expired {
+            self.report_progress(None, true);
+        } else if stored != Some(progress) {
+            self.report_progress(Some(progress.clone()), is_finished && !was_finished);
+        }
+        match outcome {
+            PageOutcome::Incomplete => Duration::ZERO,
+            PageOutcome::Failed => RETRY_BACKOFF,
+            PageOutcome::Complete | PageOutcome::Expired => FOLLOW_INTERVAL,
+        }
+    }
+
+    async fn copy_page(
+        &mut self,
+        reindex: &Reindex,
+        target: &CollectionEntry,
+        progress: &mut ShardProgress,
+    ) -> PageOutcome {
+        let Member { runtime, coordinator, config, .. } = self.member;
+        // Later changes are copied as fast as they are made, or the copy would never end.
+        let is_throttled = progress.copied_count < progress.total_count;
+        let max_rate = reindex.max_documents_per_second.filter(|_| is_throttled);
+        let shard_rate = max_rate.map(|rate| f64::from(rate) / reindex.shards.len() as f64);
+        let page_size = config.tuning.reindex_page_size;
+        let limit = shard_rate.map_or(page_size, |rate| page_size.min(rate.ceil() as usize));
+        let _permit = match is_throttled {
+            true => coordinator.bulk_throttle.acquire_permit(limit, runtime.now() + MAX_THROTTLE_DELAY).await,
+            false => None,
+        };
+        let start_time = runtime.now();
+        let ShardChanges { changes, next, is_complete } = match self.read_page(progress.cursor, limit).await {
+            Ok(page) => page,
+            Err(outcome) => return outcome,
+        };
+        let is_initial = |change: &&DocumentChange| change.get_version() <= progress.start_index;
+        let initial_count = changes.iter().filter(is_initial).count() as u64;
+        let is_bulk = !is_complete || initial_count > 0;
+        let deleted_versions = match is_complete {
+            true => self.replica.reader.list_deleted_versions(progress.deleted_versions_index, MAX_PAGE_VERSIONS),
+            false => Vec::new(),
+        };
+        let versions_index = deleted_versions.last().map_or(progress.deleted_versions_index, |last| last.log_index);
+        let has_all_versions = deleted_versions.len() < MAX_PAGE_VERSIONS;
+        let page = Import { source: self.shard, is_bulk, changes, deleted_versions };
+        match coordinator.import_changes(&target.routes, page, runtime.now() + PROPOSAL_TIMEOUT).await {
+            Ok(indexes) => self.import_indexes.extend(indexes),
+            Err(error) => {
+                tracing::debug!(shard = self.shard, "cannot import a page: {error}");
+                return PageOutcome::Failed;
+            }
+        }
+        (progress.cursor, progress.deleted_versions_index) = (next, versions_index);
+        // A document that has changed since the start leaves the initial ones, so the position decides when they end.
+        progress.copied_count = match is_complete || next.version > progress.start_index {
+            true => progress.total_count,
+            false => progress.total_count.min(progress.copied_count + initial_count),
+        };
+        if let Some(rate) = shard_rate {
+            self.next_page_time = start_time + Duration::from_secs_f64(initial_count as f64 / rate);
+        }
+        if is_complete && has_all_versions { PageOutcome::Complete } else { PageOutcome::Incomplete }
+    }
+
+    async fn read_page(&self, after: FeedPosition, limit: usize) -> Result<ShardChanges, PageOutcome> {
+        let query = ChangeQuery {
+            after,
+            tenant: None,
+            limit,
+            max_bytes: MAX_PAGE_BYTES,
+            requires_progress: true,
+            include_vector: true,
+            include_deletions: true,
+        };
+        let reader = Arc::clone(&self.replica.reader);
+        let result = self.member.runtime.run_blocking(Pool::Compute, move || reader.read_changes(&query)).await;
+        match result.inspect_err(|error| self.replica.report_error(error)) {
+            _ if self.replica.reader.is_dropped() => Err(PageOutcome::Failed),
+            Ok(Some(Ok(page))) => Ok(page),
+            Ok(Some(Err(expiry))) => {
+                tracing::warn!(shard = self.shard, "the reindex restarts, because {expiry}");
+                Err(PageOutcome::Expired)
+            }
+            Ok(None) | Err(_) => Err(PageOutcome::Failed),
+        }
+    }
+
+    /// Returns whether the local replicas of `target` would serve searches as fast as they will later.
+    fn has_settled(&mut self, target: &CollectionEntry) -> bool {
+        let (now, replicas) = (self.member.runtime.now(), target.replicas.load());
+        let list_shards = || (Vec::from_iter(0..target.routes.settings.shards), now + SETTLING_TIMEOUT);
+        let (shards, deadline) = self.settling.get_or_insert_with(list_shards);
+        if now >= *deadline {
+            return true;
+        }
+        shards.retain(|&shard| {
+            let view = replicas.find_replica(shard).map(|replica| replica.reader.get_view());
+            view.is_some_and(|view| view.needs_compaction() || view.has_pending_builds())
+        });
+        let has_settled =
+            shards.is_empty() && target.warm_up_combined_index() && !target.combined.get_vector_copy_status().1;
+        if has_settled {
+            *deadline = now;
+        }
+        has_settled
+    }
+}

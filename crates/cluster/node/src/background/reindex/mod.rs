@@ -1,0 +1,115 @@
+//! A node's duties in online reindexing. `journal/reindex.md` has the protocol's argument.
+//!
+//! The leader of each shard of the source copies and fences that shard, and reports to the metadata group. The metadata
+//! leader only decides when to attempt the switch. All of them resume from the metadata alone.
+
+mod control;
+mod copier;
+mod reports;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_metadata::{ClusterState, Phase};
+use raftsearch_shard::{Command, Fence};
+
+use self::copier::Copier;
+use self::reports::Reports;
+use super::PROPOSAL_TIMEOUT;
+use crate::catalog::LocalReplica;
+use crate::member::Member;
+
+/// How often a node looks for shards that it has begun to lead. A change of the metadata is noticed at once.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while no collection is being reindexed. A new leader may still have to lift a fence then.
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) async fn run_reindexes(member: &Member) -> Infallible {
+    let reports = Reports::default();
+    let tasks =
+        futures::join!(lead_shards(member, &reports), reports.send_reports(member), control::control_reindexes(member));
+    tasks.0
+}
+
+/// Returns when `state` has to be checked again. A cluster that has never changed a collection needs no timer.
+async fn wait_for_next_check(member: &Member, state: Arc<ClusterState>) {
+    if state.extension.last_settings_index == 0 {
+        return member.catalog.wait_until_applied(state.index + 1).await;
+    }
+    let interval = if state.extension.reindexes.is_empty() { IDLE_INTERVAL } else { CHECK_INTERVAL };
+    member.wait_for_metadata_change(state.index, member.runtime.now() + interval).await;
+}
+
+/// Runs at most one duty at a time for each shard that this node leads.
+async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
+    let (mut duties, mut busy_groups) = (FuturesUnordered::new(), BTreeSet::new());
+    loop {
+        let snapshot = member.catalog.snapshot.load_full();
+        for entry in snapshot.entries.values() {
+            let routes = &entry.routes;
+            let reindex = snapshot.state.extension.reindexes.get(&routes.name).filter(|it| it.source == routes.id);
+            for replica in entry.replicas.load().by_shard.iter().flatten().filter(|it| it.handle.is_leader()) {
+                let group = replica.handle.get_group();
+                let target = reindex.filter(|reindex| !reindex.needs_restart).map(|reindex| reindex.target);
+                let command = plan_cleanup(&snapshot.state, routes, replica);
+                if (target.is_none() && command.is_none()) || !busy_groups.insert(group) {
+                    continue;
+                }
+                let replica = replica.clone();
+                duties.push(async move {
+                    match (target, command) {
+                        (Some(target), _) => Copier::new(member, reports, &replica, target).copy_shard().await,
+                        (None, Some(command)) => drop(commit_command(member, &replica, command).await),
+                        (None, None) => {}
+                    }
+                    group
+                });
+            }
+        }
+        let mut wait = std::pin::pin!(wait_for_next_check(member, snapshot.state.clone()));
+        drop(snapshot);
+        loop {
+            tokio::select! {
+                biased;
+                Some(group) = duties.next() => drop(busy_groups.remove(&group)),
+                () = &mut wait => break,
+            }
+        }
+    }
+}
+
+/// Returns the entry that a shard of `routes` needs after an attempt to switch has ended.
+fn plan_cleanup(state: &ClusterState, routes: &CollectionRoutes, replica: &LocalReplica) -> Option<Command> {
+    let (id, name) = (routes.id, &routes.name);
+    let get_phase = || state.extension.reindexes.get(name).filter(|it| it.source == id).map(|reindex| reindex.phase);
+    match replica.reader.get_fence() {
+        // A forced recovery may have lost the retirement.
+        Fence::Lifted(_) | Fence::Frozen(_) if routes.generation.is_retired && get_phase().is_none() => {
+            Some(Command::SetFence(Fence::Retired))
+        }
+        Fence::Lifted(_) => None,
+        Fence::Frozen(attempt) => {
+            let is_current = state.find_live_collection(name).is_some_and(|current| current.id == id);
+            let has_ended = state.index >= attempt && get_phase() != Some(Phase::Freezing { attempt });
+            (is_current && has_ended).then_some(Command::SetFence(Fence::Lifted(attempt)))
+        }
+        // A purge empties a retired shard. That is not urgent, so it does not prolong the switch.
+        Fence::Retired => {
+            (get_phase().is_none() && replica.reader.get_view().get_document_count() > 0).then_some(Command::Purge)
+        }
+    }
+}
+
+/// Returns whether the local leader has applied `command`.
+async fn commit_command(member: &Member, replica: &LocalReplica, command: Command) -> bool {
+    let proposal = async {
+        let reply = member.service.propose_entry(&replica.handle, command.encode()).await.ok()?;
+        replica.handle.wait_until_applied(reply.index).await.ok()
+    };
+    matches!(member.runtime.timeout_at(member.runtime.now() + PROPOSAL_TIMEOUT, proposal).await, Ok(Some(())))
+}

@@ -1,0 +1,86 @@
+//! `raftsearch reindex`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use raftsearch_client::Client;
+use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus};
+
+use crate::connection::ConnectionArguments;
+use crate::output::print_line;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The reindex outlasts the failure of a node, and so does the command.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").multiple(true))]
+pub struct Arguments {
+    /// The collection or alias. Without an option, the command shows the progress of its reindex.
+    collection: String,
+    /// The new shard count.
+    #[arg(long, group = "change")]
+    shards: Option<u32>,
+    /// The new analyzer.
+    #[arg(long, group = "change")]
+    analyzer: Option<String>,
+    /// Limit the copy, which yields to searches in any case.
+    #[arg(long, requires = "change")]
+    max_documents_per_second: Option<u32>,
+    /// Return once the reindex has begun. It also continues if the command is interrupted.
+    #[arg(long, requires = "change")]
+    no_wait: bool,
+    /// Cancel the reindex in progress, and discard its copy.
+    #[arg(long, conflicts_with = "change")]
+    cancel: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { collection: name, shards, analyzer, max_documents_per_second, no_wait, cancel, connection } =
+        arguments;
+    let client = connection.create_client(RETRY_TIMEOUT)?;
+    if cancel {
+        client.cancel_reindex(&name).await?;
+        return Ok(print_line(format_args!("The reindex of {name} is cancelled."))?);
+    }
+    let status = match shards.is_some() || analyzer.is_some() {
+        true => client.begin_reindex(&name, &ReindexRequest { shards, analyzer, max_documents_per_second }).await?,
+        false => client.get_collection(&name).await?.reindex,
+    };
+    let CollectionSettings { shards, analyzer, .. } = match status {
+        Some(_) if no_wait => return Ok(print_line(format_args!("The reindex of {name} has begun."))?),
+        Some(status) => show_progress(&client, &name, status).await?,
+        None => client.get_collection(&name).await?.settings,
+    };
+    Ok(print_line(format_args!("{name} has {shards} shards and the analyzer {analyzer}."))?)
+}
+
+/// Returns the settings after the switch.
+async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -> Result<CollectionSettings> {
+    let template = "{wide_bar} {human_pos}/{human_len} documents, {elapsed}, {msg}";
+    let progress_bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
+    loop {
+        progress_bar.set_length(status.total_documents);
+        progress_bar.set_position(status.copied_documents);
+        progress_bar.set_message(match status.phase {
+            ReindexPhase::Copying => "copying",
+            ReindexPhase::Following => "following changes",
+            ReindexPhase::Switching => "switching",
+        });
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let collection = client.get_collection(name).await?;
+        let Some(next_status) = collection.reindex else {
+            progress_bar.finish_and_clear();
+            let settings = collection.settings;
+            ensure!(
+                (settings.shards, &settings.analyzer) == (status.shards, &status.analyzer),
+                "the reindex was cancelled"
+            );
+            return Ok(settings);
+        };
+        status = next_status;
+    }
+}

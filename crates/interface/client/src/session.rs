@@ -1,0 +1,66 @@
+//! The tokens of a session.
+
+use std::collections::BTreeMap;
+
+use hyper::Method;
+use raftsearch_model::json::{self, DEFAULT_SCAN_TIMEOUT, TokenListJson};
+use raftsearch_model::limits::MAX_TOKENS;
+use raftsearch_model::{CollectionId, ErrorCode, SearchRequest, ShardId, Token};
+
+use crate::retry::send_idempotent;
+use crate::transport::Request;
+use crate::{Collection, Result};
+
+/// The newest token of each shard. A reindex and the move of an alias give a name the shards of another id.
+pub(crate) type SessionTokens = BTreeMap<(CollectionId, ShardId), Token>;
+
+impl Collection {
+    /// Returns the session's newest token of each shard, for example to continue the session in another process.
+    pub fn get_tokens(&self) -> Vec<Token> {
+        self.session_tokens.as_ref().map_or_else(Vec::new, |tokens| tokens.lock().values().copied().collect())
+    }
+
+    /// Makes the session's searches reflect the writes of `tokens`. Does nothing if this handle is not a session.
+    pub fn add_tokens(&self, tokens: impl IntoIterator<Item = Token>) {
+        let Some(session_tokens) = &self.session_tokens else { return };
+        tokens.into_iter().for_each(|token| insert_token(&mut session_tokens.lock(), token));
+    }
+
+    /// Calls `send` with `request` and the session's tokens. If an alias has moved, the session forgets the tokens of its
+    /// earlier collection.
+    pub(crate) async fn send_with_tokens<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut request: SearchRequest,
+        send: impl Fn(&SearchRequest) -> F,
+    ) -> Result<T> {
+        let (own_count, tokens) = (request.tokens.len(), self.get_tokens());
+        request.tokens.extend(&tokens);
+        let result = send(&request).await;
+        let is_refused =
+            |error: &crate::ClientError| error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS;
+        if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) || self.resolve_tokens(&tokens).await.is_err() {
+            return result;
+        }
+        request.tokens.splice(own_count.., self.get_tokens());
+        send(&request).await
+    }
+
+    /// Replaces `tokens` of the session by those of the current shards.
+    async fn resolve_tokens(&self, tokens: &[Token]) -> Result<()> {
+        let (target, body) = (format!("{}/resolve_tokens", self.path), json::encode(&TokenListJson::new(tokens)));
+        let request = Request::new(Method::POST, target, body, DEFAULT_SCAN_TIMEOUT);
+        let resolved = send_idempotent(&self.transport, &request, json::decode_tokens).await?;
+        if let Some(mut session_tokens) = self.session_tokens.as_ref().map(|tokens| tokens.lock()) {
+            // `tokens` has the order of the map.
+            let get_rank = |token: &Token| (token.collection, token.shard, token.index);
+            session_tokens.retain(|_, token| tokens.binary_search_by_key(&get_rank(token), get_rank).is_err());
+            resolved.into_iter().for_each(|token| insert_token(&mut session_tokens, token));
+        }
+        Ok(())
+    }
+}
+
+fn insert_token(tokens: &mut SessionTokens, token: Token) {
+    let newest = tokens.entry((token.collection, token.shard)).or_insert(token);
+    newest.index = newest.index.max(token.index);
+}

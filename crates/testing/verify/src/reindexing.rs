@@ -1,0 +1,86 @@
+//! Reindexes the checked collection while its clients run.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use hyper::Method;
+use raftsearch_model::ReindexRequest;
+use raftsearch_model::json::{self, CollectionJson, SuccessJson};
+use rand::Rng;
+use tokio::time::sleep;
+
+use crate::generator::Generator;
+use crate::http::{Reply, Request};
+use crate::recorder::Recorder;
+
+/// Their least common multiple, which the checker's cost grows with, is small.
+const SHARD_COUNTS: [u32; 6] = [2, 3, 4, 6, 8, 16];
+/// The replaced shards stay for 15 minutes, so each reindex adds Raft groups.
+const MAX_REINDEX_COUNT: usize = 12;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Runs one reindex after another, and cancels some of them on the way. Returns the last request.
+pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Option<ReindexRequest> {
+    let (cluster, mut last_request) = (&recorder.cluster, None);
+    for _ in 0..MAX_REINDEX_COUNT {
+        sleep(Duration::from_millis(generator.0.random_range(500..6000))).await;
+        if !cluster.is_running() {
+            break;
+        }
+        let mut settings = recorder.get_last_settings();
+        let shards = generator.choose(&SHARD_COUNTS);
+        if shards == settings.shards || generator.0.random_bool(0.3) {
+            settings.analyzer = if settings.analyzer == "standard" { "english" } else { "standard" }.to_owned();
+        }
+        let is_analyzer_new = settings.analyzer != recorder.get_last_settings().analyzer;
+        let request = last_request.insert(ReindexRequest {
+            shards: Some(shards),
+            analyzer: is_analyzer_new.then(|| settings.analyzer.clone()),
+            max_documents_per_second: generator.choose(&[None, Some(500)]),
+        });
+        settings.shards = shards;
+        recorder.record_reindex(settings);
+        let (mut will_cancel, mut has_lost_request) = (generator.0.random_bool(0.3), false);
+        while cluster.is_running() {
+            let url = generator.choose(&cluster.list_urls());
+            let reply = cluster.http.send(&url, &create_request(recorder, request)).await;
+            has_lost_request |= matches!(reply, Reply::Lost);
+            match reply.decode(|body| json::decode::<CollectionJson>(body)) {
+                Ok(Some(Ok(collection))) if collection.reindex.is_none() => {
+                    cluster.findings.lock().add_count("checks", "reindexes during the faults", 1);
+                    break;
+                }
+                Ok(Some(Ok(_))) if will_cancel && generator.0.random_bool(0.3) => {
+                    will_cancel = false;
+                    let cancel = Request::new(Method::POST, format!("{}/reindex/cancel", recorder.path), "");
+                    let is_cancelled = cluster.http.call::<SuccessJson>(&url, &cancel).await.is_ok();
+                    cluster.findings.lock().add_count("checks", "cancelled reindexes", is_cancelled.into());
+                }
+                Ok(_) => {}
+                Err(error) => cluster.report_violation(format!("{url} answered a reindex with {error}")),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        // A paused node may still act on that request, and would undo a later reindex.
+        if has_lost_request {
+            break;
+        }
+    }
+    last_request
+}
+
+/// Waits until the collection has the settings of `request`.
+pub async fn finish_reindex(recorder: &Recorder, request: &ReindexRequest) -> Result<()> {
+    let cluster = &recorder.cluster;
+    let request = create_request(recorder, &ReindexRequest { max_documents_per_second: None, ..request.clone() });
+    let check = async || {
+        let status = cluster.http.call::<CollectionJson>(&cluster.list_urls()[0], &request).await?.reindex;
+        ensure!(status.is_none(), "the reindex is at {status:?}");
+        Ok(())
+    };
+    cluster.wait_until(check).await
+}
+
+fn create_request(recorder: &Recorder, request: &ReindexRequest) -> Request {
+    Request::new(Method::POST, format!("{}/reindex", recorder.path), json::encode(request))
+}

@@ -1,0 +1,43 @@
+"""The tokens of a session."""
+
+import base64
+import threading
+from collections.abc import Iterable
+
+_TOKEN_CHECKSUM_BYTES = 4
+
+
+def _parse_token(token: str) -> tuple[int, int, int]:
+    """Return the collection id, the shard and the log index, which follow the format version as LEB128 integers."""
+    numbers, number, shift = [], 0, 0
+    for byte in base64.urlsafe_b64decode(token + "==")[1:-_TOKEN_CHECKSUM_BYTES]:
+        number, shift = number | (byte & 0x7F) << shift, shift + 7
+        if byte < 0x80:
+            numbers.append(number)
+            number, shift = 0, 0
+    collection, shard, index = numbers
+    return collection, shard, index
+
+
+class SessionTokens:
+    """The newest token of each shard. A reindex and the move of an alias give a name the shards of another id."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._newest: dict[tuple[int, int], tuple[int, str]] = {}
+
+    def add_tokens(self, tokens: Iterable[str]) -> None:
+        for token in tokens:
+            collection, shard, index = _parse_token(token)
+            with self._lock:
+                self._newest[collection, shard] = max(self._newest.get((collection, shard), (0, "")), (index, token))
+
+    def replace_tokens(self, old_tokens: Iterable[str], new_tokens: Iterable[str]) -> None:
+        removed = set(old_tokens)
+        with self._lock:
+            self._newest = {key: value for key, value in self._newest.items() if value[1] not in removed}
+            self.add_tokens(new_tokens)
+
+    def list_tokens(self) -> list[str]:
+        with self._lock:
+            return [token for _, token in self._newest.values()]
