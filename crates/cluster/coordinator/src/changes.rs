@@ -8,13 +8,15 @@ use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedPosition, FeedStart,
     FormatVersion, LogIndex, Result, ShardChanges, ShardId,
 };
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, MemoryUse};
 
 use crate::protocol::{ChangesCall, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
 
 /// A page ends at about this size. It always has room for one document.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// It bounds the memory and the cores that a node's readers take from searches.
+pub(crate) const MAX_CONCURRENT_PAGES: usize = 8;
 const MAX_CONCURRENT_CALLS: usize = 64;
 /// A call asks for at least this many changes if the page has room, because each call scans the shard's memtable.
 const MIN_CALL_CHANGES: usize = 16;
@@ -30,8 +32,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<ChangesPage> {
         self.get_cluster_version().check_feature(FormatVersion::V2, "the change feed")?;
-        let start_time = self.runtime.now();
-        *routes.last_feed_read.lock() = Some(start_time);
+        *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
         let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
         if request.start == FeedStart::Now {
@@ -43,6 +44,20 @@ impl Coordinator {
         let shards = (cursor.next_shard..routes.settings.shards).chain(0..cursor.next_shard);
         let mut queue: VecDeque<_> =
             shards.filter(|&shard| is_behind(&cursor.positions[shard as usize], shard)).collect();
+        if queue.is_empty() {
+            return Ok(ChangesPage { changes: Vec::new(), cursor, has_more: false });
+        }
+        // Waiting and starting calls each end at half of the remaining time.
+        let compute_midpoint = |time: Instant| time + (deadline - time) / 2;
+        let permit = self.runtime.timeout_at(compute_midpoint(self.runtime.now()), self.feed_permits.acquire()).await;
+        let _permit = permit.map_err(|_| {
+            Error::new(
+                ErrorCode::Overloaded,
+                format!("the node is reading {MAX_CONCURRENT_PAGES} other pages of changes"),
+            )
+        })?;
+        let _memory = self.runtime.memory.charge(MemoryUse::Searches, MAX_PAGE_BYTES as u64);
+        let last_call_time = compute_midpoint(self.runtime.now());
         let (mut changes, mut byte_count) = (Vec::new(), 0);
         while !queue.is_empty() && changes.len() < request.limit && byte_count < MAX_PAGE_BYTES / 2 {
             let remaining_count = request.limit - changes.len();
@@ -68,7 +83,7 @@ impl Coordinator {
                 byte_count += reply.changes.iter().map(DocumentChange::estimate_byte_count).sum::<usize>();
                 changes.extend(reply.changes);
             }
-            if self.runtime.now() > start_time + (deadline - start_time) / 2 {
+            if self.runtime.now() > last_call_time {
                 break;
             }
         }

@@ -108,6 +108,7 @@ pub struct Coordinator {
     /// Delays the entries of bulk writes. The caller records the searches that it protects.
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
+    feed_permits: tokio::sync::Semaphore,
 }
 
 impl Coordinator {
@@ -126,6 +127,7 @@ impl Coordinator {
             page_groupings: page_groupings::PageGroupings::new(),
             synonym_cache: Default::default(),
             search_metrics: search::SearchMetrics::new(),
+            feed_permits: tokio::sync::Semaphore::new(changes::MAX_CONCURRENT_PAGES),
         }
     }
 
