@@ -42,13 +42,18 @@ intermediate one.
 
 - A shard first counted as finished once its position passed the read index. A write before that index may be superseded
   by one after the position, and the reader then has neither. Only a reply that reaches the end of its view finishes a shard.
+- A key's filter was first applied to the finished page. With `limit=1` the cursor then held the key hash of each hidden
+  document in turn, which is the leak for which hashed ids had been rejected. The shard now filters, and a page ends only at a visible
+  document or after a whole version.
 - The simulator's seeds 33 and 83 failed when the reader was added: a call to the node's own replica waited for a slow
   compute thread past the request's deadline. Calls to peers get their timeout from the transport; local ones do not.
 
 ## Checks
 
 A reader's pages become linearizable reads in the history, so the existing checker judges them. 300 seeds (172,821 such reads), 120
-seeds with `--upgrade` and two rounds of `verify --faults 30` (63,114 reads) had no violation. MUTATION
+seeds with `--upgrade` and two rounds of `verify --faults 30` (63,114 reads) had no violation. To test the checker, three faults were planted, one at
+a time: finishing a shard at the read index failed 1 of 100 seeds, not waiting for the read index 7 of 100, and a checkpoint without
+the open chunk of deletions 21 of 50.
 
 ## Measurements
 
@@ -63,7 +68,11 @@ documents from `raftsearch bench --phases load`, one reader with pages of 1,000 
 | The same, with 1,000 writes of another tenant before each | 2.1, 9.9 ms | 16.1, 39.6 ms |
 | Cursor | 74 characters | 2,075 characters |
 
-WRITECOST
+The cost to writers was measured on one node with 128,000 writes in requests of 16 lines (45% puts, 45% patches, 10% deletes),
+alternating the builds before and after the feed, external versions and edits. User CPU per write was 51.1, 50.9, 60.5, 52.0, 54.8
+and 63.8 µs before (median 53.4), and 48.3, 56.3, 62.7, 57.9, 42.7 and 55.0 µs after (median 55.7). The runs differ by more than
+the medians, so this excludes only a large cost. By the code, an entry takes three more uncontended locks, and a deletion appends
+one record.
 
 ## Not solved
 

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_SHARDS;
-use crate::{CollectionId, Document, DocumentKey, Error, LogIndex, ShardId};
+use crate::{CollectionId, Document, DocumentKey, Error, Filter, LogIndex, ShardId};
 
 const CURSOR_FORMAT: u8 = 1;
 
@@ -88,6 +88,8 @@ pub struct ChangeQuery {
     pub after: FeedPosition,
     /// The tenant, or `None` for all.
     pub tenant: Option<String>,
+    /// What written documents must match, with its times resolved.
+    pub filter: Option<Filter>,
     /// The most changes to return, from 1.
     pub limit: usize,
     /// The most bytes of changes to return, as [`DocumentChange::estimate_byte_count`] counts them.
@@ -185,6 +187,8 @@ pub struct ChangesRequest {
     pub start: FeedStart,
     /// The tenant, or `None` for all.
     pub tenant: Option<String>,
+    /// What written documents must match. The server sets it to the API key's filter, and a client does not send it.
+    pub filter: Option<Filter>,
     /// The most changes of the page.
     pub limit: usize,
     /// Whether documents carry their vectors.
@@ -200,6 +204,7 @@ impl Default for ChangesRequest {
         Self {
             start: FeedStart::Beginning,
             tenant: None,
+            filter: None,
             limit: 1000,
             include_vector: false,
             include_deletions: true,

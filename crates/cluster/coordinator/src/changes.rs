@@ -58,6 +58,8 @@ impl Coordinator {
         })?;
         let _memory = self.runtime.memory.charge(MemoryUse::Searches, MAX_PAGE_BYTES as u64);
         let last_call_time = compute_midpoint(self.runtime.now());
+        let filter =
+            request.filter.as_ref().map(|filter| self.resolve_filter(filter, FormatVersion::V2)).transpose()?;
         let (mut changes, mut byte_count) = (Vec::new(), 0);
         while !queue.is_empty() && changes.len() < request.limit && byte_count < MAX_PAGE_BYTES / 2 {
             let remaining_count = request.limit - changes.len();
@@ -67,6 +69,7 @@ impl Coordinator {
                 let query = ChangeQuery {
                     after: cursor.positions[shard as usize],
                     tenant: request.tenant.clone(),
+                    filter: filter.clone(),
                     limit: remaining_count / call_count,
                     max_bytes: (MAX_PAGE_BYTES - byte_count) / call_count,
                     requires_progress: shard == shards[0],

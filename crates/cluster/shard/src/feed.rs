@@ -2,9 +2,11 @@
 //!
 //! A page depends only on the position and a view, so the next one may come from any replica that is as far.
 
+use raftsearch_columns::DocumentFilter;
 use raftsearch_index::{Result, RowAddress, View};
 use raftsearch_model::{
-    ChangeOrder, ChangeQuery, DocumentChange, DocumentKey, FeedExpiry, FeedPosition, ShardChanges, get_epoch,
+    ChangeOrder, ChangeQuery, DocumentChange, DocumentKey, FeedExpiry, FeedPosition, FormatVersion, LogIndex, Metadata,
+    ShardChanges, get_epoch,
 };
 
 use crate::deletions::{DeletedKey, DeletionLog};
@@ -19,7 +21,7 @@ pub(crate) fn get_deletion_start(position: FeedPosition, view: &View) -> ChangeO
     position.get_order().max((get_start(position, view), u64::MAX))
 }
 
-fn get_start(position: FeedPosition, view: &View) -> u64 {
+fn get_start(position: FeedPosition, view: &View) -> LogIndex {
     if position == FeedPosition::default() { view.get_log_index() } else { position.start }
 }
 
@@ -40,11 +42,34 @@ pub(crate) fn read_changes(
         return Ok(Err(expiry));
     }
     let rows = view.list_changed_rows(query.tenant.as_deref(), after.get_order(), query.limit)?;
+    // If set, the page ends after this version although later changes may exist.
+    let mut final_version = rows.last().filter(|_| rows.len() > query.limit).map(|((version, _), _)| *version);
     candidates.extend(rows.into_iter().map(|(order, address)| (order, Candidate::Row(address))));
     candidates.sort_by_key(|(order, _)| *order);
 
-    let (mut changes, mut byte_count, mut last_order) = (Vec::new(), 0, after.get_order());
+    let create_position = |(version, key_hash): ChangeOrder| {
+        let start = Some(get_start(after, view)).filter(|&start| start >= version).unwrap_or(0);
+        FeedPosition { version, key_hash: Some(key_hash), start }
+    };
+    let filter = query.filter.as_ref().map(|filter| DocumentFilter::new(filter, FormatVersion::V2));
+    let (mut changes, mut byte_count, mut tested_bytes, mut last_order) = (Vec::new(), 0, 0, after.get_order());
     for (order, candidate) in candidates {
+        if final_version.is_some_and(|version| order.0 > version) {
+            break;
+        }
+        // A position never holds the key hash of a document that the filter hides, from which its id could be guessed.
+        if let (Some(filter), Candidate::Row(address)) = (&filter, &candidate) {
+            let is_match = view.test_changed_row(*address, |id: &str, metadata: &Metadata| {
+                tested_bytes += metadata.as_json().len();
+                filter.matches(id, metadata)
+            })?;
+            if tested_bytes > query.max_bytes {
+                final_version = Some(order.0);
+            }
+            if !is_match {
+                continue;
+            }
+        }
         let change = match candidate {
             Candidate::Row(address) => DocumentChange::Written(view.read_changed_row(address, query.include_vector)?),
             Candidate::Deletion(key) => DocumentChange::Deleted { key, version: order.0 },
@@ -53,15 +78,15 @@ pub(crate) fn read_changes(
         let is_full = changes.len() >= query.limit || byte_count > query.max_bytes;
         // No position lies between two keys of equal hashes.
         if is_full && order != last_order && !(changes.is_empty() && query.requires_progress) {
-            let start = Some(get_start(after, view)).filter(|&start| start >= last_order.0).unwrap_or(0);
-            let position = FeedPosition { version: last_order.0, key_hash: Some(last_order.1), start };
-            let next = if changes.is_empty() { after } else { position };
+            let next = if changes.is_empty() { after } else { create_position(last_order) };
             return Ok(Ok(ShardChanges { changes, next, is_complete: false }));
         }
         changes.push(change);
         last_order = order;
     }
-    Ok(Ok(ShardChanges { changes, next: FeedPosition::after_version(applied_index), is_complete: true }))
+    let next = final_version.map(|version| create_position((version, u64::MAX)));
+    let is_complete = next.is_none();
+    Ok(Ok(ShardChanges { changes, next: next.unwrap_or(FeedPosition::after_version(applied_index)), is_complete }))
 }
 
 /// Appends all deletions that the reader lacks, or more than `query.limit` and every deletion of the last version.

@@ -117,7 +117,10 @@ impl<'a> EntryWriter<'a> {
         let Some(mut draft) = self.take_draft(&key)? else { return Ok(Outcome::PatchOfAbsentDocument) };
         // A new language indexes the row again, which must count as work.
         if edit.changes_row()
-            || (edit.content.metadata.as_json().contains(LANGUAGE_KEY) && self.index.is_multilingual())
+            || ([&edit.content.metadata, &edit.added_values, &edit.removed_values]
+                .iter()
+                .any(|metadata| metadata.as_json().contains(LANGUAGE_KEY))
+                && self.index.is_multilingual())
         {
             draft.load_row(self.index, &key)?;
         }

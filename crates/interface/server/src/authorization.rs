@@ -114,13 +114,14 @@ impl Caller {
         })
     }
 
-    /// Checks the tenant of `request`. A deletion has no metadata, so a filter could not hide its id.
-    pub fn authorize_changes(&self, request: &ChangesRequest) -> Result<()> {
+    /// Checks the tenant of `request`, and adds the key's filter. That could not hide a deletion, which has no metadata.
+    pub fn restrict_changes(&self, request: ChangesRequest) -> Result<ChangesRequest> {
         self.authorize_tenant(request.tenant.as_deref().unwrap_or_default())?;
         check_permission(
             !request.include_deletions || self.get_filter().is_none(),
             format_args!("deletions in the change feed, because it has a filter; pass `include_deletions=false`"),
-        )
+        )?;
+        Ok(ChangesRequest { filter: self.get_filter().cloned(), ..request })
     }
 
     /// Makes the idempotency key of a tenant's bulk request private to its API key, because it spans a whole shard.

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, ReadScope};
-use raftsearch_model::{ChangeOrder, Document, DocumentKey, LogIndex};
+use raftsearch_model::{ChangeOrder, Document, DocumentKey, LogIndex, Metadata};
 
 use crate::hashing::HashedTenant;
 use crate::memtable::Memtable;
@@ -55,6 +55,12 @@ impl View {
         }
         rows.sort_unstable();
         Ok(rows)
+    }
+
+    /// Returns what `test` makes of the id and the metadata of a row that [`View::list_changed_rows`] returned.
+    pub fn test_changed_row(&self, address: RowAddress, test: impl FnOnce(&str, &Metadata) -> bool) -> Result<bool> {
+        let (snapshot, _scope) = (&self.snapshots[address.source as usize], ReadScope::enter());
+        Ok(test(snapshot.read_id_and_length(address.row)?.0, &*snapshot.read_metadata(address.row)?))
     }
 
     /// Returns the document of a row that [`View::list_changed_rows`] returned.

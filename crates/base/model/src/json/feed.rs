@@ -65,6 +65,7 @@ impl TryFrom<ChangesRequestJson> for ChangesRequest {
                 Some(cursor) => FeedStart::Cursor(cursor.parse()?),
             },
             tenant: Some(parse_tenant(json.tenant)?).filter(|tenant| !tenant.is_empty()),
+            filter: None,
             limit,
             include_vector: json.include_vector.unwrap_or(default.include_vector),
             include_deletions: json.include_deletions.unwrap_or(default.include_deletions),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use raftsearch_model::{ChangeQuery, Document, DocumentChange, FeedExpiry, FeedPosition, ShardChanges};
+use raftsearch_model::{ChangeQuery, Document, DocumentChange, FeedExpiry, FeedPosition, ShardChanges, json};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -12,6 +12,7 @@ fn create_query(after: FeedPosition, tenant: Option<&str>, limit: usize) -> Chan
     ChangeQuery {
         after,
         tenant: tenant.map(Into::into),
+        filter: None,
         limit,
         max_bytes: 1 << 20,
         requires_progress: true,
@@ -142,4 +143,34 @@ fn erased_keys_expire_only_the_readers_that_lack_them() {
         assert_eq!(page.changes, [DocumentChange::Deleted { key: DocumentKey::new("acme", "later"), version: 3 }]);
     }
     assert_eq!(read_page(&replica, &create_query(before, Some("globex"), 9)).unwrap().changes, []);
+}
+
+#[test]
+fn a_filter_hides_documents_from_pages_and_positions() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::new(&simulation, "replica");
+    let create_ticket = |number: usize| {
+        let metadata = format!(r#"{{"public":{}}}"#, number.is_multiple_of(7));
+        create_operation(&number.to_string(), Change::Put(create_content(None, None, &metadata)), None)
+    };
+    for numbers in [0..1, 1..2, 2..3, 3..30, 30..33, 33..60] {
+        replica.write_batch(None, numbers.map(create_ticket).collect()).unwrap();
+    }
+    for (limit, max_bytes) in [(1, 1 << 20), (2, 1 << 20), (100, 1), (100, 1 << 20)] {
+        let filter = json::decode_filter(r#"{"public": true}"#).ok();
+        let mut query = ChangeQuery { filter, max_bytes, ..create_query(FeedPosition::default(), None, limit) };
+        let mut numbers = Vec::new();
+        loop {
+            let page = read_page(&replica, &query).unwrap();
+            let last_hash = page.changes.last().map(|change| change.get_key().compute_hash());
+            assert!([None, Some(u64::MAX), last_hash].contains(&page.next.key_hash) && page.next != query.after);
+            numbers.extend(page.changes.iter().map(|change| change.get_key().id.parse::<usize>().unwrap()));
+            query.after = page.next;
+            if page.is_complete || page.next.get_order() == (replica.log_index, u64::MAX) {
+                break;
+            }
+        }
+        numbers.sort_unstable();
+        assert!(numbers.into_iter().eq((0..60).step_by(7)));
+    }
 }

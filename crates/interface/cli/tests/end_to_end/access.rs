@@ -229,6 +229,16 @@ fn keys_work_on_every_node_until_they_expire_or_are_revoked() {
 }
 
 #[test]
+fn change_feed_omits_hidden_fields() {
+    let cluster = SecureCluster::start(1);
+    let ticket = json!({"text": {"subject": "a", "notes": "b"}, "metadata": {"risk": 1, "status": "open"}});
+    cluster.send_as_admin(Method::PUT, &format!("{TICKETS}/documents/1?tenant=acme"), ticket);
+    let key = cluster.create_key(json!({"actions": ["search"], "hidden_fields": ["text.notes", "metadata.risk"]}));
+    let change = &cluster.send(&key, Method::GET, &format!("{TICKETS}/changes"), "").expect_success()["changes"][0];
+    assert_eq!((&change["text"], &change["metadata"]), (&json!({"subject": "a"}), &json!({"status": "open"})));
+}
+
+#[test]
 fn backup_key_takes_a_whole_backup_and_changes_nothing() {
     let cluster = SecureCluster::start_with_arguments(1, &["--hold-cluster-version=1"]);
     let grant = json!({"actions": ["backup"]});

@@ -43,7 +43,7 @@ async fn read_changes(
     collection: &str,
     request: ChangesRequest,
 ) -> ApiResult<Bytes> {
-    caller.authorize_changes(&request)?;
+    let request = caller.restrict_changes(request)?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     let mut page = state.node.read_changes(collection, request).await?;
     page.changes.retain_mut(|change| match change {

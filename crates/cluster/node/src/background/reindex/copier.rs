@@ -213,6 +213,7 @@ impl<'a> Copier<'a> {
         let query = ChangeQuery {
             after,
             tenant: None,
+            filter: None,
             limit,
             max_bytes: MAX_PAGE_BYTES,
             requires_progress: true,
