@@ -86,6 +86,11 @@ large ones are mapped beside them. Two further changes:
 
 Neither helps under a cgroup, which counts resident pages. There the block cache now also yields to the measured resident size, at seven eighths of the limit.
 
-## Not covered
+## Connections
 
-Idempotency keys (15 minutes of them), and the bodies up to 64 KiB of open connections.
+Bodies up to 64 KiB had no reservation, so 9,000 stalled connections took 2.6 GB under any limit. Reserving each small body would put a
+shared counter on every search, and in the share of large bodies it would end the rule that a sole reservation may have any size.
+Instead each connection reserves 32 KiB of its own share once, and more only for headers, a body or a response beyond that. A read buffer never
+shrinks, so when the share is half full, a connection with a large one is closed after its response.
+
+[Idempotency keys](write-deduplication.md#within-the-memory-budget) have a share too.

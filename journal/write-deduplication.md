@@ -31,4 +31,17 @@ shard, over 100 MB. Serializing that into every checkpoint would exceed the 32 M
 Records are therefore appended to 256 KiB chunks, and a full chunk is written once, as an immutable file. The lookup
 table is a B-tree, because a hash table of that size would stall the shard whenever it grew.
 
-The records stay in memory, at roughly 80 B per key. Looking them up on disk is not built.
+## Within the memory budget
+
+The records first stayed in memory, at about 90 B per key and outside the budget: 3 GB at 40,000 writes/s.
+
+| Option | Verdict |
+|---|---|
+| Only count them, and refuse keyed writes past 1/32 of the limit | A node of 8 GiB would refuse from 3,300 writes/s on, and both clients send a key with every write |
+| Expire keys early when memory is short | It breaks the promise of 10 minutes |
+| A hash table of tags | It stalls when it grows, and takes up to 18 B per key |
+| **Durable chunks leave memory; a sorted array keeps 40 bits of each key and its chunk's number** | 8 B per key. A retry reads one chunk. Tags are uniform, so a lookup starts at the interpolated position |
+
+The array is merged after each checkpoint, off the workers. Past the share, the leader still refuses keyed writes. Keys expire by the
+stamps of later writes, so refusing all of them would have stopped the expiry for good; a node that is short of this memory therefore
+sends its shards an empty write every 20 s.

@@ -59,6 +59,11 @@ impl Coordinator {
         self.call_leader(group, LeaderAction::Propose(command.encode()), deadline).await.map(drop)
     }
 
+    /// Commits a write without operations, whose time expires the idempotency keys of `shard`.
+    pub async fn advance_shard_time(&self, routes: &CollectionRoutes, shard: ShardId, deadline: Instant) -> Result<()> {
+        self.write_shard(routes, shard, &[], None, false, deadline).await.map(drop)
+    }
+
     /// Commits the final entry of every shard, after which no replica serves the collection.
     pub async fn drop_shards(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<()> {
         let entry = Command::Drop.encode();

@@ -37,6 +37,15 @@ impl Chunk {
         Ok(Self { is_durable: AtomicBool::new(true), ..chunk })
     }
 
+    pub(crate) fn is_durable(&self) -> bool {
+        self.is_durable.load(Ordering::Acquire)
+    }
+
+    /// Returns a chunk that only names the file of this durable one.
+    pub(crate) fn copy_without_records(&self) -> Self {
+        Self { records: Box::default(), file_name: self.file_name.clone(), is_durable: AtomicBool::new(true) }
+    }
+
     pub(crate) fn get_records(&self) -> &[u8] {
         &self.records
     }
@@ -52,7 +61,7 @@ impl Chunk {
         chunks: impl Iterator<Item = &'a Self>,
         has_parity: bool,
     ) -> io::Result<()> {
-        let new_chunks: Vec<_> = chunks.filter(|chunk| !chunk.is_durable.load(Ordering::Acquire)).collect();
+        let new_chunks: Vec<_> = chunks.filter(|chunk| !chunk.is_durable()).collect();
         if new_chunks.is_empty() {
             return Ok(());
         }

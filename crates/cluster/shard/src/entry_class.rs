@@ -15,6 +15,12 @@ pub fn classify_entry(entry: &[u8]) -> EntryClass {
     }
 }
 
+/// Returns whether `entry` is a write with an idempotency key.
+pub fn has_idempotency_key(entry: &[u8]) -> bool {
+    let Some((_, Entry::Write(write))) = Entry::parse(entry) else { return false };
+    matches!(postcard::take_from_bytes::<(AttemptId, Option<Idempotency>)>(write.body), Ok(((_, Some(_)), _)))
+}
+
 fn classify_write(body: &[u8]) -> postcard::Result<EntryClass> {
     let ((_, _, operation_count), mut remainder) =
         postcard::take_from_bytes::<(AttemptId, Option<Idempotency>, usize)>(body)?;

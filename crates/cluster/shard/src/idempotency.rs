@@ -8,7 +8,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use bytes::Bytes;
 use raftsearch_model::DocumentKey;
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
@@ -16,7 +15,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, Stamp};
-use crate::output::Output;
 use crate::{Idempotency, IdempotencyScope};
 
 pub(crate) const FILE_PREFIX: &str = "idempotency-";
@@ -24,6 +22,8 @@ pub(crate) const FILE_PREFIX: &str = "idempotency-";
 const MAX_STEP_MS: u64 = 60 * 1000;
 /// The size at which a chunk is full.
 const CHUNK_BYTES: usize = 256 << 10;
+/// The memory of a key and its location in a B-tree.
+const LOCATION_BYTES: usize = 40;
 
 /// When the records of a table expire.
 #[derive(Clone, Copy)]
@@ -70,7 +70,7 @@ impl DecodedWrite {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record<'a> {
     pub(crate) key: ScopedKey,
-    time_ms: u64,
+    pub(crate) time_ms: u64,
     /// A hash of the operations.
     pub(crate) fingerprint: u64,
     pub(crate) output: &'a [u8],
@@ -87,7 +87,7 @@ struct LogClock {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TableManifest {
     clock: LogClock,
-    chunk_files: Vec<String>,
+    pub(crate) chunk_files: Vec<String>,
     open_chunk: Vec<u8>,
 }
 
@@ -168,12 +168,26 @@ impl IdempotencyTable {
         self.clock.time_ms
     }
 
-    /// Returns the output of the first write with `key`, or a conflict if that had another `fingerprint`.
-    pub(crate) fn find_output(&self, key: &ScopedKey, fingerprint: u64) -> Option<Bytes> {
-        Some(match self.find_record(key)? {
-            record if record.fingerprint == fingerprint => Bytes::copy_from_slice(record.output),
-            _ => Output::IdempotencyConflict.encode(),
-        })
+    /// Returns whether a record of `time_ms` has expired, whatever the record count.
+    pub(crate) fn has_expired(&self, time_ms: u64) -> bool {
+        self.clock.time_ms.saturating_sub(time_ms) > self.retention.max_age_ms
+    }
+
+    /// Removes and returns the oldest full chunk if it is durable. Its first records may have expired.
+    pub(crate) fn take_durable_chunk(&mut self) -> Option<Arc<Chunk>> {
+        let chunk = self.full_chunks.pop_front_if(|chunk| chunk.is_durable())?;
+        for record in iterate_chunk(&chunk.get_records()[self.front.offset as usize..]) {
+            if self.locations.get(&record.key).is_some_and(|location| location.chunk == self.front.chunk) {
+                self.locations.remove(&record.key);
+            }
+            self.record_count -= 1;
+        }
+        self.front = Location { chunk: self.front.chunk.wrapping_add(1), offset: 0 };
+        Some(chunk)
+    }
+
+    pub(crate) fn estimate_byte_count(&self) -> u64 {
+        (self.full_chunks.len() * CHUNK_BYTES + self.open_chunk.capacity() + self.record_count * LOCATION_BYTES) as u64
     }
 
     pub(crate) fn find_record(&self, key: &ScopedKey) -> Option<Record<'_>> {
@@ -204,13 +218,7 @@ impl IdempotencyTable {
         let starts_skipped = |records: &&[u8]| decode_record(records).is_some_and(|(first, _)| is_skipped(&first));
         let skipped_count = chunks.clone().skip(1).take_while(starts_skipped).count();
         let chunks = [self.get_records_from(self.front)].into_iter().chain(chunks.skip(1)).skip(skipped_count);
-        let records = chunks.flat_map(|mut records| {
-            std::iter::from_fn(move || {
-                let record;
-                (record, records) = decode_record(records)?;
-                Some(record)
-            })
-        });
+        let records = chunks.flat_map(iterate_chunk);
         records.skip_while(move |record| is_skipped(record))
     }
 
@@ -244,6 +252,14 @@ impl IdempotencyTable {
             }
         }
     }
+}
+
+pub(crate) fn iterate_chunk(mut records: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    std::iter::from_fn(move || {
+        let record;
+        (record, records) = decode_record(records)?;
+        Some(record)
+    })
 }
 
 fn decode_record(records: &[u8]) -> Option<(Record<'_>, &[u8])> {

@@ -21,6 +21,7 @@ mod entry_class;
 mod external_versions;
 mod feed;
 mod idempotency;
+mod key_table;
 mod operation;
 mod output;
 mod recent_writes;
@@ -32,7 +33,7 @@ pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,
 };
 pub use descriptor::ShardDescriptor;
-pub use entry_class::classify_entry;
+pub use entry_class::{classify_entry, has_idempotency_key};
 pub use external_versions::DeletedVersion;
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::decode_output;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::command::DecodedWrite;
 use crate::external_versions::{DeletedVersion, DeletedVersions};
-use crate::idempotency::IdempotencyTable;
+use crate::key_table::KeyTable;
 use crate::output::Output;
 
 /// Whether a shard accepts new writes. The numbers identify the attempts to switch, in ascending order.
@@ -110,19 +110,18 @@ impl ReindexState {
 /// The deduplication tables of a retired shard. They never change, so any replica answers from them without its log.
 pub(crate) struct RetiredTables {
     pub attempts: AttemptTable,
-    pub idempotency: IdempotencyTable,
+    pub idempotency: KeyTable,
 }
 
 impl RetiredTables {
     /// Returns the output that the shard remembers for `write`, or else a refusal.
-    pub fn answer_write(&self, write: &DecodedWrite) -> Bytes {
-        match self.attempts.get_state(&write.attempt) {
-            AttemptState::Applied(output) => output,
-            AttemptState::Abandoned => Output::Abandoned.encode(),
-            AttemptState::New => {
-                let output = write.compute_identity().and_then(|(key, hash)| self.idempotency.find_output(&key, hash));
-                output.unwrap_or_else(|| Output::Dropped.encode())
-            }
-        }
+    pub fn answer_write(&self, write: &DecodedWrite) -> anyhow::Result<Bytes> {
+        let output = match (self.attempts.get_state(&write.attempt), write.compute_identity()) {
+            (AttemptState::Applied(output), _) => Some(output),
+            (AttemptState::Abandoned, _) => Some(Output::Abandoned.encode()),
+            (AttemptState::New, Some((key, fingerprint))) => self.idempotency.find_output(&key, fingerprint)?,
+            (AttemptState::New, None) => None,
+        };
+        Ok(output.unwrap_or_else(|| Output::Dropped.encode()))
     }
 }

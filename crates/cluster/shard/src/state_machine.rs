@@ -22,7 +22,8 @@ use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions};
-use crate::idempotency::{self, IdempotencyTable, Retention, TableManifest};
+use crate::idempotency::{self, IdempotencyTable, TableManifest};
+use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
@@ -32,6 +33,8 @@ use crate::{ShardDescriptor, feed};
 
 /// A replica whose memtables and patches are smaller than this is neither sealed nor refused writes for lack of memory.
 pub const MIN_RECLAIMED_BYTES: u64 = 128 << 10;
+
+const KEY_MEMORY_STEP_BYTES: u64 = 4 << 10;
 
 /// Returns the memory of a nearly empty replica: its Raft group, its index, and the first 64 vectors of a memtable.
 pub fn estimate_replica_bytes(settings: &CollectionSettings) -> u64 {
@@ -52,6 +55,7 @@ pub struct ShardReader {
     /// It is never ahead of the published view.
     fence: Mutex<Fence>,
     retired_tables: OnceLock<RetiredTables>,
+    has_key_memory: AtomicBool,
 }
 
 impl ShardReader {
@@ -72,10 +76,10 @@ impl ShardReader {
     }
 
     /// Returns the output of `entry` if it is a write and the shard is retired, so that it need not be proposed.
-    pub fn answer_retired_write(&self, entry: &[u8]) -> Option<Bytes> {
+    pub fn answer_retired_write(&self, entry: &[u8]) -> Option<anyhow::Result<Bytes>> {
         let tables = self.retired_tables.get()?;
         let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
-        Some(write.decode().map_or_else(|_| Output::Malformed.encode(), |write| tables.answer_write(&write)))
+        Some(write.decode().map_or_else(|_| Ok(Output::Malformed.encode()), |write| tables.answer_write(&write)))
     }
 
     /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
@@ -128,6 +132,11 @@ impl ShardReader {
             && memory.try_reserve(MemoryUse::Memtables, 1).is_err()
     }
 
+    /// Returns whether the expiry of this replica's idempotency keys would free memory.
+    pub fn has_key_memory(&self) -> bool {
+        self.has_key_memory.load(Ordering::Relaxed)
+    }
+
     /// Makes the hashes of all later entries differ, as a wrong result would. It is for tests, because no damage of a
     /// file can make a replica diverge.
     #[doc(hidden)]
@@ -167,7 +176,8 @@ pub struct ShardStateMachine {
     directory: PathBuf,
     index: Index,
     attempts: AttemptTable,
-    idempotency: IdempotencyTable,
+    idempotency: KeyTable,
+    key_memory: Reservation,
     is_dropped: bool,
     reindex: ReindexState,
     reader: Arc<ShardReader>,
@@ -214,15 +224,17 @@ impl ShardStateMachine {
             deleted_versions: Mutex::new(deleted_versions),
             fence: Mutex::new(reindex.fence),
             retired_tables: OnceLock::new(),
+            has_key_memory: AtomicBool::new(false),
         };
-        let machine = Self {
+        let mut machine = Self {
             reindex,
             format_version,
             runtime: runtime.clone(),
             directory: directory.to_owned(),
             index,
             attempts: manifest.attempts,
-            idempotency: IdempotencyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
+            idempotency: KeyTable::load(runtime, directory, manifest.idempotency)?,
+            key_memory: runtime.memory.charge(MemoryUse::IdempotencyKeys, 0),
             is_dropped: manifest.is_dropped,
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
@@ -233,6 +245,7 @@ impl ShardStateMachine {
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
         };
         machine.share_retired_tables();
+        machine.charge_key_memory();
         Ok(machine)
     }
 
@@ -271,7 +284,9 @@ impl ShardStateMachine {
         write: DecodedWrite,
     ) -> anyhow::Result<Bytes> {
         let identity = write.compute_identity();
-        if let Some(output) = identity.and_then(|(key, fingerprint)| self.idempotency.find_output(&key, fingerprint)) {
+        if let Some((key, fingerprint)) = identity
+            && let Some(output) = self.idempotency.find_output(&key, fingerprint)?
+        {
             self.deduplicated_writes.increment(1);
             return Ok(output);
         }
@@ -359,9 +374,18 @@ impl ShardStateMachine {
         }
     }
 
+    /// Rounds down, so that few writes touch the node's counter.
+    fn charge_key_memory(&mut self) {
+        let byte_count = self.idempotency.estimate_byte_count() / KEY_MEMORY_STEP_BYTES * KEY_MEMORY_STEP_BYTES;
+        if byte_count != self.key_memory.get_byte_count() {
+            self.key_memory.resize(byte_count);
+            self.reader.has_key_memory.store(byte_count > 0, Ordering::Relaxed);
+        }
+    }
+
     /// Returns the chunks that a checkpoint stores as files.
     fn list_chunks(&self) -> Vec<Arc<Chunk>> {
-        let mut chunks: Vec<_> = self.idempotency.get_full_chunks().iter().cloned().collect();
+        let mut chunks: Vec<_> = self.idempotency.iterate_chunks().cloned().collect();
         chunks.extend(self.reader.deletions.lock().iterate_chunks().cloned());
         chunks.extend(self.reader.deleted_versions.lock().0.get_full_chunks().iter().cloned());
         chunks
@@ -402,7 +426,7 @@ impl StateMachine for ShardStateMachine {
         }
         let output = match entry {
             Entry::Write(write) => match self.reader.answer_retired_write(data) {
-                Some(output) => output,
+                Some(output) => output?,
                 None => self.apply_write(log_index, &write)?,
             },
             Entry::Import(_) if self.is_dropped || self.reindex.fence == Fence::Retired => Output::Dropped.encode(),
@@ -465,6 +489,7 @@ impl StateMachine for ShardStateMachine {
             self.reader.is_dropped.store(true, Ordering::Release);
         }
         self.index.publish(applied_index);
+        self.charge_key_memory();
         *self.reader.fence.lock() = self.reindex.fence;
     }
 
@@ -496,6 +521,8 @@ impl StateMachine for ShardStateMachine {
     }
 
     fn remove_unused_files(&mut self, retained_files: &[String]) {
+        self.idempotency.release_durable_records();
+        self.charge_key_memory();
         if let Err(error) = self.try_remove_unused_files(retained_files) {
             tracing::warn!(directory = %self.directory.display(), "cannot remove unused files: {error:#}");
         }

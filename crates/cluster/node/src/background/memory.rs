@@ -1,4 +1,4 @@
-//! Keeps the memtables of a node within their share of its memory.
+//! Keeps the memtables and the idempotency keys of a node within their shares of its memory.
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
@@ -12,6 +12,8 @@ use super::PROPOSAL_TIMEOUT;
 use crate::member::Member;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// One entry advances a shard's time by at most a minute.
+const KEY_EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Once the memtables and patches fill three quarters of their share, has the largest written to segments, down to half
 /// of it. Replicas seal by the log alone, so the decision travels as an entry, also from a follower.
@@ -50,5 +52,27 @@ pub(super) async fn reclaim_memtables(member: &Member) -> Infallible {
         }
         metrics::counter!("raftsearch_memory_reclaims_total").increment(proposals.len() as u64);
         join_all(proposals).await;
+    }
+}
+
+/// Keys expire by the times of later writes, which an idle or a refusing shard does not get. While the keys fill half of
+/// their share, this sends it empty ones.
+pub(super) async fn expire_idempotency_keys(member: &Member) -> Infallible {
+    let memory = &member.runtime.memory;
+    loop {
+        member.runtime.sleep(KEY_EXPIRY_INTERVAL).await;
+        if memory.get_used_bytes(MemoryUse::IdempotencyKeys) <= memory.get_share_bytes(MemoryUse::IdempotencyKeys) / 2 {
+            continue;
+        }
+        let (snapshot, deadline) = (member.catalog.snapshot.load_full(), member.runtime.now() + PROPOSAL_TIMEOUT);
+        let mut writes = Vec::new();
+        for entry in snapshot.entries.values() {
+            let replicas = entry.replicas.load();
+            for replica in replicas.by_shard.iter().flatten().filter(|replica| replica.reader.has_key_memory()) {
+                let shard = replica.reader.get_descriptor().shard;
+                writes.push(member.coordinator.advance_shard_time(&entry.routes, shard, deadline));
+            }
+        }
+        join_all(writes).await;
     }
 }

@@ -7,7 +7,7 @@ use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Respo
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::{Instant, MemoryUse};
-use raftsearch_shard::ShardReader;
+use raftsearch_shard::{ShardReader, has_idempotency_key};
 
 use super::{DroppedError, Service};
 use crate::catalog::LocalReplica;
@@ -48,6 +48,14 @@ impl Service {
         {
             return Err(Refusal::Overloaded);
         }
+        let key_share_bytes = memory.get_share_bytes(MemoryUse::IdempotencyKeys);
+        if memory.get_used_bytes(MemoryUse::IdempotencyKeys) > key_share_bytes
+            && get_shard_reader(handle).is_some_and(ShardReader::has_key_memory)
+            && has_idempotency_key(&entry)
+            && memory.try_reserve(MemoryUse::IdempotencyKeys, 1).is_err()
+        {
+            return Err(Refusal::Overloaded);
+        }
         let entry = match handle.get_group() {
             GroupId::METADATA => {
                 raftsearch_metadata::Command::decode(&entry, FormatVersion::LATEST).is_ok().then_some(entry)
@@ -75,6 +83,11 @@ fn get_shard_reader(handle: &ReplicaHandle) -> Option<&ShardReader> {
 /// Answers a write if the replica is retired.
 fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<LeaderReply> {
     let output = get_shard_reader(handle)?.answer_retired_write(entry)?;
+    let report_error = |error: &_| {
+        tracing::error!(group = %handle.get_group(), "cannot read the replica: {error:#}");
+        handle.report_corruption();
+    };
+    let output = output.inspect_err(report_error).ok()?;
     Some(LeaderReply { output, ..create_reply(handle.get_applied_index()) })
 }
 

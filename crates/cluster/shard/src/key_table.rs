@@ -1,0 +1,220 @@
+//! A shard's idempotency keys: the recent ones in memory, and the others in the files of its checkpoints.
+//!
+//! Once a chunk is durable, only 8 bytes of each of its keys stay in memory. A retry reads the chunk again, and so does a
+//! new key with a probability of the key count divided by 2^40. Which keys are in memory is not replicated state.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use raftsearch_runtime::Runtime;
+
+use crate::chunk::Chunk;
+use crate::command::Stamp;
+use crate::idempotency::{FILE_PREFIX, IdempotencyTable, Record, Retention, ScopedKey, TableManifest, iterate_chunk};
+use crate::output::Output;
+
+/// The low bits of an index entry, which number its chunk. They wrap around long after the chunk has expired.
+const CHUNK_MASK: u64 = (1 << 24) - 1;
+
+#[derive(Clone)]
+struct StoredChunk {
+    /// It has no records.
+    file: Arc<Chunk>,
+    record_count: usize,
+    last_time_ms: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct KeyTable {
+    runtime: Runtime,
+    directory: PathBuf,
+    recent: IdempotencyTable,
+    /// The chunks before those of `recent`, oldest first.
+    stored_chunks: VecDeque<StoredChunk>,
+    first_chunk_number: u64,
+    /// For each stored record, 40 bits of its key and its chunk's number, in ascending order.
+    index: Vec<u64>,
+    /// The entries of `index` whose chunk has expired.
+    expired_count: usize,
+}
+
+fn get_tag(key: &ScopedKey) -> u64 {
+    u128::from_le_bytes(*key) as u64 & !CHUNK_MASK
+}
+
+impl KeyTable {
+    /// Restores the table of a checkpoint. It verifies every file, but holds only one at a time.
+    pub fn load(runtime: &Runtime, directory: &Path, mut manifest: TableManifest) -> anyhow::Result<Self> {
+        let file_names = std::mem::take(&mut manifest.chunk_files);
+        let mut table = Self {
+            runtime: runtime.clone(),
+            directory: directory.to_owned(),
+            recent: IdempotencyTable::load(runtime, directory, Retention::default(), manifest)?,
+            stored_chunks: VecDeque::new(),
+            first_chunk_number: 0,
+            index: Vec::new(),
+            expired_count: 0,
+        };
+        for name in file_names {
+            table.add_stored_chunk(&Chunk::load(runtime, directory, FILE_PREFIX, name)?);
+        }
+        table.index.sort_unstable();
+        table.index.shrink_to_fit();
+        Ok(table)
+    }
+
+    pub fn create_manifest(&self) -> TableManifest {
+        let mut manifest = self.recent.create_manifest();
+        manifest.chunk_files = self.iterate_chunks().map(|chunk| chunk.get_file_name().to_owned()).collect();
+        manifest
+    }
+
+    /// Returns the chunks that a checkpoint needs as files.
+    pub fn iterate_chunks(&self) -> impl Iterator<Item = &Arc<Chunk>> {
+        self.stored_chunks.iter().map(|chunk| &chunk.file).chain(self.recent.get_full_chunks())
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        self.recent.get_time_ms()
+    }
+
+    pub fn estimate_byte_count(&self) -> u64 {
+        self.recent.estimate_byte_count() + size_of_val(&*self.index) as u64
+    }
+
+    /// Advances the time to that of an entry, and forgets the keys that have expired by then.
+    pub fn advance_time(&mut self, stamp: Stamp) {
+        self.recent.advance_time(stamp);
+        while let Some(chunk) = self.stored_chunks.pop_front_if(|chunk| self.recent.has_expired(chunk.last_time_ms)) {
+            self.first_chunk_number += 1;
+            self.expired_count += chunk.record_count;
+        }
+        if self.expired_count > self.index.len() / 8 {
+            let (first_number, chunk_count) = (self.first_chunk_number, self.stored_chunks.len() as u64);
+            self.index.retain(|entry| entry.wrapping_sub(first_number) & CHUNK_MASK < chunk_count);
+            self.index.shrink_to_fit();
+            self.expired_count = 0;
+        }
+    }
+
+    /// Returns the output of the first write with `key`, or a conflict if that had another `fingerprint`. It fails if a
+    /// file is damaged.
+    pub fn find_output(&self, key: &ScopedKey, fingerprint: u64) -> anyhow::Result<Option<Bytes>> {
+        let get_output = |record: Record<'_>| match record.fingerprint == fingerprint {
+            true => Bytes::copy_from_slice(record.output),
+            false => Output::IdempotencyConflict.encode(),
+        };
+        if let Some(record) = self.recent.find_record(key) {
+            return Ok(Some(get_output(record)));
+        }
+        let tag = get_tag(key);
+        for entry in self.index[self.find_first_entry(tag)..].iter().take_while(|&entry| entry & !CHUNK_MASK == tag) {
+            let offset = entry.wrapping_sub(self.first_chunk_number) & CHUNK_MASK;
+            let Some(stored) = self.stored_chunks.get(offset as usize) else { continue };
+            let chunk = Chunk::load(&self.runtime, &self.directory, FILE_PREFIX, stored.file.get_file_name().into())
+                .context("cannot look up an idempotency key")?;
+            let is_match = |record: &Record<'_>| record.key == *key && !self.recent.has_expired(record.time_ms);
+            if let Some(record) = iterate_chunk(chunk.get_records()).find(is_match) {
+                return Ok(Some(get_output(record)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the index of the first entry from `tag` on. Tags are uniform, so it is near its interpolated position.
+    fn find_first_entry(&self, tag: u64) -> usize {
+        let (length, mut radius) = (self.index.len(), 64);
+        let estimate = ((u128::from(tag) * length as u128) >> 64) as usize;
+        loop {
+            let (start, end) = (estimate.saturating_sub(radius), length.min(estimate + radius));
+            if (start == 0 || self.index[start] < tag) && (end == length || self.index[end] >= tag) {
+                return start + self.index[start..end].partition_point(|&entry| entry < tag);
+            }
+            radius *= 8;
+        }
+    }
+
+    /// Remembers `output` under `key`, which has no record.
+    pub fn insert_record(&mut self, key: ScopedKey, fingerprint: u64, output: &[u8]) {
+        self.recent.insert_record(key, fingerprint, output);
+    }
+
+    /// Frees the records that a checkpoint has made durable. It takes time in proportion to all keys.
+    pub fn release_durable_records(&mut self) {
+        let old_length = self.index.len();
+        while let Some(chunk) = self.recent.take_durable_chunk() {
+            self.add_stored_chunk(&chunk);
+        }
+        if self.index.len() > old_length {
+            // A stable sort merges the two runs in linear time.
+            self.index[old_length..].sort_unstable();
+            self.index.sort();
+            self.index.shrink_to_fit();
+        }
+    }
+
+    fn add_stored_chunk(&mut self, chunk: &Chunk) {
+        let number = (self.first_chunk_number + self.stored_chunks.len() as u64) & CHUNK_MASK;
+        let mut stored = StoredChunk { file: Arc::new(chunk.copy_without_records()), record_count: 0, last_time_ms: 0 };
+        for record in iterate_chunk(chunk.get_records()) {
+            self.index.push(get_tag(&record.key) | number);
+            (stored.record_count, stored.last_time_ms) = (stored.record_count + 1, record.time_ms);
+        }
+        self.stored_chunks.push_back(stored);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_simulation::Simulation;
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+
+    const KEYS_PER_MINUTE: u64 = 300;
+
+    #[test]
+    fn stored_keys_answer_like_those_in_memory_and_take_8_bytes_each() {
+        let (host, directory) = (Simulation::new(0).add_host("host"), Path::new("/"));
+        let runtime = host.start();
+        let mut table = KeyTable::load(&runtime, directory, TableManifest::default()).unwrap();
+        let mut reference = IdempotencyTable::default();
+        // Keys return after they have expired, and pairs of them share a tag.
+        let create_key =
+            |number: u64| (xxh3_128(&(number / 2 % 3000).to_le_bytes()) ^ u128::from(number % 2) << 100).to_le_bytes();
+        for minute in 0..60 {
+            let stamp = Stamp { clock_id: 1, time_ms: minute * 60_000 };
+            table.advance_time(stamp);
+            reference.advance_time(stamp);
+            for number in (minute * KEYS_PER_MINUTE..(minute + 1) * KEYS_PER_MINUTE).filter(|_| minute < 40) {
+                let output = number.to_le_bytes().repeat(125);
+                table.insert_record(create_key(number), 7, &output);
+                reference.insert_record(create_key(number), 7, &output);
+            }
+            if minute % 3 == 2 {
+                Chunk::store_all(&runtime, directory, table.iterate_chunks().map(Arc::as_ref), false).unwrap();
+                table.release_durable_records();
+                assert!(table.estimate_byte_count() < 20 * KEYS_PER_MINUTE * 8 + (300 << 10));
+            }
+            if minute % 12 == 11 {
+                table = KeyTable::load(&runtime, directory, table.create_manifest()).unwrap();
+            }
+            for key in (minute..6000).step_by(97).map(create_key) {
+                let expected = reference.find_record(&key).map(|record| record.output);
+                assert_eq!(table.find_output(&key, 7).unwrap().as_deref(), expected, "minute {minute}");
+            }
+            assert_eq!(table.create_manifest().chunk_files, reference.create_manifest().chunk_files);
+            if minute == 30 {
+                let key = create_key(20 * KEYS_PER_MINUTE);
+                assert_eq!(table.find_output(&key, 8).unwrap(), Some(Output::IdempotencyConflict.encode()));
+                host.get_disk().set_failing_operation(Some(raftsearch_simulation::DiskOperation::Read));
+                assert!(table.find_output(&key, 7).is_err());
+                host.get_disk().set_failing_operation(None);
+            }
+        }
+        assert_eq!(table.estimate_byte_count(), 0);
+    }
+}
