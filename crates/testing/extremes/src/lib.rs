@@ -1,9 +1,11 @@
 //! Sends seeded requests at the documented limits to real nodes, and checks their memory and work.
 //!
-//! A round creates a collection, sends steps of concurrent requests, restarts a node and drops the collection. It fails
+//! A round creates a collection, sends steps of concurrent requests, and restarts a node. It does so again with the
+//! features of cluster version 2 and a reindex, and drops the collection. It fails
 //! if a node exits, stalls, exceeds its memory, or uses more CPU time than its input accounts for.
 #![cfg(target_os = "linux")]
 
+mod features;
 mod nodes;
 mod requests;
 mod values;
@@ -43,6 +45,9 @@ pub struct Options {
     /// The steps of a round.
     #[arg(long, default_value_t = 40)]
     pub steps: usize,
+    /// The further steps of a round, which use the features of cluster version 2. With 0, there is no reindex either.
+    #[arg(long, default_value_t = 20)]
+    pub feature_steps: usize,
     /// The number of nodes.
     #[arg(long, default_value_t = 3)]
     pub nodes: usize,
@@ -96,11 +101,25 @@ impl Run<'_> {
         for _ in 0..self.options.steps {
             self.run_step(&generator.sample_step(), Some(&generator.path))?;
         }
-        let bound = FIXED_SECONDS + self.stored_bytes as f64 * MAX_BACKGROUND_SECONDS_PER_BYTE;
-        self.check_usage("builds", &start_times, |time| time.background, bound)?;
-        self.nodes.restart_node(1 + seed % self.options.nodes as u64)?;
-        self.nodes.wait_until_applied(&generator.path)?;
+        self.check_builds_and_restart(seed, &start_times, &generator.path)?;
+        if self.options.feature_steps > 0 {
+            let start_times = self.nodes.read_cpu_times()?;
+            for step in 0..self.options.feature_steps {
+                if step == self.options.feature_steps / 2 {
+                    self.run_step(&[generator.sample_reindex()], Some(&generator.path))?;
+                }
+                self.run_step(&generator.sample_feature_step(), Some(&generator.path))?;
+            }
+            self.check_builds_and_restart(seed + 1, &start_times, &generator.path)?;
+        }
         self.nodes.wait_until(Method::DELETE, &generator.path, |json| json["error"]["code"] == "collection_not_found")
+    }
+
+    fn check_builds_and_restart(&mut self, seed: u64, start_times: &[CpuTime], collection: &str) -> Result<()> {
+        let bound = FIXED_SECONDS + self.stored_bytes as f64 * MAX_BACKGROUND_SECONDS_PER_BYTE;
+        self.check_usage("builds", start_times, |time| time.background, bound)?;
+        self.nodes.restart_node(1 + seed % self.options.nodes as u64)?;
+        self.nodes.wait_until_applied(collection)
     }
 
     /// Sends `requests` to node 1 at once, waits until they are applied in `collection`, and returns their statuses.
@@ -126,6 +145,10 @@ impl Run<'_> {
             requests.iter().take(8).map(|request| format!("{} {}", request.kind, request.body.len())).collect();
         let subject = sizes.join(", ");
         self.nodes.cluster.check_processes().context(subject.clone())?;
+        if let (Some(path), [Request { kind: "reindex", .. }]) = (collection, requests) {
+            let has_ended = |json: &serde_json::Value| json["shards"].is_number() && json["reindex"].is_null();
+            self.nodes.wait_until(Method::GET, path, has_ended).context(subject.clone())?;
+        }
         collection.map_or(Ok(()), |path| self.nodes.wait_until_applied(path)).context(subject.clone())?;
         let mut bound = FIXED_SECONDS + start.elapsed().as_secs_f64() * IDLE_LOAD;
         let mut statuses = Vec::new();
@@ -134,13 +157,14 @@ impl Run<'_> {
             statuses.push(status);
             let mut byte_count = request.body.len() + request.implied_bytes;
             match request.kind {
-                "search" | "filter" | "highlight" | "facets" => {
+                "search" | "filter" | "highlight" | "facets" | "boosts" | "groups" | "histograms" | "ranges" => {
                     bound += 2.0 * SEARCH_TIMEOUT_MS as f64 / 1000.0;
                     byte_count += response_bytes as usize / 16;
                 }
-                "export" | "scroll" | "digest" | "mget" => {
+                "export" | "scroll" | "digest" | "mget" | "changes" => {
                     byte_count += self.stored_bytes / 16 + response_bytes as usize / 16
                 }
+                "reindex" => byte_count += self.stored_bytes,
                 _ if status == 200 => self.stored_bytes += byte_count,
                 _ => {}
             }

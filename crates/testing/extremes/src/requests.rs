@@ -12,10 +12,10 @@ use crate::values::{choose, sample_count, sample_filter, sample_metadata, sample
 
 /// The deadline of searches, which bounds their work.
 pub(crate) const SEARCH_TIMEOUT_MS: u64 = 1000;
-const WRITE_TIMEOUT_MS: u64 = 20_000;
+pub(crate) const WRITE_TIMEOUT_MS: u64 = 20_000;
 /// What a row and a shard count as, in input bytes.
-const ROW_BYTES: usize = 32;
-const SHARD_BYTES: usize = 8 << 10;
+pub(crate) const ROW_BYTES: usize = 32;
+pub(crate) const SHARD_BYTES: usize = 8 << 10;
 
 /// One HTTP request.
 pub(crate) struct Request {
@@ -29,15 +29,15 @@ pub(crate) struct Request {
 
 /// The requests to one collection.
 pub(crate) struct Generator {
-    random: StdRng,
+    pub random: StdRng,
     pub path: String,
-    dimensions: usize,
+    pub dimensions: usize,
     shard_count: usize,
-    max_body_bytes: usize,
+    pub max_body_bytes: usize,
     /// The length to which ids and tenants are padded.
     key_width: usize,
     /// An upper bound of the size of each document above 1 KiB.
-    large_documents: BTreeMap<usize, usize>,
+    pub large_documents: BTreeMap<usize, usize>,
 }
 
 impl Generator {
@@ -54,7 +54,7 @@ impl Generator {
         }
     }
 
-    fn create_request(&self, kind: &'static str, method: Method, path: &str, body: impl ToString) -> Request {
+    pub fn create_request(&self, kind: &'static str, method: Method, path: &str, body: impl ToString) -> Request {
         Request { kind, method, path: format!("{}{path}", self.path), body: body.to_string(), implied_bytes: 0 }
     }
 
@@ -85,12 +85,12 @@ impl Generator {
         (0..request_count).map(sample_request).collect()
     }
 
-    fn format_key(&self, number: usize) -> String {
+    pub fn format_key(&self, number: usize) -> String {
         format!("{number:0width$}", width = self.key_width)
     }
 
     /// Returns the members of a document's JSON object, each after a comma, of about `max_bytes` bytes.
-    fn sample_content(&mut self, max_bytes: usize, [has_text, has_metadata, has_vector]: [bool; 3]) -> String {
+    pub fn sample_content(&mut self, max_bytes: usize, [has_text, has_metadata, has_vector]: [bool; 3]) -> String {
         let (random, mut json) = (&mut self.random, String::new());
         let metadata_bytes =
             if has_metadata { (max_bytes / (1 + usize::from(has_text))).min(MAX_METADATA_BYTES - 64) } else { 0 };
@@ -116,7 +116,7 @@ impl Generator {
         [0.6, 0.6, 0.3].map(|probability| self.random.random_bool(probability))
     }
 
-    fn record_write(&mut self, number: usize, byte_count: usize) {
+    pub fn record_write(&mut self, number: usize, byte_count: usize) {
         if byte_count > 1024 || self.large_documents.contains_key(&number) {
             let size = self.large_documents.entry(number).or_default();
             *size = (*size + byte_count).min(MAX_TEXT_BYTES + MAX_METADATA_BYTES);
