@@ -94,3 +94,10 @@ Instead each connection reserves 32 KiB of its own share once, and more only for
 shrinks, so when the share is half full, a connection with a large one is closed after its response.
 
 [Idempotency keys](write-deduplication.md#within-the-memory-budget) have a share too.
+
+## Retained deletions
+
+The change feed's deletions and the external versions of deleted documents were charged, but bounded only per collection, and the versions
+not at all within their first hour. Refusing deletes is no option, since they are how memory and disk are freed. Past the replicas' share, a
+log entry therefore halves each large feed, which its readers see as an expired cursor, and cuts the versions to their promised hour. Only
+deletes that carry an external version are refused meanwhile.

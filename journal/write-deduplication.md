@@ -44,4 +44,4 @@ The records first stayed in memory, at about 90 B per key and outside the budget
 
 The array is merged after each checkpoint, off the workers. Past the share, the leader still refuses keyed writes. Keys expire by the
 stamps of later writes, so refusing all of them would have stopped the expiry for good; a node that is short of this memory therefore
-sends its shards an empty write every 20 s.
+sends its shards an empty write every 5 s.

@@ -119,6 +119,11 @@ impl MemoryBudget {
         self.get_account(memory_use).used_bytes.load(Relaxed)
     }
 
+    /// Returns whether the reservations of `memory_use` exceed its share.
+    pub fn is_exceeded(&self, memory_use: MemoryUse) -> bool {
+        self.get_used_bytes(memory_use) > self.get_share_bytes(memory_use)
+    }
+
     /// Returns how often work of `memory_use` was refused or had to wait.
     pub fn get_refusal_count(&self, memory_use: MemoryUse) -> u64 {
         self.get_account(memory_use).refusal_count.load(Relaxed)

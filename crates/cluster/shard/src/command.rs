@@ -27,6 +27,7 @@ const REWRITE_SEGMENT_KIND: u8 = 5;
 const IMPORT_KIND: u8 = 32;
 const SET_FENCE_KIND: u8 = 33;
 const ERASE_KEYS_KIND: u8 = 6;
+const TRIM_DELETIONS_KIND: u8 = 7;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +99,8 @@ pub enum Command {
     Import(Import),
     /// Stops or resumes the writes, or retires the shard.
     SetFence(Fence),
+    /// Frees memory: the older half of the change feed's deletions, and the external versions past their least retention.
+    TrimDeletions,
     /// A [`Command::Purge`] that also erases the keys which the change feed retains of deleted documents.
     EraseKeys {
         /// The log index of the last deletion whose key is erased.
@@ -122,6 +125,7 @@ impl Command {
                 encode_entry(FormatVersion::V2, IMPORT_KIND, key_hashes.collect(), import)
             }
             Self::SetFence(fence) => encode_entry(FormatVersion::V2, SET_FENCE_KIND, Vec::new(), fence),
+            Self::TrimDeletions => encode_header(FormatVersion::V2, TRIM_DELETIONS_KIND, &[], 0).into(),
             Self::EraseKeys { last_version } => {
                 let mut entry = encode_header(FormatVersion::V2, ERASE_KEYS_KIND, &[], size_of::<LogIndex>());
                 entry.put_u64_le(*last_version);
@@ -206,9 +210,14 @@ pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
         Some(Entry::Write(write) | Entry::Import(write)) => {
             write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
         }
-        Some(Entry::Compact | Entry::Purge | Entry::SwitchFormat | Entry::RewriteSegment | Entry::EraseKeys(_)) => {
-            false
-        }
+        Some(
+            Entry::Compact
+            | Entry::Purge
+            | Entry::SwitchFormat
+            | Entry::RewriteSegment
+            | Entry::EraseKeys(_)
+            | Entry::TrimDeletions,
+        ) => false,
         Some(Entry::SetFence(fence)) => fence == Fence::Retired,
         Some(Entry::Drop) | None => true,
     }
@@ -223,6 +232,7 @@ pub(crate) enum Entry<'a> {
     SwitchFormat,
     RewriteSegment,
     EraseKeys(LogIndex),
+    TrimDeletions,
     Import(EncodedWrite<'a>),
     SetFence(Fence),
 }
@@ -262,6 +272,7 @@ impl<'a> Entry<'a> {
             REWRITE_SEGMENT_KIND => Self::RewriteSegment,
             IMPORT_KIND => Self::Import(parse_write()?),
             SET_FENCE_KIND => Self::SetFence(postcard::from_bytes(rest).ok()?),
+            TRIM_DELETIONS_KIND => Self::TrimDeletions,
             ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),
             _ => return None,
         };

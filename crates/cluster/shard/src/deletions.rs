@@ -120,9 +120,18 @@ impl DeletionLog {
 
     /// Removes the chunks that exceed the capacity, or the retention at `time_ms`.
     pub(crate) fn remove_expired_chunks(&mut self, time_ms: u64) {
+        self.remove_chunks(time_ms, self.capacity_bytes);
+    }
+
+    /// Removes the older half of the full chunks, or the last one.
+    pub(crate) fn trim_chunks(&mut self) {
+        self.remove_chunks(0, self.full_bytes / 2);
+    }
+
+    fn remove_chunks(&mut self, time_ms: u64, capacity_bytes: usize) {
         let has_expired = |end: &ChunkEnd| time_ms.saturating_sub(end.time_ms) > RETENTION_MS;
         while let Some((end, chunk)) =
-            self.full_chunks.pop_front_if(|(end, _)| self.full_bytes > self.capacity_bytes || has_expired(end))
+            self.full_chunks.pop_front_if(|(end, _)| self.full_bytes > capacity_bytes || has_expired(end))
         {
             self.full_bytes -= chunk.get_records().len();
             self.floor = end.version;

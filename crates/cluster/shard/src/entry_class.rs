@@ -1,6 +1,6 @@
 //! Tells the entries that add data from those that a full disk accepts.
 
-use raftsearch_model::Operation;
+use raftsearch_model::{Change, Operation};
 use raftsearch_multiraft::EntryClass;
 
 use crate::command::Entry;
@@ -16,9 +16,16 @@ pub fn classify_entry(entry: &[u8]) -> EntryClass {
 }
 
 /// Returns whether `entry` is a write with an idempotency key.
-pub fn has_idempotency_key(entry: &[u8]) -> bool {
+pub(crate) fn has_idempotency_key(entry: &[u8]) -> bool {
     let Some((_, Entry::Write(write))) = Entry::parse(entry) else { return false };
     matches!(postcard::take_from_bytes::<(AttemptId, Option<Idempotency>)>(write.body), Ok(((_, Some(_)), _)))
+}
+
+/// Returns whether `entry` deletes a document with an external version.
+pub(crate) fn has_versioned_deletion(entry: &[u8]) -> bool {
+    let Some((_, Entry::Write(write))) = Entry::parse(entry) else { return false };
+    let is_match = |operation: &Operation| matches!(operation.change, Change::Versioned { content: None, .. });
+    write.decode().is_ok_and(|write| write.operations.iter().any(is_match))
 }
 
 fn classify_write(body: &[u8]) -> postcard::Result<EntryClass> {

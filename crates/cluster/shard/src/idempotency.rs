@@ -208,6 +208,13 @@ impl IdempotencyTable {
         self.remove_expired_records();
     }
 
+    /// Removes the records that would expire if the table were over its capacity.
+    pub(crate) fn trim_records(&mut self) {
+        let capacity = std::mem::take(&mut self.retention.capacity);
+        self.remove_expired_records();
+        self.retention.capacity = capacity;
+    }
+
     pub(crate) fn get_record_count(&self) -> usize {
         self.record_count
     }

@@ -21,6 +21,7 @@ use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
+use crate::entry_class::{has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions};
 use crate::idempotency::{self, IdempotencyTable, TableManifest};
 use crate::key_table::KeyTable;
@@ -123,13 +124,27 @@ impl ShardReader {
         Ok(evidence)
     }
 
-    /// Returns whether the leader must refuse `entry`: it is a write, the node's memtables exceed their share of `memory`,
-    /// and this replica can free some of them.
+    /// Returns whether the leader must refuse `entry`: it would add to a use of `memory` that exceeds its share, and of
+    /// which this replica can free some.
     pub fn lacks_memory(&self, entry: &[u8], memory: &MemoryBudget) -> bool {
-        let view = self.get_view();
-        matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
-            && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
-            && memory.try_reserve(MemoryUse::Memtables, 1).is_err()
+        let lacks = |memory_use, is_affected: &dyn Fn() -> bool| {
+            memory.is_exceeded(memory_use) && is_affected() && memory.try_reserve(memory_use, 1).is_err()
+        };
+        let fills_memtables = || {
+            let view = self.get_view();
+            matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
+                && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
+        };
+        let has_many_versions = || self.deleted_versions.lock().estimate_byte_count() >= MIN_RECLAIMED_BYTES;
+        lacks(MemoryUse::Memtables, &fills_memtables)
+            || lacks(MemoryUse::IdempotencyKeys, &|| self.has_key_memory() && has_idempotency_key(entry))
+            || lacks(MemoryUse::Replicas, &|| has_many_versions() && has_versioned_deletion(entry))
+    }
+
+    /// Returns the memory of the deletions that the change feed and external versions retain.
+    pub fn count_deletion_bytes(&self) -> u64 {
+        let log_bytes = self.deletions.lock().get_byte_count() as u64;
+        log_bytes + self.deleted_versions.lock().estimate_byte_count()
     }
 
     /// Returns whether the expiry of this replica's idempotency keys would free memory.
@@ -448,6 +463,12 @@ impl StateMachine for ShardStateMachine {
                 Output::Dropped.encode()
             }
             Entry::SwitchFormat => Output::Done.encode(),
+            Entry::TrimDeletions => {
+                self.reader.deletions.lock().trim_chunks();
+                self.reader.deleted_versions.lock().0.trim_records();
+                self.record_deletions(log_index, &[]);
+                Output::Done.encode()
+            }
             Entry::RewriteSegment => {
                 self.index.rewrite_outdated_segment();
                 Output::Done.encode()

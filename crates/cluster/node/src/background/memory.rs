@@ -1,4 +1,4 @@
-//! Keeps the memtables and the idempotency keys of a node within their shares of its memory.
+//! Keeps the memtables, the idempotency keys and the retained deletions of a node within their shares of its memory.
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
@@ -9,11 +9,12 @@ use raftsearch_runtime::MemoryUse;
 use raftsearch_shard::{Command, MIN_RECLAIMED_BYTES};
 
 use super::PROPOSAL_TIMEOUT;
+use crate::catalog::LocalReplica;
 use crate::member::Member;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// One entry advances a shard's time by at most a minute.
-const KEY_EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Once the memtables and patches fill three quarters of their share, has the largest written to segments, down to half
 /// of it. Replicas seal by the log alone, so the decision travels as an entry, also from a follower.
@@ -55,24 +56,39 @@ pub(super) async fn reclaim_memtables(member: &Member) -> Infallible {
     }
 }
 
-/// Keys expire by the times of later writes, which an idle or a refusing shard does not get. While the keys fill half of
-/// their share, this sends it empty ones.
-pub(super) async fn expire_idempotency_keys(member: &Member) -> Infallible {
+/// Records expire by the times of later writes, which an idle or a refusing shard does not get. So this sends empty ones
+/// while the keys fill half of their share, or deletions have exceeded that of the replicas. These it also has trimmed.
+pub(super) async fn expire_records(member: &Member) -> Infallible {
     let memory = &member.runtime.memory;
     loop {
-        member.runtime.sleep(KEY_EXPIRY_INTERVAL).await;
-        if memory.get_used_bytes(MemoryUse::IdempotencyKeys) <= memory.get_share_bytes(MemoryUse::IdempotencyKeys) / 2 {
+        member.runtime.sleep(EXPIRY_INTERVAL).await;
+        let has_many_keys =
+            memory.get_used_bytes(MemoryUse::IdempotencyKeys) > memory.get_share_bytes(MemoryUse::IdempotencyKeys) / 2;
+        let has_many_deletions = memory.is_exceeded(MemoryUse::Replicas);
+        if !has_many_keys && !has_many_deletions {
             continue;
         }
         let (snapshot, deadline) = (member.catalog.snapshot.load_full(), member.runtime.now() + PROPOSAL_TIMEOUT);
-        let mut writes = Vec::new();
+        let mut proposals = Vec::new();
         for entry in snapshot.entries.values() {
-            let replicas = entry.replicas.load();
-            for replica in replicas.by_shard.iter().flatten().filter(|replica| replica.reader.has_key_memory()) {
-                let shard = replica.reader.get_descriptor().shard;
-                writes.push(member.coordinator.advance_shard_time(&entry.routes, shard, deadline));
+            for LocalReplica { reader, .. } in entry.replicas.load().by_shard.iter().flatten() {
+                let (routes, shard) = (&entry.routes, reader.get_descriptor().shard);
+                // Only version 2 retains deletions.
+                let needs_trim = has_many_deletions && reader.count_deletion_bytes() >= MIN_RECLAIMED_BYTES;
+                if needs_trim || (has_many_keys && reader.has_key_memory()) {
+                    proposals.push(async move {
+                        member.coordinator.advance_shard_time(routes, shard, deadline).await.ok();
+                        if needs_trim {
+                            member
+                                .coordinator
+                                .commit_command(routes, shard, &Command::TrimDeletions, deadline)
+                                .await
+                                .ok();
+                        }
+                    });
+                }
             }
         }
-        join_all(writes).await;
+        join_all(proposals).await;
     }
 }

@@ -34,7 +34,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             maintenance::report_configurations(member),
             maintenance::maintain_replicas(member),
             memory::reclaim_memtables(member),
-            memory::expire_idempotency_keys(member),
+            memory::expire_records(member),
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
             reclamation::reclaim_space(member),

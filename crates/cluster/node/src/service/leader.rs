@@ -6,8 +6,8 @@ use bytes::Bytes;
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
-use raftsearch_runtime::{Instant, MemoryUse};
-use raftsearch_shard::{ShardReader, has_idempotency_key};
+use raftsearch_runtime::Instant;
+use raftsearch_shard::ShardReader;
 
 use super::{DroppedError, Service};
 use crate::catalog::LocalReplica;
@@ -42,18 +42,7 @@ impl Service {
         if let Some(reply) = find_output(handle, &entry) {
             return Ok(reply);
         }
-        let memory = &self.runtime.memory;
-        if memory.get_used_bytes(MemoryUse::Memtables) > memory.get_share_bytes(MemoryUse::Memtables)
-            && get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, memory))
-        {
-            return Err(Refusal::Overloaded);
-        }
-        let key_share_bytes = memory.get_share_bytes(MemoryUse::IdempotencyKeys);
-        if memory.get_used_bytes(MemoryUse::IdempotencyKeys) > key_share_bytes
-            && get_shard_reader(handle).is_some_and(ShardReader::has_key_memory)
-            && has_idempotency_key(&entry)
-            && memory.try_reserve(MemoryUse::IdempotencyKeys, 1).is_err()
-        {
+        if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, &self.runtime.memory)) {
             return Err(Refusal::Overloaded);
         }
         let entry = match handle.get_group() {

@@ -8,17 +8,16 @@ use std::time::Duration;
 
 use futures::future::select;
 use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, Operation, SearchRequest, WriteOptions};
-use raftsearch_runtime::MemoryUse;
 use raftsearch_simulator::Member;
 
 use crate::harness::*;
 
-const COLLECTION: &str = "bulk";
+pub const COLLECTION: &str = "bulk";
 const LINE_COUNT: usize = 100;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns a node that will serve searches, and one that will not.
-async fn create_collection(harness: &Harness<'_>) -> [Rc<Member>; 2] {
+pub async fn create_collection(harness: &Harness<'_>) -> [Rc<Member>; 2] {
     let [_, busy, idle] = harness.list_roles().await;
     let request = CollectionRequest { shards: Some(1), ..CollectionRequest::new(2) };
     idle.call(TIMEOUT, |node| async move { node.create_collection(COLLECTION, request).await }).await.unwrap().unwrap();
@@ -104,35 +103,5 @@ fn retry_completes_a_split_write_that_lost_its_majority() {
         assert!(second.iter().all(Result::is_ok) && second.starts_with(&first[..applied_count]), "{second:?}");
         assert_eq!(count_entries(&second), 4);
         assert_eq!(list_tickets(&idle).await, Vec::from_iter(0..LINE_COUNT));
-    });
-}
-
-#[test]
-fn keyed_writes_are_refused_past_their_memory_until_the_keys_expire() {
-    run_scenario(0..1, (1, 3), async |harness| {
-        let [member, _] = create_collection(harness).await;
-        let write = async |id: usize, key: Option<String>| {
-            let options = WriteOptions { idempotency_key: key, ..WriteOptions::default() };
-            let request = move |node: raftsearch_node::Node| async move {
-                node.write(COLLECTION, create_put(id, "open"), options).await
-            };
-            member.call(TIMEOUT, request).await.unwrap().map(|result| result.token.index).map_err(|error| error.code)
-        };
-        // Other collections' keys leave 8 KiB.
-        let fill_share = |member: &Rc<Member>| {
-            let memory = member.get_node().unwrap().get_runtime().memory.clone();
-            memory.charge(MemoryUse::IdempotencyKeys, memory.get_share_bytes(MemoryUse::IdempotencyKeys) - (8 << 10))
-        };
-        let _reservations: Vec<_> = harness.cluster.list_members().iter().map(fill_share).collect();
-        let mut id = 0;
-        while write(id, Some(id.to_string())).await.is_ok() {
-            id += 1;
-            assert!(id < 200, "no write was refused");
-        }
-        assert!(id > 50 && write(id, None).await.is_ok(), "{id}");
-        harness.sleep_millis(14 * 60_000).await;
-        assert_eq!(write(id, Some(id.to_string())).await, Err(ErrorCode::Overloaded));
-        harness.sleep_millis(2 * 60_000).await;
-        assert!(write(id, Some(id.to_string())).await.is_ok());
     });
 }

@@ -11,6 +11,7 @@ mod harness;
 mod health;
 mod loading;
 mod membership;
+mod memory;
 mod ranking;
 mod readiness;
 mod reindex;

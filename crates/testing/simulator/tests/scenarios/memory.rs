@@ -1,0 +1,80 @@
+//! What shards retain of past writes stays within the memory budget.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use raftsearch_model::{Change, DocumentKey, ErrorCode, Operation, WriteOptions};
+use raftsearch_node::Node;
+use raftsearch_runtime::{MemoryBudget, MemoryUse, Reservation};
+use raftsearch_simulator::Member;
+
+use crate::bulk::{COLLECTION, create_collection};
+use crate::harness::*;
+
+fn get_budget(member: &Member) -> MemoryBudget {
+    member.get_node().unwrap().get_runtime().memory.clone()
+}
+
+/// Leaves `free_bytes` of each node's share, as other collections would.
+fn fill_share(harness: &Harness<'_>, memory_use: MemoryUse, free_bytes: u64) -> Vec<Reservation> {
+    let reserve = |member: &Rc<Member>| {
+        let memory = get_budget(member);
+        memory.charge(memory_use, memory.get_share_bytes(memory_use) - memory.get_used_bytes(memory_use) - free_bytes)
+    };
+    harness.cluster.list_members().iter().map(reserve).collect()
+}
+
+async fn write_lines(member: &Member, operations: Vec<Operation>, key: Option<usize>) -> Result<(), ErrorCode> {
+    let options = WriteOptions { idempotency_key: key.map(|key| key.to_string()), ..WriteOptions::default() };
+    let timeout = 2 * options.timeout;
+    let request = move |node: Node| async move { node.write_bulk(COLLECTION, operations, options).await };
+    let results = member.call(timeout, request).await.unwrap().unwrap();
+    results.into_iter().try_for_each(|result| result.map(drop).map_err(|error| error.code))
+}
+
+#[test]
+fn keyed_writes_are_refused_past_their_memory_until_the_keys_expire() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [member, _] = create_collection(harness).await;
+        let write = async |key| write_lines(&member, vec![create_put(0, "open")], key).await;
+        let _reservations = fill_share(harness, MemoryUse::IdempotencyKeys, 8 << 10);
+        let mut key = 0;
+        while write(Some(key)).await.is_ok() {
+            key += 1;
+            assert!(key < 200, "no write was refused");
+        }
+        assert!(key > 50 && write(None).await.is_ok(), "{key}");
+        harness.sleep_millis(14 * 60_000).await;
+        assert_eq!(write(Some(key)).await, Err(ErrorCode::Overloaded));
+        harness.sleep_millis(2 * 60_000).await;
+        assert_eq!(write(Some(key)).await, Ok(()));
+    });
+}
+
+#[test]
+fn retained_deletions_are_trimmed_and_external_versions_refused_past_their_memory() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [member, _] = create_collection(harness).await;
+        harness.cluster.simulation.set_time_limit(Duration::from_secs(2 * 3600));
+        let is_exceeded = || get_budget(&member).is_exceeded(MemoryUse::Replicas);
+        let _reservations = fill_share(harness, MemoryUse::Replicas, 150 << 10);
+        for number in 0..200 {
+            let key = DocumentKey::new("", format!("{number:01000}"));
+            let operations = [create_put(0, "open"), create_delete(0)];
+            let operations = operations.map(|operation| Operation { key: key.clone(), ..operation });
+            assert_eq!(write_lines(&member, operations.into(), None).await, Ok(()));
+        }
+        harness.sleep_millis(6000).await;
+        assert!(!is_exceeded());
+
+        let change = Change::Versioned { external_version: 1, content: None };
+        let create_deletion = |id| Operation { change: change.clone(), ..create_delete(id) };
+        assert_eq!(write_lines(&member, (1..2000).map(create_deletion).collect(), None).await, Ok(()));
+        assert_eq!(write_lines(&member, vec![create_put(0, "open"), create_delete(0)], None).await, Ok(()));
+        harness.sleep_millis(59 * 60_000).await;
+        assert_eq!(write_lines(&member, vec![create_deletion(0)], None).await, Err(ErrorCode::Overloaded));
+        harness.sleep_millis(2 * 60_000).await;
+        assert_eq!(write_lines(&member, vec![create_deletion(0)], None).await, Ok(()));
+        assert!(!is_exceeded());
+    });
+}
