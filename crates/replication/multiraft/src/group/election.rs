@@ -187,7 +187,8 @@ impl Group {
         }
         let shift = (self.election.attempt_count / ATTEMPTS_PER_BACKOFF_STEP).min(3);
         self.schedule_campaign(context, interval * (2 << shift) + generate_jitter(context, interval));
-        if !self.has_quorum_contact(context) && self.find_lost_partner(context).is_none() {
+        let is_reachable = |voter: &Member| voter.replica == self.raft.id || context.peers.is_reachable(voter);
+        if !self.has_quorum_contact(context) && !self.has_survivor_quorum(context, is_reachable) {
             return false;
         }
         self.election.attempt_count += 1;

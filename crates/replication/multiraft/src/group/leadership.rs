@@ -130,11 +130,9 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
-        let lost_partner = self.find_lost_partner(context);
-        let Some(leadership) = &mut self.leadership else { return };
-
-        let is_following = |replica| lost_partner == Some(replica) || leadership.is_in_contact(context, replica);
-        if !self.configuration.has_quorum(|voter| is_following(voter.replica)) {
+        let Some(leadership) = &self.leadership else { return };
+        let is_in_contact = |voter: &Member| leadership.is_in_contact(context, voter.replica);
+        if !self.configuration.has_quorum(is_in_contact) && !self.has_survivor_quorum(context, is_in_contact) {
             tracing::debug!(group = %self.id, term = self.raft.term, "stepping down without a majority");
             return self.raft.become_follower(self.raft.term, INVALID_ID);
         }

@@ -221,7 +221,7 @@ impl Group {
         self.active_tick = context.tick;
         self.acknowledge_durable_entries();
         self.publish_durable_vote(context);
-        self.vote_for_lost_partner(context);
+        self.cast_lost_votes(context);
         self.observe_role(context);
         self.append_proposals(context);
         self.write_changes(context);
@@ -242,7 +242,7 @@ impl Group {
             return false;
         }
         self.observe_role(context);
-        let has_committed = self.commit_without_lost_partner(context);
+        let has_committed = self.commit_by_survivor_quorum(context);
         if self.handle.is_halted() {
             self.tick_halted(context);
         } else if self.is_leader() {

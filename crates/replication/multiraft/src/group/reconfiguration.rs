@@ -10,6 +10,7 @@ use raft::{INVALID_ID, RaftState};
 use raftsearch_model::NodeId;
 use raftsearch_transport::Lane;
 
+use super::survivor::find_lost_voter;
 use super::{Context, Group};
 use crate::handle::ABSENT;
 use crate::membership::{ClusterView, is_target_reached, plan_next_configuration};
@@ -76,7 +77,7 @@ impl ClusterView for LeaderView<'_> {
 
     fn is_caught_up(&self, member: &Member) -> bool {
         self.group.is_caught_up(self.context, member.replica)
-            || self.group.find_lost_partner(self.context) == Some(member.replica)
+            || find_lost_voter(self.context, &self.group.configuration.voters) == Some(member)
     }
 }
 
