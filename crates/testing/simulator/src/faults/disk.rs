@@ -186,8 +186,11 @@ impl FaultInjector<'_> {
             member.host.get_disk().restore_image(&image);
         } else {
             member.host.get_disk().restore_files(&image);
-            // A copied directory waits for every member, so the operator removes those that never answer.
-            self.cluster.keep_stopped(member, self.drain_destroyed_nodes()).await?;
+            // A copied directory waits for every member, so the operator removes those that never answer. With two
+            // replicas no node is destroyed, and the metadata group may need `member` for its majority.
+            if self.scenario.collection.replicas >= Some(3) {
+                self.cluster.keep_stopped(member, self.drain_destroyed_nodes()).await?;
+            }
         }
         self.cluster.keep_stopped(member, self.cluster.sleep_millis(0..=500)).await;
         let restart = self.cluster.simulation.wait_until(PROGRESS_TIMEOUT, || member.is_ready());
