@@ -11,10 +11,10 @@ use raftsearch_workload::{Corpus, TenantIndex, Write};
 
 use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
-use crate::ledger::Ledger;
 use crate::reindexing::ShardCounts;
 use crate::report::Checks;
 use crate::verification::Sample;
+use crate::write_log::WriteLog;
 
 const TOKENS_PER_AGENT: usize = 3;
 
@@ -26,7 +26,7 @@ pub(crate) struct Driver {
     pub collection_path: String,
     /// The collection's shard count, once the collection has been opened.
     pub shard_counts: ShardCounts,
-    pub ledger: Ledger,
+    pub write_log: WriteLog,
     pub checks: Mutex<Checks>,
     pub samples: Mutex<Vec<Sample>>,
     pub next_search_index: AtomicU64,
@@ -67,7 +67,7 @@ impl Driver {
             endpoints,
             collection_path: format!("/v1/collections/{}", options.collection.collection),
             shard_counts: ShardCounts::default(),
-            ledger: Ledger::new(options.corpus.documents),
+            write_log: WriteLog::new(options.corpus.documents),
             checks: Mutex::default(),
             samples: Mutex::default(),
             next_search_index: AtomicU64::new(0),

@@ -45,13 +45,13 @@ impl Driver {
             next_search_index: self.next_search_index.load(Relaxed),
             next_write_index: self.next_write_index.load(Relaxed),
             imported_count: self.imported_count.load(Relaxed),
-            writes: if is_complete { self.ledger.list_acknowledged_writes() } else { Vec::new() },
+            writes: if is_complete { self.write_log.list_acknowledged_writes() } else { Vec::new() },
         };
         let (path, bytes) = (self.get_history_path(), postcard::to_stdvec(&(FORMAT_VERSION, history))?);
         std::fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Replays the writes of earlier runs into the ledger. Without a file, the collection is as it was loaded.
+    /// Replays the writes of earlier runs into the write log. Without a file, the collection is as it was loaded.
     pub fn restore_history(&self) -> Result<()> {
         let path = self.get_history_path();
         let history = match std::fs::read(&path) {
@@ -64,8 +64,8 @@ impl Driver {
         self.imported_count.store(history.imported_count, Relaxed);
         for (index, version) in history.writes {
             let write = self.corpus.generate_write(index);
-            self.ledger.begin_write(&write);
-            self.ledger.settle_write(&write, Some(version));
+            self.write_log.begin_write(&write);
+            self.write_log.settle_write(&write, Some(version));
         }
         Ok(())
     }

@@ -17,7 +17,6 @@ mod export;
 mod history;
 mod http;
 mod impairment;
-mod ledger;
 mod load;
 mod monitor;
 mod phases;
@@ -27,6 +26,7 @@ mod report;
 mod scenario;
 mod traffic;
 mod verification;
+mod write_log;
 
 use std::io::Write;
 use std::path::Path;

@@ -5,8 +5,8 @@ use raftsearch_workload::{Corpus, Search, WriteKind};
 use serde::Deserialize;
 
 use crate::http::Failure;
-use crate::ledger::Ledger;
 use crate::reindexing::ShardCounts;
+use crate::write_log::WriteLog;
 
 #[derive(Deserialize)]
 pub(super) struct Response<'a> {
@@ -50,12 +50,12 @@ impl<'a> Response<'a> {
         self.hits.get(limit - 1).is_none_or(|last| last.score < 1.0 / (k + 1.0))
     }
 
-    /// Checks coverage, and each hit's tenant, filter and version. The search began at the ledger's `start_time`.
+    /// Checks coverage, and each hit's tenant, filter and version. The search began at the write log's `start_time`.
     pub fn check(
         &self,
         search: &Search,
         corpus: &Corpus,
-        ledger: &Ledger,
+        write_log: &WriteLog,
         shard_counts: &ShardCounts,
         start_time: u64,
     ) -> Result<(), Violation> {
@@ -80,7 +80,7 @@ impl<'a> Response<'a> {
             if search.request.filter.is_some() && status != "open" {
                 return Err(("filter_ignored", format!("hit {id} has status {status}, expected open")));
             }
-            if let Some((kind, newer_version)) = ledger.find_superseding_write(document, version, start_time) {
+            if let Some((kind, newer_version)) = write_log.find_superseding_write(document, version, start_time) {
                 let name = if kind == WriteKind::Delete { "deleted_hit" } else { "stale_hit" };
                 return Err((
                     name,
@@ -105,9 +105,9 @@ mod tests {
         let corpus = Corpus::new(CorpusSpec::new(CorpusKind::Helpdesk, 1000));
         let mut search = corpus.generate_tenant_search(0, 0);
         search.request.filter = Some(Filter::And(Vec::new()));
-        let ledger = Ledger::new(1000);
+        let write_log = WriteLog::new(1000);
         for (document, kind) in [(1, WriteKind::Patch), (2, WriteKind::Delete)] {
-            ledger
+            write_log
                 .settle_write(&Write { index: 0, kind, document, tenant: 0, agent: 0, has_follow_up: false }, Some(9));
         }
         let shard_counts = ShardCounts::default();
@@ -121,9 +121,9 @@ mod tests {
             let result = Response::parse(body.as_bytes()).unwrap().check(
                 &search,
                 &corpus,
-                &ledger,
+                &write_log,
                 &shard_counts,
-                ledger.get_time(),
+                write_log.get_time(),
             );
             result.err().map(|(name, _)| name)
         };

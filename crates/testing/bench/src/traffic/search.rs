@@ -51,7 +51,7 @@ impl Driver {
         if let Some(number) = sample_number {
             Sample::prepare_request(&mut search.request, number);
         }
-        let start_time = self.ledger.get_time();
+        let start_time = self.write_log.get_time();
         let sender = if kind == RequestKind::Flood { Sender::FloodingTenant } else { Sender::Agent };
         let body = self.post_search(sender, &search.request, avoided).await;
         recorder.record_outcome(kind, scheduled, body.as_ref().map(drop));
@@ -60,7 +60,7 @@ impl Driver {
             recorder.record_tenant_latency(self.get_size_class(search.tenant), scheduled);
         }
         match Response::parse(&body)
-            .map(|response| response.check(&search, &self.corpus, &self.ledger, &self.shard_counts, start_time))
+            .map(|response| response.check(&search, &self.corpus, &self.write_log, &self.shard_counts, start_time))
         {
             Ok(Ok(())) => self.checks.lock().count("responses", 1),
             Ok(Err((name, cause))) => self.report_violation(name, format!("tenant {}: {cause}", search.request.tenant)),
@@ -76,7 +76,7 @@ impl Driver {
     /// Searches for the document of `write` through a node other than `writer`. If the document is live and no other
     /// write to it overlaps the search, the response must account for it.
     pub async fn send_follow_up(&self, write: &Write, writer: Option<&Arc<Endpoint>>, recorder: &Recorder) {
-        let before = self.ledger.get_snapshot(write.document);
+        let before = self.write_log.get_snapshot(write.document);
         let mut search = self.corpus.generate_follow_up(write, before.revision);
         search.request.tokens = self.get_agent_tokens(search.agent);
         let key = self.corpus.get_key(write.document);
@@ -88,7 +88,7 @@ impl Driver {
         let Some(body) = self.send_search(RequestKind::Search, search, writer, Instant::now(), recorder).await else {
             return;
         };
-        let is_settled = before.settled_count.is_some() && before == self.ledger.get_snapshot(write.document);
+        let is_settled = before.settled_count.is_some() && before == self.write_log.get_snapshot(write.document);
         let (true, Ok(response)) = (is_covered && is_settled && before.is_live, Response::parse(&body)) else { return };
         if response.contains_document(write.document) {
             self.checks.lock().count("follow_ups", 1);

@@ -46,7 +46,7 @@ impl Driver {
     /// A patch of a deleted document is answered with `not_found`, which is a right answer.
     pub async fn send_write(&self, write: &Write, scheduled: Instant, recorder: &Recorder) -> Option<Arc<Endpoint>> {
         let request = self.create_write_request(write);
-        self.ledger.begin_write(write);
+        self.write_log.begin_write(write);
         let mut backoff = Backoff::new(RESOLUTION_TIMEOUT);
         let mut may_be_applied = false;
         let outcome = loop {
@@ -57,15 +57,15 @@ impl Driver {
                 .and_then(|body| decode_write_result(&body).map_err(|error| Failure::MalformedResponse(error.message)));
             let failure = match result {
                 Ok(result) => {
-                    self.ledger.settle_write(write, Some(result.token.index));
+                    self.write_log.settle_write(write, Some(result.token.index));
                     self.add_agent_token(write.agent, result.token);
                     break Ok(endpoint);
                 }
                 Err(failure) => failure,
             };
             if write.kind == WriteKind::Patch && failure.get_code() == Some(ErrorCode::NotFound) {
-                self.ledger.settle_write(write, None);
-                if !self.ledger.has_started_delete(write.document) {
+                self.write_log.settle_write(write, None);
+                if !self.write_log.has_started_delete(write.document) {
                     self.report_violation("lost_write", format!("{} was never deleted, but: {failure}", request.path));
                 }
                 break Ok(endpoint);
@@ -73,7 +73,7 @@ impl Driver {
             // A refusal speaks of its own attempt alone.
             may_be_applied |= failure.is_outcome_unknown();
             if !may_be_applied {
-                self.ledger.settle_write(write, None);
+                self.write_log.settle_write(write, None);
                 break Err(failure);
             }
             recorder.count_retry(&failure);

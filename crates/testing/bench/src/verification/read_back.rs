@@ -21,12 +21,12 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const LOADED_SAMPLE_COUNT: u64 = 2000;
 
 impl Driver {
-    /// Returns the number of live documents that follows from this instance's ledger.
+    /// Returns the number of live documents that follows from this instance's write log.
     pub fn compute_document_count(&self) -> u64 {
         let loaded_count = self.options.corpus.documents;
         let initial_count = loaded_count + self.imported_count.load(Relaxed);
-        self.ledger.list_documents().into_iter().fold(initial_count, |count, document| {
-            count + u64::from(self.ledger.get_snapshot(document).is_live) - u64::from(document < loaded_count)
+        self.write_log.list_documents().into_iter().fold(initial_count, |count, document| {
+            count + u64::from(self.write_log.get_snapshot(document).is_live) - u64::from(document < loaded_count)
         })
     }
 
@@ -43,7 +43,7 @@ impl Driver {
         let loaded_count = self.options.corpus.documents;
         let loaded = (0..loaded_count).step_by(loaded_count.div_ceil(LOADED_SAMPLE_COUNT) as usize);
         let loaded = loaded.filter(|&document| self.is_tenant_driven(self.corpus.get_tenant(document)));
-        stream::iter(self.ledger.list_documents().into_iter().chain(loaded))
+        stream::iter(self.write_log.list_documents().into_iter().chain(loaded))
             .map(|document| tokio::spawn(self.clone().read_back_document(document)))
             .buffer_unordered(CONCURRENCY)
             .map(|result| result?)
@@ -52,7 +52,7 @@ impl Driver {
     }
 
     async fn read_back_document(self: Arc<Self>, index: u64) -> Result<()> {
-        let state = self.ledger.list_states(index).pop().and_then(|(_, state)| state);
+        let state = self.write_log.list_states(index).pop().and_then(|(_, state)| state);
         let mut expected = state.map(|state| state.generate_document(&self.corpus, index));
         let actual = self.get_document(index).await?;
         if let (Some(expected @ Document { version: 0, .. }), Some(actual)) = (&mut expected, &actual) {

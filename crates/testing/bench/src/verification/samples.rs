@@ -10,7 +10,7 @@ use raftsearch_workload::{Search, TenantIndex};
 use rayon::prelude::*;
 
 use crate::driver::Driver;
-use crate::ledger::State;
+use crate::write_log::State;
 
 /// The fewest documents that are worth a thread's own copy of the rankings.
 const MIN_CHUNK_DOCUMENTS: usize = 2048;
@@ -61,7 +61,7 @@ impl Driver {
             let sample = DecodedSample { request: search.request, hits: response.hits, positions };
             tenants.entry(search.tenant).or_default().0.push(sample);
         }
-        for document in self.ledger.list_documents() {
+        for document in self.write_log.list_documents() {
             if let Some((_, written_documents)) = tenants.get_mut(&self.corpus.get_tenant(document)) {
                 written_documents.push(document);
             }
@@ -112,7 +112,7 @@ impl TenantSource<'_> {
         let key = corpus.get_key(index);
         let get_position =
             |sample: &DecodedSample| sample.positions[key.compute_shard(sample.positions.len() as u32) as usize];
-        let states = self.driver.ledger.list_states(index);
+        let states = self.driver.write_log.list_states(index);
         let ends = states.iter().skip(1).map(|&(start, _)| start).chain([LogIndex::MAX]);
         for (&(start, state), end) in states.iter().zip(ends) {
             let is_visible = |sample: usize| (start..end).contains(&get_position(&self.samples[sample]));

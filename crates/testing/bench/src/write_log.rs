@@ -37,7 +37,7 @@ struct Acknowledgement {
     write_index: u64,
     kind: WriteKind,
     revision: Option<u64>,
-    /// The ledger's clock when the acknowledgement arrived.
+    /// The write log's clock when the acknowledgement arrived.
     time: u64,
 }
 
@@ -62,14 +62,14 @@ pub(crate) struct Snapshot {
     pub settled_count: Option<u64>,
 }
 
-pub(crate) struct Ledger {
+pub(crate) struct WriteLog {
     loaded_count: u64,
     partitions: Vec<Mutex<HashMap<u64, DocumentLog>>>,
     /// The number of acknowledgements so far.
     clock: AtomicU64,
 }
 
-impl Ledger {
+impl WriteLog {
     pub fn new(loaded_count: u64) -> Self {
         let partitions = (0..PARTITION_COUNT).map(|_| Mutex::default()).collect();
         Self { loaded_count, partitions, clock: AtomicU64::new(0) }
@@ -173,38 +173,38 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    fn acknowledge(ledger: &Ledger, index: u64, kind: WriteKind, version: LogIndex) {
+    fn acknowledge(write_log: &WriteLog, index: u64, kind: WriteKind, version: LogIndex) {
         let write = Write { index, kind, document: 0, tenant: 0, agent: 0, has_follow_up: false };
-        ledger.begin_write(&write);
-        ledger.settle_write(&write, Some(version));
+        write_log.begin_write(&write);
+        write_log.settle_write(&write, Some(version));
     }
 
     #[test]
     fn states_follow_versions_and_not_the_order_of_acknowledgements() {
-        let ledger = Ledger::new(1);
-        acknowledge(&ledger, 0, WriteKind::Delete, 30);
-        acknowledge(&ledger, 1, WriteKind::Patch, 20);
-        acknowledge(&ledger, 2, WriteKind::Replace, 10);
+        let write_log = WriteLog::new(1);
+        acknowledge(&write_log, 0, WriteKind::Delete, 30);
+        acknowledge(&write_log, 1, WriteKind::Patch, 20);
+        acknowledge(&write_log, 2, WriteKind::Replace, 10);
         let replaced = State { version: 10, revision: 3, patch: None };
         let patched = State { version: 20, patch: Some(1), ..replaced };
         assert_eq!(
-            ledger.list_states(0),
+            write_log.list_states(0),
             [(0, Some(State::LOADED)), (10, Some(replaced)), (20, Some(patched)), (30, None)]
         );
         assert_eq!(
-            ledger.get_snapshot(0),
+            write_log.get_snapshot(0),
             Snapshot { version: 30, revision: 3, is_live: false, settled_count: Some(3) }
         );
     }
 
     #[test]
     fn only_writes_acknowledged_before_a_search_make_its_hits_stale() {
-        let ledger = Ledger::new(1);
-        acknowledge(&ledger, 0, WriteKind::Replace, 10);
-        let time = ledger.get_time();
-        acknowledge(&ledger, 1, WriteKind::Delete, 20);
-        assert_eq!(ledger.find_superseding_write(0, 5, time), Some((WriteKind::Replace, 10)));
-        assert_eq!(ledger.find_superseding_write(0, 10, time), None);
-        assert_eq!(ledger.find_superseding_write(0, 10, ledger.get_time()), Some((WriteKind::Delete, 20)));
+        let write_log = WriteLog::new(1);
+        acknowledge(&write_log, 0, WriteKind::Replace, 10);
+        let time = write_log.get_time();
+        acknowledge(&write_log, 1, WriteKind::Delete, 20);
+        assert_eq!(write_log.find_superseding_write(0, 5, time), Some((WriteKind::Replace, 10)));
+        assert_eq!(write_log.find_superseding_write(0, 10, time), None);
+        assert_eq!(write_log.find_superseding_write(0, 10, write_log.get_time()), Some((WriteKind::Delete, 20)));
     }
 }
