@@ -190,6 +190,9 @@ impl Fetching<'_, '_> {
                     .find(|&node| !hits.asked_sources.contains(&node) && coordinator.cluster.is_node_alive(node))
                 {
                     Some(node) => self.request_documents(shard_index, node),
+                    // If every source is late, a repetition of the search would be late too, and add to the load.
+                    None if !hits.asked_sources.is_empty()
+                        && hits.asked_sources.iter().all(|&node| self.may_return_documents(node, shard_index)) => {}
                     None => self.contents.lost_parts.push(hits.part_index),
                 }
             }
@@ -197,6 +200,16 @@ impl Fetching<'_, '_> {
                 replicas.iter().for_each(|&node| self.request_vote(shard_index, node));
             }
         }
+    }
+
+    /// Returns whether `node` is alive and has not answered a call for the documents of a shard.
+    fn may_return_documents(&self, node: NodeId, shard_index: usize) -> bool {
+        let is_pending = |call: &Call<Assignment>| {
+            call.node == node
+                && call.state != CallState::Finished
+                && [&call.work.pinned, &call.work.by_id].iter().any(|indexes| indexes.contains(&(shard_index as u32)))
+        };
+        self.search.coordinator.cluster.is_node_alive(node) && self.calls.sent.iter().any(is_pending)
     }
 
     fn plan_call(&mut self, node: NodeId) -> &mut Assignment {

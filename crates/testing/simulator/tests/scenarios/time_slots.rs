@@ -101,7 +101,7 @@ fn sudden_delay_of_all_searches_causes_few_hedges() {
 
 #[test]
 fn stall_beyond_half_of_the_timeout_does_not_double_the_searches() {
-    run_scenario_on(0..1, create_cluster(12, 1, SlotMode::Always), (12, 1), async |harness| {
+    run_scenario_on(0..4, create_cluster(12, 1, SlotMode::Always), (12, 1), async |harness| {
         harness.load_tickets().await;
         let entry = &harness.cluster.list_members()[..1];
         harness.offer_searches(entry, 100, 1000, FORWARDED).await;
