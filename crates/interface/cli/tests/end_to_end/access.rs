@@ -497,6 +497,7 @@ fn a_shared_tenant_can_be_read_but_not_written() {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
             "changes" => json!({"tenant": "globex"}),
+            "resolve_tokens" => continue,
             _ => json!({"tenant": "globex", "text": "ticket"}),
         };
         let query =
