@@ -21,6 +21,8 @@ const WORDS: [&str; 8] = ["refund", "card", "login", "invoice", "delay", "reset"
 const STATUSES: [&str; 2] = ["open", "closed"];
 const MAX_WRITE_ATTEMPTS: usize = 3;
 
+type KeyedWrite = (Vec<Operation>, WriteOptions, bool);
+
 /// What all clients know together.
 pub(crate) struct Workload<'a> {
     pub client: &'a Client<'a>,
@@ -36,6 +38,8 @@ pub(crate) struct Workload<'a> {
     tokens: RefCell<Vec<Token>>,
     /// The readers of the change feed that have no request in progress.
     feed_readers: RefCell<VecDeque<FeedReader>>,
+    /// The writes that have an idempotency key, with whether they are bulk writes. Only a run with reindexes keeps them.
+    keyed_writes: Option<RefCell<Vec<KeyedWrite>>>,
 }
 
 /// Returns an index below `count`. Low ones are far more likely.
@@ -78,6 +82,7 @@ impl<'a> Workload<'a> {
         let feed_tenants = [None, client.settings.multi_tenant.then(|| tenants[0].to_owned())];
         let feed_readers = feed_tenants.map(|tenant| FeedReader::new(tenant, scenario.faults.contains(&Fault::Purge)));
         Self {
+            keyed_writes: scenario.has_reindexes.then(RefCell::default),
             feed_readers: RefCell::new(feed_readers.into()),
             client,
             keys: keys.collect(),
@@ -162,14 +167,28 @@ impl<'a> Workload<'a> {
         results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown))
     }
 
+    /// Returns a new write or, across reindexes, sometimes a much earlier one with its idempotency key.
+    fn choose_write(&self, timeout: Duration, is_bulk: bool) -> KeyedWrite {
+        let cluster = self.client.cluster;
+        let mut keyed_writes = self.keyed_writes.as_ref().map(RefCell::borrow_mut);
+        if let Some(writes) = keyed_writes.as_ref().filter(|writes| !writes.is_empty() && cluster.sample_event(0.1)) {
+            return choose(&mut self.generator.borrow_mut(), writes);
+        }
+        let operation_count = if is_bulk { self.generator.borrow_mut().random_range(1..=8) } else { 1 };
+        let operations: Vec<_> = (0..operation_count).map(|_| self.create_operation()).collect();
+        let idempotency_key = cluster.sample_event(0.5).then(|| format!("request-{}", self.write_count.get()));
+        let write = (operations, WriteOptions { timeout, idempotency_key }, is_bulk);
+        if let (Some(writes), Some(_)) = (&mut keyed_writes, &write.1.idempotency_key) {
+            writes.push(write.clone());
+        }
+        write
+    }
+
     /// Sends a write, and returns the errors of its first attempt. One with an idempotency key is repeated through other
     /// nodes while its outcome is unknown, and sometimes although it is known.
     async fn send_write(&self, member: &Member, timeout: Duration, is_bulk: bool) -> Vec<Error> {
         let cluster = self.client.cluster;
-        let operation_count = if is_bulk { self.generator.borrow_mut().random_range(1..=8) } else { 1 };
-        let operations: Vec<_> = (0..operation_count).map(|_| self.create_operation()).collect();
-        let idempotency_key = cluster.sample_event(0.5).then(|| format!("request-{}", self.write_count.get()));
-        let options = WriteOptions { timeout, idempotency_key };
+        let (operations, options, is_bulk) = self.choose_write(timeout, is_bulk);
         let (mut member, mut first_errors) = (cluster.get_member(member.id), None);
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let results = match is_bulk {

@@ -41,6 +41,22 @@ impl Recorder {
         self.history.lock().get_settings(u64::MAX).clone()
     }
 
+    /// Repeats `count` recent writes that have an idempotency key: every 50th one, backward from the last.
+    pub async fn repeat_keyed_writes(&self, url: &str, count: usize) {
+        let select_write = |event: &Event| match &event.call {
+            Call::Write { operations, is_bulk, idempotency_key: key @ Some(_), .. } => {
+                Some((operations.clone(), *is_bulk, key.clone()))
+            }
+            _ => None,
+        };
+        let writes: Vec<_> =
+            self.history.lock().events.iter().rev().filter_map(select_write).step_by(50).take(count).collect();
+        for (operations, is_bulk, idempotency_key) in writes {
+            self.write(url, &operations, is_bulk, &WriteOptions { idempotency_key, ..WriteOptions::default() }, None)
+                .await;
+        }
+    }
+
     /// Tells the checker that the collection is about to be reindexed to `settings`.
     pub fn record_reindex(&self, settings: CollectionSettings) {
         self.history.lock().reindexes.push(settings);

@@ -17,6 +17,7 @@ use crate::recorder::Recorder;
 const SHARD_COUNTS: [u32; 6] = [2, 3, 4, 6, 8, 16];
 /// The replaced shards stay for 15 minutes, so each reindex adds Raft groups.
 const MAX_REINDEX_COUNT: usize = 12;
+const REPEATED_WRITE_COUNT: usize = 40;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs one reindex after another, and cancels some of them on the way. Returns the last request.
@@ -48,6 +49,7 @@ pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Opt
             match reply.decode(|body| json::decode::<CollectionJson>(body)) {
                 Ok(Some(Ok(collection))) if collection.reindex.is_none() => {
                     cluster.findings.lock().add_count("checks", "reindexes during the faults", 1);
+                    recorder.repeat_keyed_writes(&url, REPEATED_WRITE_COUNT).await;
                     break;
                 }
                 Ok(Some(Ok(_))) if will_cancel && generator.0.random_bool(0.3) => {

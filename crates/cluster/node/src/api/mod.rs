@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_admission::{Access, Permit};
-use raftsearch_coordinator::{CollectionRoutes, is_fenced};
+use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{Error, ErrorCode, Result};
+use raftsearch_model::{CollectionId, Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
 use crate::Node;
@@ -99,13 +99,13 @@ impl<'a> Context<'a> {
             }
         };
         loop {
-            let (version, routes) = (catalog.get_cluster_version(), entry.routes.clone());
+            let (version, id) = (catalog.get_cluster_version(), entry.routes.id);
             let result = action(entry).await;
             if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
                 return result;
             }
             if is_fenced(&result) {
-                entry = Box::pin(self.wait_for_successor(name, &routes)).await?;
+                entry = Box::pin(self.wait_for_successor(name, id)).await?;
                 continue;
             }
             if !self.try_sync_catalog().await {
@@ -117,17 +117,19 @@ impl<'a> Context<'a> {
             }
             entry = catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
             let was_refused_by_version = result.is_err() && version < catalog.get_cluster_version();
-            if entry.routes.id == routes.id && !was_refused_by_version {
+            if entry.routes.id == id && !was_refused_by_version {
                 return result;
             }
         }
     }
 
-    /// Returns the entry on which to repeat a request that the shards of `fenced` have refused.
-    async fn wait_for_successor(&self, name: &str, fenced: &CollectionRoutes) -> Result<Arc<CollectionEntry>> {
+    /// Returns the entry on which to repeat a request that the shards of `fenced_id` have refused.
+    async fn wait_for_successor(&self, name: &str, fenced_id: CollectionId) -> Result<Arc<CollectionEntry>> {
         let Self { member, deadline, .. } = *self;
         let is_switching = |state: &ClusterState| {
-            state.extension.reindexes.get(&fenced.name).is_some_and(|it| !matches!(it.phase, Phase::Copying { .. }))
+            let mut reindexes = state.extension.reindexes.values();
+            reindexes
+                .any(|it| [it.source, it.target].contains(&fenced_id) && !matches!(it.phase, Phase::Copying { .. }))
         };
         // During a switch, the next step reaches the catalog by itself. Asking for it would only add load.
         let retry_time = deadline.min(member.runtime.now() + SWITCH_RETRY_INTERVAL);
@@ -136,7 +138,7 @@ impl<'a> Context<'a> {
             let (state, entry) = (member.catalog.get_state(), member.catalog.find_by_name_or_alias(name));
             match entry {
                 Some(entry) if is_waiting && !is_switching(&state) => return Ok(entry),
-                Some(entry) if entry.routes.id != fenced.id && entry.routes.name == name => return Ok(entry),
+                Some(entry) if entry.routes.id != fenced_id && entry.routes.name == name => return Ok(entry),
                 _ if !is_switching(&state) || member.runtime.now() >= retry_time => break,
                 _ => member.wait_for_metadata_change(state.index, retry_time).await,
             }
@@ -153,7 +155,7 @@ impl<'a> Context<'a> {
             return Err(self.create_metadata_error());
         }
         let entry = member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
-        if entry.routes.id == fenced.id && !is_waiting {
+        if entry.routes.id == fenced_id && !is_waiting {
             // A shard lifts its fence a moment after the metadata has aborted the switch.
             member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + FENCE_BACKOFF)).await;
         }
