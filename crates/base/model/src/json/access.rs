@@ -57,9 +57,13 @@ pub struct KeyJson {
     actions: Vec<Action>,
     collections: Option<Vec<String>>,
     tenants: Option<Vec<String>>,
+    /// Absent if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     shared_tenants: Vec<String>,
     #[schema(value_type = Option<Object>)]
     filter: Option<JsonTree>,
+    /// Absent if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     hidden_fields: Vec<String>,
     expires_at: Option<u64>,
 }

@@ -154,3 +154,14 @@ fn synonyms_are_stemmed_highlighted_and_erased_but_never_widen_a_deletion() {
     collection.put("", settings).expect_success();
     assert_eq!(count_rules(), 0);
 }
+
+#[test]
+fn synonyms_outlive_a_reindex_into_languages() {
+    let cluster = TestCluster::get_shared();
+    let collection = cluster.create_collection(json!({"dimensions": 1, "shards": 1})).remove(0);
+    collection.load([json!({"id": "1", "text": "Rechnungen", "metadata": {"language": "de"}})]);
+    collection.put("/synonyms", json!({"rules": [{"terms": ["Faktura", "Rechnung"]}]})).expect_success();
+    assert_eq!(collection.post("/count", json!({"text": "Faktura"})).expect_success()["count"], 0);
+    crate::reindex::reindex(&collection, json!({"analyzer": "multilingual", "shards": 2}));
+    assert_eq!(collection.post("/count", json!({"text": "Faktura", "language": "de"})).expect_success()["count"], 1);
+}
