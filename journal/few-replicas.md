@@ -26,7 +26,8 @@ copy. Before, it stopped.
 
 The simulator now damages, wipes and rolls back disks under two replicas too. Its first run failed a seed by stopping one of the two
 nodes for good, which no rule can survive; that fault still needs three replicas. A longer run found the first rule too narrow: it left out a lost voter that
-is also in the other half of a joint configuration. The rule now applies to each half by itself.
+is also in the other half of a joint configuration. The rule now applies to each half by itself. One seed in 500 then showed that the new replica
+can have the longest log, so it must also recognize its own node's former disk as lost.
 
 ## One replica
 

@@ -38,7 +38,15 @@ One release node with `--cores 2`, on a busy machine (load average 55 to 85 on 3
 | 1,000 conditions on 4M values (debug build) | 3.3 / 6.3 | 6.1 |
 | 32 facets with tens of thousands of values each | 6.7 / **13.0**; debug build 11.5 / **25.5** | 10.9; 25.0 |
 
-The facets miss the aim of 10 ms. The likely cause is freeing the counted values, one allocation each.
+The facets missed the aim of 10 ms, because their values were freed one allocation at a time. They now share one buffer per facet, with a hash
+table instead of a B-tree. At the limits, with 32 facets of 90,000 values of 32 bytes, 20 disconnects per run, alternating on an idle virtual machine:
+
+| | CPU after the disconnect, median ms | Worst ms | The whole search, ms |
+|---|---|---|---|
+| B-tree | 102, 108, 106 | 252, 182, 188 | 2,872, 2,156, 1,988 |
+| One buffer | 2.1, 0.6, 0.4 | **18.1, 15.4, 12.1** | 1,465, 736, 1,097 |
+
+The worst case still misses the aim. Such a search holds about 160 MB, and returning that to the kernel is the likely rest.
 
 The deadline starts once the body is parsed, so the response to the 3.6 MB text came up to 27 ms after `timeout_ms`.
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use raft::{Raft, StateRole};
-use raftsearch_model::LogIndex;
+use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::{Instant, SpaceStatus};
 
 use self::compaction::Checkpoints;
@@ -39,7 +39,7 @@ use crate::peers::Peers;
 use crate::record::ReplicaRecord;
 use crate::shared::Shared;
 use crate::wire::{Position, SnapshotAdvice};
-use crate::{Configuration, GroupId, Member, ReplicaHandle, ReplicaId, Target};
+use crate::{Configuration, DiskId, GroupId, Member, ReplicaHandle, ReplicaId, Target};
 
 const MAX_INFLIGHT_APPENDS: usize = 256;
 /// A group is quiescent once it has not been processed for this many ticks.
@@ -82,6 +82,16 @@ pub(crate) struct Context {
     /// The groups to report to subscribers.
     pub changed_groups: Vec<GroupId>,
     pub metrics: GroupMetrics,
+}
+
+impl Context {
+    /// Returns the disk of `node` if it is this node or a live peer.
+    fn find_disk(&self, node: NodeId) -> Option<DiskId> {
+        if node == self.shared.node {
+            return Some(self.shared.disk);
+        }
+        self.peers.get_live_peer(node).map(|peer| peer.disk)
+    }
 }
 
 pub(crate) struct GroupMetrics {

@@ -69,10 +69,7 @@ struct LeaderView<'a> {
 
 impl ClusterView for LeaderView<'_> {
     fn get_disk(&self, node: NodeId) -> Option<DiskId> {
-        if node == self.context.shared.node {
-            return Some(self.context.shared.disk);
-        }
-        self.context.peers.get_live_peer(node).map(|peer| peer.disk)
+        self.context.find_disk(node)
     }
 
     fn is_caught_up(&self, member: &Member) -> bool {

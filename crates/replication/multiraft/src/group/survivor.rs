@@ -14,7 +14,7 @@ use crate::Member;
 /// Returns one of exactly two `voters` whose node now has another disk.
 pub(super) fn find_lost_voter<'a>(context: &Context, voters: &'a [Member]) -> Option<&'a Member> {
     let pair: &[Member; 2] = voters.try_into().ok()?;
-    pair.iter().find(|voter| context.peers.get_live_peer(voter.node).is_some_and(|peer| peer.disk != voter.disk))
+    pair.iter().find(|voter| context.find_disk(voter.node).is_some_and(|disk| disk != voter.disk))
 }
 
 impl Group {
