@@ -142,6 +142,8 @@ impl Generator {
             }
             _ => search["operator"] = choose(random, &["and", "or"]).into(),
         }
+        // Large rules exceed the limit on terms, and would otherwise have every later search refused.
+        search["synonyms"] = (kind == "search" || random.random_bool(0.2)).into();
         if random.random_bool(0.5) {
             search["vector"] = sample_vector(random, self.dimensions);
         }

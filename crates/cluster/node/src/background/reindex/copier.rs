@@ -13,12 +13,14 @@ use raftsearch_shard::{Command, Fence, Import};
 
 use super::reports::Reports;
 use super::{commit_command, plan_cleanup};
-use crate::background::PROPOSAL_TIMEOUT;
 use crate::catalog::{CollectionEntry, LocalReplica};
 use crate::member::Member;
 
 const MAX_PAGE_BYTES: usize = 4 << 20;
 const MAX_PAGE_VERSIONS: usize = 4096;
+/// A page of large documents waits for those of the other shards, and takes seconds to apply. Sending it again would only
+/// lengthen that queue.
+const IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait between two reads of a shard that has no further change. Its changes are the work of the switch.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_BACKOFF: Duration = Duration::from_millis(20);
@@ -190,7 +192,7 @@ impl<'a> Copier<'a> {
         let versions_index = deleted_versions.last().map_or(progress.deleted_versions_index, |last| last.log_index);
         let has_all_versions = deleted_versions.len() < MAX_PAGE_VERSIONS;
         let page = Import { source: self.shard, is_bulk, changes, deleted_versions };
-        match coordinator.import_changes(&target.routes, page, runtime.now() + PROPOSAL_TIMEOUT).await {
+        match coordinator.import_changes(&target.routes, page, runtime.now() + IMPORT_TIMEOUT).await {
             Ok(indexes) => self.import_indexes.extend(indexes),
             Err(error) => {
                 tracing::debug!(shard = self.shard, "cannot import a page: {error}");
