@@ -11,8 +11,8 @@ use raftsearch_model::{
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{Command, Fence, Import};
 
+use super::commit_command;
 use super::reports::Reports;
-use super::{commit_command, plan_cleanup};
 use crate::catalog::{CollectionEntry, LocalReplica};
 use crate::member::Member;
 
@@ -67,14 +67,7 @@ impl<'a> Copier<'a> {
         while replica.handle.is_leader() && !replica.handle.is_closed() {
             let snapshot = member.catalog.snapshot.load_full();
             let reindex = snapshot.state.find_reindex(self.target).filter(|reindex| !reindex.needs_restart);
-            let Some(reindex) = reindex else { return };
-            let [Some(source), Some(target)] = [reindex.source, reindex.target].map(|id| snapshot.find_by_id(id))
-            else {
-                return;
-            };
-            if let Some(command) = plan_cleanup(&snapshot.state, &source.routes, replica) {
-                commit_command(member, replica, command).await;
-            }
+            let (Some(reindex), Some(target)) = (reindex, snapshot.find_by_id(self.target)) else { return };
             let pause = match &reindex.shards[self.shard as usize] {
                 Some(stored) => {
                     let progress = own_progress.get_or_insert_with(|| stored.clone());

@@ -16,6 +16,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, Phase};
+use raftsearch_model::CollectionId;
 use raftsearch_shard::{Command, Fence};
 
 use self::copier::Copier;
@@ -28,6 +29,11 @@ use crate::member::Member;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The same while no collection is being reindexed. A new leader may still have to lift a fence then.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+
+enum Duty {
+    Copy(CollectionId),
+    Commit(Command),
+}
 
 pub(super) async fn run_reindexes(member: &Member) -> Infallible {
     let reports = Reports::default();
@@ -45,30 +51,30 @@ async fn wait_for_next_check(member: &Member, state: Arc<ClusterState>) {
     member.wait_for_metadata_change(state.index, member.runtime.now() + interval).await;
 }
 
-/// Runs at most one duty at a time for each shard that this node leads.
+/// Runs at most one copier and one cleanup at a time for each shard that this node leads. They are separate, so that a
+/// slow import does not keep a fence in place.
 async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
-    let (mut duties, mut busy_groups) = (FuturesUnordered::new(), BTreeSet::new());
+    let (mut duties, mut running_duties) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
         let snapshot = member.catalog.snapshot.load_full();
         for entry in snapshot.entries.values() {
             let routes = &entry.routes;
-            let reindex = snapshot.state.extension.reindexes.get(&routes.name).filter(|it| it.source == routes.id);
+            let reindex = snapshot.state.extension.reindexes.get(&routes.name);
+            let target = reindex.filter(|it| it.source == routes.id && !it.needs_restart).map(|reindex| reindex.target);
             for replica in entry.replicas.load().by_shard.iter().flatten().filter(|it| it.handle.is_leader()) {
-                let group = replica.handle.get_group();
-                let target = reindex.filter(|reindex| !reindex.needs_restart).map(|reindex| reindex.target);
-                let command = plan_cleanup(&snapshot.state, routes, replica);
-                if (target.is_none() && command.is_none()) || !busy_groups.insert(group) {
-                    continue;
-                }
-                let replica = replica.clone();
-                duties.push(async move {
-                    match (target, command) {
-                        (Some(target), _) => Copier::new(member, reports, &replica, target).copy_shard().await,
-                        (None, Some(command)) => drop(commit_command(member, &replica, command).await),
-                        (None, None) => {}
+                let cleanup = plan_cleanup(&snapshot.state, routes, replica).map(Duty::Commit);
+                for duty in target.map(Duty::Copy).into_iter().chain(cleanup) {
+                    let (key, replica) = ((replica.handle.get_group(), matches!(duty, Duty::Copy(_))), replica.clone());
+                    if running_duties.insert(key) {
+                        duties.push(async move {
+                            match duty {
+                                Duty::Copy(target) => Copier::new(member, reports, &replica, target).copy_shard().await,
+                                Duty::Commit(command) => drop(commit_command(member, &replica, command).await),
+                            }
+                            key
+                        });
                     }
-                    group
-                });
+                }
             }
         }
         let mut wait = std::pin::pin!(wait_for_next_check(member, snapshot.state.clone()));
@@ -76,7 +82,7 @@ async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
         loop {
             tokio::select! {
                 biased;
-                Some(group) = duties.next() => drop(busy_groups.remove(&group)),
+                Some(key) = duties.next() => drop(running_duties.remove(&key)),
                 () = &mut wait => break,
             }
         }
