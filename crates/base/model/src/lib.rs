@@ -59,7 +59,7 @@ pub use reindex::*;
 pub use search::*;
 pub use search_options::*;
 pub use shared_tenant::*;
-pub use synonyms::{SynonymRule, SynonymSet, TenantSynonyms};
+pub use synonyms::{SynonymPage, SynonymRule, SynonymSet, TenantSynonyms};
 pub use timestamp::Timestamp;
 pub use token::*;
 pub use upgrade::*;

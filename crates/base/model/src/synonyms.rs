@@ -34,6 +34,15 @@ pub struct SynonymSet {
     pub rules: Vec<SynonymRule>,
 }
 
+/// The synonyms of some tenants. Its JSON form has the same fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SynonymPage {
+    /// The synonyms by tenant, which is empty unless the collection is multi-tenant.
+    pub tenants: BTreeMap<String, SynonymSet>,
+    /// The `after` of the next page, or null after the last one.
+    pub next: Option<String>,
+}
+
 impl SynonymRule {
     /// Returns the words and phrases that the rule finds.
     pub fn iterate_entries(&self) -> impl Iterator<Item = &String> {

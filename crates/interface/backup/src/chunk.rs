@@ -29,7 +29,7 @@ pub(crate) struct EncodedObject {
 }
 
 impl EncodedObject {
-    fn new(content: Vec<u8>) -> Self {
+    pub fn new(content: Vec<u8>) -> Self {
         Self {
             reference: ObjectReference { name: compute_checksum(&content), byte_count: content.len() as u64 },
             content,

@@ -12,6 +12,7 @@ use raftsearch_client::{Client, ClientError, Collection};
 use crate::chunk::{ChunkBuilder, EncodedObject, encode_fingerprints, get_fingerprint};
 use crate::manifest::{Chunk, ObjectReference, ShardBackup};
 use crate::repository::create_backup_id;
+use crate::synonyms::export_synonyms;
 use crate::{CollectionBackup, Manifest, Progress, Repository, list_aliases, run_blocking};
 
 /// How often a shard's export starts again because its node has failed.
@@ -102,11 +103,12 @@ impl Writer<'_> {
             let expected = std::mem::replace(&mut settings, client.get_collection(name).await?.settings);
             if settings == expected {
                 let aliases = list_aliases(client).await?.into_iter().flatten().filter(|(_, target)| target == name);
-                return Ok(CollectionBackup {
-                    settings,
-                    aliases: aliases.map(|(alias, _)| alias).collect(),
-                    shards: result?,
-                });
+                let (aliases, shards) = (aliases.map(|(alias, _)| alias).collect(), result?);
+                let synonyms = match export_synonyms(&client.open_collection(name)).await? {
+                    Some(object) => Some(self.write_object(object).await?),
+                    None => None,
+                };
+                return Ok(CollectionBackup { settings, aliases, synonyms, shards });
             }
         }
         anyhow::bail!("the collection's settings have changed {MAX_EXPORT_ATTEMPTS} times during the backup")

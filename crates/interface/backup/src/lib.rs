@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! manifests/<id>.json       one backup
-//! objects/<SHA-256>         gzipped JSON Lines of documents, or sorted fingerprints
+//! objects/<SHA-256>         gzipped JSON Lines of documents, sorted fingerprints, or synonyms
 //! excluded-tenants/<SHA-256> a tenant that restores leave out
 //! ```
 //!
@@ -27,6 +27,7 @@ mod manifest;
 mod read;
 mod repository;
 mod restore;
+mod synonyms;
 
 use std::collections::BTreeMap;
 

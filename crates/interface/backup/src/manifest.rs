@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-/// Version 1 differs only in having no aliases.
+/// Version 1 differs only in having no aliases and no synonyms.
 const FORMAT_VERSION: u32 = 2;
 
 /// A stored object, whose name is the SHA-256 of its content.
@@ -53,6 +53,9 @@ pub struct CollectionBackup {
     /// The aliases that named the collection.
     #[serde(default)]
     pub aliases: Vec<String>,
+    /// The synonyms of all tenants, if there are any.
+    #[serde(default)]
+    pub(crate) synonyms: Option<ObjectReference>,
     pub(crate) shards: Vec<ShardBackup>,
 }
 
@@ -64,7 +67,11 @@ impl CollectionBackup {
 
     /// Returns the size of all objects that the collection needs.
     pub fn get_byte_count(&self) -> u64 {
-        self.shards.iter().flat_map(ShardBackup::iter_objects).map(|object| object.byte_count).sum()
+        self.iter_objects().map(|object| object.byte_count).sum()
+    }
+
+    fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
+        self.shards.iter().flat_map(ShardBackup::iter_objects).chain(&self.synonyms)
     }
 }
 
@@ -106,6 +113,6 @@ impl Manifest {
     }
 
     pub(crate) fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
-        self.collections.values().flat_map(|collection| &collection.shards).flat_map(ShardBackup::iter_objects)
+        self.collections.values().flat_map(CollectionBackup::iter_objects)
     }
 }

@@ -6,6 +6,7 @@ use raftsearch_client::model::{Document, Fingerprint};
 
 use crate::chunk::{decode_chunk, get_fingerprint};
 use crate::manifest::{Chunk, ShardBackup};
+use crate::synonyms::read_synonyms;
 use crate::{CollectionBackup, Manifest, Progress, Repository, run_blocking};
 
 /// The chunks of one shard that are read while an earlier one is consumed.
@@ -24,6 +25,7 @@ pub async fn check_backup(
             Ok(())
         };
         let result = read_collection(repository, collection, None, concurrency, count_documents).await;
+        let result = result.and(read_synonyms(repository, collection).await);
         result.with_context(|| format!("cannot read collection \"{name}\" of backup {}", manifest.id))?;
     }
     Ok(())

@@ -10,6 +10,7 @@ use raftsearch_client::model::{
 use raftsearch_client::{Client, Collection};
 
 use crate::read::read_collection;
+use crate::synonyms::restore_synonyms;
 use crate::{CollectionBackup, ExcludedTenants, Progress, Repository, list_aliases, run_blocking};
 
 /// A bulk request ends before it would exceed this size, unless it has only one document.
@@ -42,8 +43,8 @@ pub struct RestoreCounts {
     pub excluded: u64,
 }
 
-/// Writes the documents of `backup` to the collection `name`, which is created in a later epoch than the backup's, and
-/// counts them. After an error the collection may hold some of them.
+/// Writes the documents and synonyms of `backup` to the collection `name`, which is created in a later epoch than the
+/// backup's, and counts the documents. After an error the collection may hold some of them.
 pub async fn restore_collection(
     client: &Client,
     repository: &Repository,
@@ -95,6 +96,8 @@ pub async fn restore_collection(
     if let Some(tenant) = tenant {
         ensure!(document_count > 0, "the backup has no document of tenant \"{tenant}\"");
     }
+    let result = restore_synonyms(&collection, repository, backup, options).await;
+    result.context("the documents are complete, but not the synonyms")?;
     let excluded = excluded_count.into_inner();
     Ok(RestoreCounts { restored: document_count - excluded, excluded })
 }

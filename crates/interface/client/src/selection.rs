@@ -9,7 +9,10 @@ use std::time::Duration;
 use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, SearchRequest, SynonymSet};
+use raftsearch_model::{
+    ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, SearchRequest, SynonymPage, SynonymSet,
+    TenantSynonyms,
+};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
@@ -99,6 +102,18 @@ impl Collection {
     pub async fn get_synonyms(&self, tenant: &str) -> Result<SynonymSet> {
         let route = format_synonym_route(tenant);
         self.call(Method::GET, &route, Vec::new(), DEFAULT_DELETION_TIMEOUT, |body| json::decode(body)).await
+    }
+
+    /// Returns the synonyms of all tenants. It needs the permissions of a backup.
+    pub async fn export_synonyms(&self) -> Result<TenantSynonyms> {
+        let (mut synonyms, mut query) = (TenantSynonyms::new(), Some(String::new()));
+        while let Some(route) = query.map(|query| format!("synonyms/export{query}")) {
+            let page: SynonymPage =
+                self.call(Method::GET, &route, Vec::new(), DEFAULT_DELETION_TIMEOUT, |body| json::decode(body)).await?;
+            synonyms.extend(page.tenants.into_iter().map(|(tenant, set)| (tenant, set.into())));
+            query = page.next.map(|tenant| format!("?after={}", escape(&tenant)));
+        }
+        Ok(synonyms)
     }
 
     /// Replaces the synonyms of `tenant`.

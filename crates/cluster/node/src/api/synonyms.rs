@@ -1,9 +1,10 @@
 //! Reads and replaces a tenant's synonyms.
 
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use raftsearch_metadata::{Command, Outcome, SynonymChange};
-use raftsearch_model::{FormatVersion, Result, SynonymSet};
+use raftsearch_model::{FormatVersion, Result, SynonymPage, SynonymSet};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -17,6 +18,27 @@ impl Node {
         let entry = context.find_tenant_collection(collection, tenant)?;
         let state = context.member.catalog.get_state();
         Ok(state.extension.synonyms.find_set(&entry.routes.name, tenant).cloned().unwrap_or_default())
+    }
+
+    /// Returns about 1 MiB of the synonyms of the tenants whose names follow `after`. It is linearizable.
+    pub async fn export_synonyms(&self, collection: &str, after: Option<&str>) -> Result<SynonymPage> {
+        const MAX_PAGE_BYTES: usize = 1 << 20;
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        let catalog = &context.member.catalog;
+        let entry = catalog.find_by_name_or_alias(collection).ok_or_else(|| create_not_found_error(collection))?;
+        let synonyms =
+            catalog.get_state().extension.synonyms.collections.get(&entry.routes.name).cloned().unwrap_or_default();
+        let (mut page, mut byte_count) = (SynonymPage::default(), 0);
+        for (tenant, set) in synonyms.range::<str, _>((after.map_or(Unbounded, Excluded), Unbounded)) {
+            if byte_count >= MAX_PAGE_BYTES {
+                page.next = page.tenants.keys().next_back().cloned();
+                break;
+            }
+            byte_count += tenant.len() + set.get_byte_count();
+            page.tenants.insert(tenant.clone(), SynonymSet::clone(set));
+        }
+        Ok(page)
     }
 
     /// Replaces the synonyms of `tenant`. Each other node uses them once it has applied the metadata entry.

@@ -359,3 +359,38 @@ fn a_restore_leaves_out_excluded_tenants() {
     assert!(run_command(&["exclude-tenant", location, "acme", "--undo"]).unwrap_err().contains("is not excluded"));
     assert_eq!(restore_tenants(&[]).unwrap().0, json!(TENANTS));
 }
+
+#[test]
+fn synonyms_of_all_restored_tenants_come_back_after_a_prune() {
+    let (cluster, repository) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let (collection, location) = (create_tickets(&cluster, 2, 3), repository.path().to_str().unwrap());
+    let create_rules = |tenant: &str| {
+        let terms = Vec::from_iter((0..1000).map(|number| format!("{tenant}x{number}")));
+        json!({"rules": Vec::from_iter(terms.chunks(2).map(|terms| json!({"terms": terms, "also_finds": ["ticket"]})))})
+    };
+    // They fill several pages of the export.
+    let tenants =
+        Vec::from_iter(TENANTS.map(String::from).into_iter().chain((0..50).map(|number| format!("t{number}"))));
+    let format_path = |tenant: &str| format!("/synonyms?tenant={tenant}");
+    tenants.iter().for_each(|tenant| drop(collection.put(&format_path(tenant), create_rules(tenant)).expect_success()));
+    assert!(collection.get("/synonyms/export").expect_success()["next"].is_string());
+    for _ in 0..2 {
+        run_on(&cluster, &["backup", location, "--keep=1"]).unwrap();
+    }
+    run_command(&["check-backup", location]).unwrap();
+    for (option, is_restored) in [
+        ("--exclude-tenant=globex", (|tenant| tenant != "globex") as fn(&str) -> bool),
+        ("--tenant=acme", |tenant| tenant == "acme"),
+    ] {
+        collection.delete("").expect_success();
+        run_on(&cluster, &["restore", location, "--collection", collection.get_name(), option]).unwrap();
+        for tenant in &tenants {
+            let expected = if is_restored(tenant) { create_rules(tenant) } else { json!({"rules": []}) };
+            assert_eq!(collection.get(&format_path(tenant)).expect_success(), expected, "{tenant}");
+        }
+        assert_eq!(
+            collection.search_ids(json!({"tenant": "acme", "text": "acmex7", "consistency": "linearizable"})),
+            ["0"]
+        );
+    }
+}

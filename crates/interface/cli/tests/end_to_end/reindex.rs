@@ -72,6 +72,18 @@ fn a_reindex_shows_its_progress_refuses_a_second_one_and_can_be_cancelled() {
 }
 
 #[test]
+fn synonyms_survive_a_reindex_and_follow_its_analyzer() {
+    let cluster = TestCluster::get_shared();
+    let nodes = cluster.create_collection(json!({"dimensions": 2, "shards": 2}));
+    let tokens = nodes[0].load(generate_tickets(3));
+    nodes[0].put("/synonyms", json!({"rules": [{"terms": ["cases", "tickets", "the"]}]})).expect_success();
+    let search = json!({"text": "case", "tokens": tokens});
+    assert!(nodes[0].search_ids(search.clone()).is_empty());
+    reindex(&nodes[0], json!({"shards": 3, "analyzer": "english"}));
+    nodes.iter().for_each(|node| assert_eq!(node.search_ids(search.clone()).len(), 3));
+}
+
+#[test]
 fn external_versions_of_deleted_documents_survive_two_reindexes() {
     let cluster = TestCluster::get_shared();
     let collection = cluster.create_collection(json!({"dimensions": 2, "shards": 2})).remove(0);

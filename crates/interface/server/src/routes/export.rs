@@ -2,10 +2,11 @@
 
 use axum::extract::State;
 use raftsearch_model::json::{self, ExportPageJson};
-use raftsearch_model::{Action, Error};
+use raftsearch_model::{Action, Error, SynonymPage};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::extract::{PathParameters, QueryParameters};
 use crate::response::{ApiResult, JsonBody};
@@ -32,6 +33,32 @@ pub(super) struct ExportQuery {
     cursor: Option<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SynonymExportQuery {
+    /// The `next` of the previous page.
+    after: Option<String>,
+}
+
+fn authorize_export(caller: &Caller, collection: &str) -> raftsearch_model::Result<()> {
+    caller.authorize_collection(&[Action::Backup, Action::Admin], collection)?;
+    caller.authorize_collection(&[Action::Backup, Action::Search], collection)
+}
+
+/// Returns a page of the synonyms of all tenants, in order of their names.
+#[utoipa::path(get, path = "/v1/collections/{collection}/synonyms/export", tag = "collections",
+    params(CollectionPath, SynonymExportQuery),
+    responses((status = 200, description = "The page.", body = SynonymPage)))]
+pub(super) async fn export_synonyms(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<SynonymExportQuery>,
+) -> ApiResult {
+    authorize_export(&caller, &collection)?;
+    Ok(JsonBody::encode(&state.node.export_synonyms(&collection, query.after.as_deref()).await?))
+}
+
 /// Returns a page of a shard's documents, of all tenants. All pages reflect one position of the shard's log, which
 /// covers every write acknowledged before the first page.
 #[utoipa::path(get, path = "/v1/collections/{collection}/shards/{shard}/export", tag = "collections",
@@ -43,8 +70,7 @@ pub(super) async fn export_shard(
     PathParameters(ShardPath { collection, shard }): PathParameters<ShardPath>,
     QueryParameters(query): QueryParameters<ExportQuery>,
 ) -> ApiResult {
-    caller.authorize_collection(&[Action::Backup, Action::Admin], &collection)?;
-    caller.authorize_collection(&[Action::Backup, Action::Search], &collection)?;
+    authorize_export(&caller, &collection)?;
     let shard =
         shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
     let since = query.since.map(|token| token.parse()).transpose()?;

@@ -69,6 +69,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))
+        .routes(routes!(export::export_synonyms))
         .routes(routes!(documents::put_document, documents::patch_document))
         .routes(routes!(documents::delete_document, documents::get_document))
         .routes(routes!(documents::write_bulk))
