@@ -4,19 +4,20 @@ use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::{Buckets, Calendar, FacetRange, Scalar, Timestamp};
-use raftsearch_runtime::should_stop;
+use raftsearch_runtime::{HashMap, should_stop};
 use smallvec::SmallVec;
 
 use crate::column::iterate_set_bits;
 use crate::filter::Node;
 use crate::times::decode_time;
 use crate::value::{ColumnKey, Tag, encode_instant, encode_integer, encode_scalar, encode_to_vec};
-use crate::{ColumnsReader, CompiledFilter, FacetCounts, FacetKey, ParsedRow, RowTimes, TimeKey};
+use crate::{ColumnsReader, CompiledFilter, FacetCounts, FacetKey, OrdinalSteps, ParsedRow, RowTimes, TimeKey};
 
 /// The time to read one time and to find its interval.
 const TIME_COST_NS: usize = 200;
-/// The most ordinals that are sorted without a check for an interruption.
-const BATCH_ORDINALS: usize = 1 << 15;
+/// A histogram divides the ordinals into one step for this many counted rows, up to a limit.
+const ROWS_PER_STEP: usize = 8;
+const MAX_STEP_COUNT: usize = 4096;
 
 /// Counts one facet. The counted value of a bucket is its number, as [`Buckets::label_counts`] takes it.
 #[derive(Clone, Debug)]
@@ -121,49 +122,54 @@ fn count_intervals(
     mask: &[u64],
     counts: &mut FacetCounts,
 ) -> Result<(), Corruption> {
-    let offsets = iterate_set_bits(mask).map(|offset| offset as u32);
-    if times.count_ordinals().is_none() {
+    let Some((column, entries)) = times.0.get_dense_column() else {
         let mut row_times = Vec::new();
-        for offset in offsets.take_while(|_| !should_stop(TIME_COST_NS)) {
-            times.0.visit_values(offset, |value| row_times.extend(decode_time(value)))?;
+        for offset in iterate_set_bits(mask).take_while(|_| !should_stop(TIME_COST_NS)) {
+            times.0.visit_values(offset as u32, |value| row_times.extend(decode_time(value)))?;
             add_times(counts, calendar, row_times.drain(..));
         }
         return Ok(());
+    };
+    let (mut ordinals, mut interval_counts) = (Vec::new(), HashMap::default());
+    entries.visit_selected(0, mask, |ordinal| ordinals.push(ordinal));
+    let mut add_rows = |start: i64, count: u64| *interval_counts.entry(start).or_insert(0) += count;
+    if let Some(steps) = times.divide_ordinals((ordinals.len() / ROWS_PER_STEP).min(MAX_STEP_COUNT)) {
+        let mut starts = vec![None; steps.count];
+        find_step_intervals(times, calendar, steps, 0, &mut starts)?;
+        let mut step_counts = vec![0; steps.count];
+        ordinals.retain(|&ordinal| {
+            let step = steps.find_step(ordinal).min(steps.count - 1);
+            step_counts[step] += 1;
+            starts[step].is_none()
+        });
+        let counted_steps = starts.into_iter().zip(step_counts).filter(|&(_, count)| count > 0);
+        counted_steps.for_each(|(start, count)| start.into_iter().for_each(|start| add_rows(start, count)));
     }
-    let mut ordinals: Vec<_> =
-        offsets.map(|offset| times.get_ordinal(offset)).filter(|&ordinal| ordinal != 0).collect();
-    for batch in ordinals.chunks_mut(BATCH_ORDINALS).take_while(|batch| !should_stop(batch.len() * 20)) {
-        batch.sort_unstable();
-        count_sorted_ordinals(times, calendar, batch, counts)?;
-    }
+    column.visit_values(&ordinals, |value| {
+        decode_time(value).into_iter().for_each(|time| add_rows(calendar.find_start(time), 1))
+    })?;
+    let interval_counts = interval_counts.into_iter().take_while(|_| !should_stop(TIME_COST_NS));
+    interval_counts.for_each(|(start, count)| add_bucket(counts, start, count));
     Ok(())
 }
 
-/// Halves `ordinals` until both ends are in one interval, so that most values are never read.
-fn count_sorted_ordinals(
+/// Sets the start of each step from `first_step` on whose times all lie in one interval. Its rows need no reading then.
+fn find_step_intervals(
     times: &RowTimes<'_>,
     calendar: &Calendar,
-    ordinals: &[u32],
-    counts: &mut FacetCounts,
+    steps: OrdinalSteps,
+    first_step: usize,
+    starts: &mut [Option<i64>],
 ) -> Result<(), Corruption> {
-    let (first, last) = (ordinals[0], ordinals[ordinals.len() - 1]);
-    let start = match times.0.get_dense_column() {
-        _ if should_stop(2 * TIME_COST_NS) => None,
-        Some((column, _)) if first == last => {
-            decode_time(column.read_value(first)?).map(|time| calendar.find_start(time))
+    let span = times.read_span(steps, first_step..first_step + starts.len())?;
+    match span.map(|span| span.map(|time| calendar.find_start(time))) {
+        Some([start, other]) if start == other => starts.fill(Some(start)),
+        _ if starts.len() == 1 || should_stop(2 * TIME_COST_NS) => {}
+        _ => {
+            let (earlier, later) = starts.split_at_mut(starts.len().next_power_of_two() / 2);
+            find_step_intervals(times, calendar, steps, first_step, earlier)?;
+            find_step_intervals(times, calendar, steps, first_step + earlier.len(), later)?;
         }
-        _ => match times
-            .read_span(first..=last)?
-            .map(|span| [*span.start(), *span.end()].map(|time| calendar.find_start(time)))
-        {
-            Some([start, other]) if start == other => Some(start),
-            _ => {
-                let (earlier, later) = ordinals.split_at(ordinals.len() / 2);
-                count_sorted_ordinals(times, calendar, earlier, counts)?;
-                return count_sorted_ordinals(times, calendar, later, counts);
-            }
-        },
-    };
-    start.into_iter().for_each(|start| add_bucket(counts, start, ordinals.len() as u64));
+    }
     Ok(())
 }

@@ -57,14 +57,22 @@ pub(crate) struct Entries<'a> {
 impl Entries<'_> {
     /// Calls `visit` with each ordinal of each row `first_row + i` for which bit `i` of `mask` is set.
     pub(crate) fn visit_selected(&self, first_row: u32, mask: &[u64], mut visit: impl FnMut(u32)) {
-        let visit_entry = |index: usize| {
+        let mut visit_entry = |index: usize| {
             let ordinal = self.ordinals.get(index);
             if ordinal != 0 {
                 visit(ordinal);
             }
         };
         match self.rows {
-            None => iterate_set_bits(mask).take_while(|_| !should_stop(2)).for_each(visit_entry),
+            None => {
+                // The compiler does not inline the nested closures of `iterate_set_bits`.
+                for (word_index, mut word) in mask.iter().copied().enumerate().take_while(|_| !should_stop(64)) {
+                    while word != 0 {
+                        visit_entry(word_index * 64 + word.trailing_zeros() as usize);
+                        word &= word - 1;
+                    }
+                }
+            }
             Some(rows) => {
                 let is_selected = |bit: u32| mask[bit as usize / 64] >> (bit % 64) & 1 != 0;
                 let indexes = (0..rows.len()).take_while(|_| !should_stop(2));
@@ -127,6 +135,26 @@ impl<'a> Column<'a> {
         self.section.read(self.layout.dictionary_start.saturating_add(start), end.wrapping_sub(start))
     }
 
+    /// Calls `visit` with the value of each of `ordinals`, which are not 0. Their cache misses overlap.
+    #[inline]
+    pub(crate) fn visit_values(&self, ordinals: &[u32], mut visit: impl FnMut(&'a [u8])) -> Result<(), Corruption> {
+        let mut values = [&[][..]; SEARCH_BATCH_POINTS];
+        for batch in ordinals.chunks(values.len()).take_while(|batch| !should_stop(batch.len() * 50)) {
+            batch.iter().for_each(|&ordinal| self.prefetch_offset(ordinal));
+            for (value, &ordinal) in values.iter_mut().zip(batch) {
+                *value = self.read_value(ordinal)?;
+                prefetch(*value);
+            }
+            values[..batch.len()].iter().for_each(|value| visit(value));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn prefetch_offset(&self, ordinal: u32) {
+        self.section.prefetch(self.layout.offsets_start + ordinal as usize * self.layout.offset_width);
+    }
+
     /// Returns the ordinals whose values are in `values`.
     pub(crate) fn find_ordinals(&self, values: &ValueSet) -> Result<OrdinalRanges, Corruption> {
         let mut ranges = OrdinalRanges::new();
@@ -169,8 +197,7 @@ impl<'a> Column<'a> {
         while length > 1 {
             let half = length / 2;
             if points.len() > 1 {
-                let locate = |ordinal: u32| self.layout.offsets_start + ordinal as usize * self.layout.offset_width;
-                ordinals.iter().for_each(|ordinal| self.section.prefetch(locate(ordinal + half)));
+                ordinals.iter().for_each(|ordinal| self.prefetch_offset(ordinal + half));
                 ordinals.iter().try_for_each(|ordinal| self.read_value(ordinal + half).map(|value| prefetch(value)))?;
             }
             for (ordinal, point) in ordinals.iter_mut().zip(points) {

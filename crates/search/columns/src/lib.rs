@@ -42,5 +42,5 @@ pub use reader::ColumnsReader;
 pub use row::ParsedRow;
 use row_values::RowValues;
 pub use sort::{SortInputs, SortOrder};
-pub use times::{RowTimes, TimeKey};
+pub use times::{OrdinalSteps, RowTimes, TimeKey};
 pub use writer::ColumnsWriter;

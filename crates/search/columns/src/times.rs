@@ -1,14 +1,15 @@
 //! Reads the times of a key, in milliseconds since the Unix epoch: its timestamps, and its numbers as Unix times.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::{FormatVersion, Timestamp};
 
 use crate::column::Column;
+use crate::filter::{Node, ValueSet};
 use crate::timestamps::select_tag;
-use crate::value::{ColumnKey, Tag, decode_float, decode_instant_ms};
-use crate::{ColumnsReader, ParsedRow, RowValues};
+use crate::value::{ColumnKey, Tag, decode_float, decode_instant_ms, encode_float, encode_instant, encode_to_vec};
+use crate::{ColumnsReader, CompiledFilter, ParsedRow, RowValues};
 
 /// A number from here on is in milliseconds. It is in the year 1973 then, and would be in 5138 as seconds.
 const MIN_MILLISECONDS: f64 = 1e11;
@@ -63,6 +64,22 @@ impl TimeKey {
             .filter_map(|(_, value)| decode_time(value))
     }
 
+    /// Returns a filter that every row with a time from `start_ms` on matches.
+    pub fn create_start_filter(&self, start_ms: f64) -> CompiledFilter {
+        let start_ms = start_ms.clamp(VALID_TIMES_MS.start, VALID_TIMES_MS.end).floor() as i64;
+        let encode = |number: f64| encode_to_vec(|output| encode_float(number, output));
+        let start_seconds = (start_ms.div_euclid(1000) as f64).min(MIN_MILLISECONDS);
+        let numbers = vec![
+            encode(start_seconds)..encode(MIN_MILLISECONDS),
+            encode((start_ms as f64).max(MIN_MILLISECONDS))..vec![Tag::Number as u8 + 1],
+        ];
+        let first_instant = encode_to_vec(|output| encode_instant(i128::from(start_ms) * 1_000_000, output));
+        CompiledFilter::new(Node::Or(vec![
+            Node::Condition { column: self.0[0], values: ValueSet::Ranges(numbers) },
+            Node::from_instants(self.0[0], (first_instant..vec![Tag::Instant as u8 + 1]).into()),
+        ]))
+    }
+
     /// Opens the columns that have the times of `rows`.
     pub fn open_times<'a>(&self, reader: &'a ColumnsReader, rows: Range<u32>) -> Result<RowTimes<'a>, Corruption> {
         let has_times = |key: ColumnKey, column: &Column<'_>| {
@@ -91,22 +108,42 @@ impl RowTimes<'_> {
         Ok(latest)
     }
 
-    /// Returns the number of distinct values, if each row has at most one. Their ordinals count from 1.
-    pub fn count_ordinals(&self) -> Option<u32> {
-        self.0.get_dense_column().map(|(column, _)| column.get_value_count())
+    /// Divides the ordinals into at most `max_count` steps, if each row has at most one and that gives several steps.
+    pub fn divide_ordinals(&self, max_count: usize) -> Option<OrdinalSteps> {
+        let ordinal_count = self.0.get_dense_column().filter(|_| max_count > 1)?.0.get_value_count() as usize;
+        let shift = ordinal_count.div_ceil(max_count).next_power_of_two().ilog2();
+        Some(OrdinalSteps { shift, count: ordinal_count.div_ceil(1 << shift) }).filter(|steps| steps.count > 0)
     }
 
-    /// Returns the ordinal of the row at `offset`, or 0 if it has no value or [`RowTimes::count_ordinals`] is `None`.
+    /// Returns the ordinal of the row at `offset`. It is 0 if the row has no value, or if some row has several.
     #[inline]
     pub fn get_ordinal(&self, offset: u32) -> u32 {
         self.0.get_dense_column().map_or(0, |(_, entries)| entries.ordinals.get(offset as usize))
     }
 
-    /// Returns the earliest and the latest time of `ordinals`, if each of them is a time and they are in order.
-    pub fn read_span(&self, ordinals: RangeInclusive<u32>) -> Result<Option<RangeInclusive<i64>>, Corruption> {
+    /// Returns the earliest and the latest time of a `range` of `steps`, if each of their values is a time of one form.
+    pub fn read_span(&self, steps: OrdinalSteps, range: Range<usize>) -> Result<Option<[i64; 2]>, Corruption> {
         let Some((column, _)) = self.0.get_dense_column() else { return Ok(None) };
-        let first = decode_ordered_time(column.read_value(*ordinals.start())?);
-        let ends = first.zip(decode_ordered_time(column.read_value(*ordinals.end())?));
-        Ok(ends.filter(|(first, last)| first.0 == last.0).map(|(first, last)| first.1..=last.1))
+        let last = (range.end << steps.shift).min(column.get_value_count() as usize);
+        let first = decode_ordered_time(column.read_value((range.start << steps.shift) as u32 + 1)?);
+        let ends = first.zip(decode_ordered_time(column.read_value(last as u32)?));
+        Ok(ends.filter(|(first, last)| first.0 == last.0).map(|(first, last)| [first.1, last.1]))
+    }
+}
+
+/// Ranges of equally many ordinals. Their length is a power of two, so all searches read the same few values at their
+/// ends, which stay in the CPU's caches.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OrdinalSteps {
+    shift: u32,
+    /// The number of steps.
+    pub count: usize,
+}
+
+impl OrdinalSteps {
+    /// Returns the step of `ordinal`. That of 0 is past the last.
+    #[inline]
+    pub fn find_step(self, ordinal: u32) -> usize {
+        (ordinal as usize).wrapping_sub(1) >> self.shift
     }
 }

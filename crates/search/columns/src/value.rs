@@ -97,24 +97,25 @@ pub(crate) fn encode_instant(instant: i128, output: &mut Vec<u8>) {
     encode_trimmed(Tag::Instant, &(seconds << 88 | nanoseconds << 56).to_be_bytes(), output);
 }
 
-/// Returns the first `N` bytes after `tag`, with the zeros that [`encode_trimmed`] has removed.
+/// Returns the first 16 bytes after `tag` as a big-endian number, with the zeros that [`encode_trimmed`] has removed.
 #[inline]
-fn decode_trimmed<const N: usize>(tag: Tag, value: &[u8]) -> Option<[u8; N]> {
+fn decode_trimmed(tag: Tag, value: &[u8]) -> Option<u128> {
     let payload = value.strip_prefix(&[tag as u8])?;
-    Some(std::array::from_fn(|index| payload.get(index).copied().unwrap_or(0)))
+    let bytes = payload.iter().take(size_of::<u128>()).enumerate();
+    Some(bytes.fold(0, |bits, (index, &byte)| bits | u128::from(byte) << (120 - 8 * index)))
 }
 
 /// Returns an encoded instant in milliseconds since the Unix epoch, rounded down.
 #[inline]
 pub(crate) fn decode_instant_ms(value: &[u8]) -> Option<i64> {
-    let bits = u128::from_be_bytes(decode_trimmed(Tag::Instant, value)?);
+    let bits = decode_trimmed(Tag::Instant, value)?;
     Some(((bits >> 88) as i64 - (1 << 39)) * 1000 + i64::from((bits >> 56) as u32 / 1_000_000))
 }
 
 /// Returns the largest float that does not exceed an encoded number.
 #[inline]
 pub(crate) fn decode_float(value: &[u8]) -> Option<f64> {
-    let ordered_bits = u64::from_be_bytes(decode_trimmed(Tag::Number, value)?);
+    let ordered_bits = (decode_trimmed(Tag::Number, value)? >> 64) as u64;
     Some(f64::from_bits(if ordered_bits >> 63 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 63 }))
 }
 

@@ -69,9 +69,12 @@ fn hash_postings(snapshot: &Snapshot) -> Result<Vec<u64>, Corruption> {
                 let partition = segment.read_partition(index)?;
                 for entry in segment.get_dictionary(partition).iterate_entries()? {
                     let term_hash = segment.vocabulary.read_hash(entry.ordinal)?;
-                    segment.read_list(partition, entry)?.visit_positions(|row, frequency, _| {
-                        add_posting(partition.first_row + row, term_hash, frequency);
-                    })?;
+                    segment.read_list(partition, entry)?.visit_positions(
+                        |_| true,
+                        |row, frequency, _| {
+                            add_posting(partition.first_row + row, term_hash, frequency);
+                        },
+                    )?;
                 }
             }
         }

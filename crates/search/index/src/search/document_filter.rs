@@ -29,7 +29,17 @@ pub(super) fn select_matching_rows(
     filter: &DocumentFilter,
 ) -> Result<Vec<u64>, Corruption> {
     let mut mask = copy_candidate_mask(scopes, scope);
-    Evaluation { tenant: scopes.tenant, scope }.retain_matches(filter, &mut mask).map(|()| mask)
+    retain_matching_rows(scopes, scope, filter, &mut mask).map(|()| mask)
+}
+
+/// Clears the rows that fail `filter` in a `mask` of `scope`.
+pub(super) fn retain_matching_rows(
+    scopes: &Scopes<'_>,
+    scope: &Scope<'_>,
+    filter: &DocumentFilter,
+    mask: &mut [u64],
+) -> Result<(), Corruption> {
+    Evaluation { tenant: scopes.tenant, scope }.retain_matches(filter, mask)
 }
 
 pub(super) fn copy_candidate_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {

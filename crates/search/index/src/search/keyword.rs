@@ -160,15 +160,10 @@ impl<'a> Ranker<'a, '_, '_> {
         }
     }
 
-    /// Returns `bound`, a bound of the BM25 score of `row` of `unit`, times the row's factor. Returns 0 instead if a
-    /// cheap test shows that this is below the threshold.
+    /// Returns a lower and an upper bound of the factor of `row`, which counts from the unit's first row.
     #[inline(always)]
-    fn boost_bound(&self, unit: &Unit<'_>, row: u32, bound: f32) -> Result<f32, Corruption> {
-        let (Some(boosts), row) = (self.boosts, unit.first_row + row) else { return Ok(bound) };
-        if bound * boosts.bound_factor(unit.scope, row)? < self.threshold.value {
-            return Ok(0.0);
-        }
-        Ok(bound * boosts.compute_factor(unit.scope, row)? as f32)
+    fn bound_factor(&self, unit: &Unit<'_>, row: u32) -> Result<[f32; 2], Corruption> {
+        self.boosts.map_or(Ok([1.0; 2]), |boosts| boosts.bound_factor(unit.scope, unit.first_row + row))
     }
 
     /// Raises the threshold by the rarest term that alone fills the ranking, if that is cheap beside the whole search.
@@ -196,7 +191,7 @@ impl<'a> Ranker<'a, '_, '_> {
                     && mask.is_none_or(|mask| get_bit(mask, posting.get_row()))
                     && self.rows.contains(unit.scope, unit.first_row + posting.get_row())
                 {
-                    self.threshold.add_document(self.boost_bound(unit, posting.get_row(), lower_bound)?);
+                    self.threshold.add_document(lower_bound * self.bound_factor(unit, posting.get_row())?[0]);
                 }
             }
         }
@@ -233,10 +228,10 @@ impl<'a> Ranker<'a, '_, '_> {
         }
         for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, text_threshold) {
             let row = posting.get_row() as u32;
-            let bound = self.boost_bound(unit, row, bound)?;
-            if bound >= self.threshold.value && self.rows.contains(unit.scope, unit.first_row + row) {
-                self.pending_rows.push(PendingRow { upper_bound: bound, unit: unit_index, row });
-                self.threshold.add_document(bound * self.impacts.get_lower_ratio(posting));
+            let [lower_bound, upper_bound] = self.bound_factor(unit, row)?.map(|factor| bound * factor);
+            if upper_bound >= self.threshold.value && self.rows.contains(unit.scope, unit.first_row + row) {
+                self.pending_rows.push(PendingRow { upper_bound, unit: unit_index, row });
+                self.threshold.add_document(lower_bound * self.impacts.get_lower_ratio(posting));
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use raftsearch_model::ShardId;
 use raftsearch_model::limits::MAX_SHARDS;
 use raftsearch_runtime::should_stop;
 
-use crate::bitmap::{clear_trailing_bits, get_bit, iterate_bits, iterate_word};
+use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::memtable::Memtable;
 use crate::segment::Segment;
@@ -245,18 +245,21 @@ impl<'a> Scopes<'a> {
         Ok(())
     }
 
-    /// Keeps only the live rows that are in `masks`, which has one mask per scope, and computes their statistics. An
-    /// interruption removes all scopes.
-    pub fn retain_live_rows(&mut self, masks: Vec<Vec<u64>>) -> Result<(), Corruption> {
+    /// Keeps only the live rows that are in the mask of their scope, and computes their statistics. Each of `masks`
+    /// comes with the summed length of its rows. An interruption removes all scopes.
+    pub fn retain_live_rows(&mut self, masks: Vec<(Vec<u64>, u64)>) -> Result<(), Corruption> {
         (self.document_count, self.total_length) = (0, 0);
-        for (index, mut mask) in masks.into_iter().enumerate() {
+        for (index, (mut mask, mut length)) in masks.into_iter().enumerate() {
             let scope = &self.scopes[index];
             let live_mask = self.get_mask(scope, scope.live_mask).unwrap_or_default();
-            mask.iter_mut().zip(live_mask).for_each(|(word, live)| *word &= live);
-            for offset in iterate_bits(&mask).take_while(|_| !should_stop(5)) {
-                self.document_count += 1;
-                self.total_length += u64::from(scope.snapshot.read_length(scope.rows.start + offset)?);
+            for ((first_row, word), live) in (scope.rows.start..).step_by(64).zip(&mut mask).zip(live_mask) {
+                for bit in iterate_word(*word & !live).take_while(|_| !should_stop(5)) {
+                    length = length.wrapping_sub(scope.snapshot.read_length(first_row + bit)?.into());
+                }
+                *word &= live;
             }
+            self.document_count += u64::from(count_bits(&mask));
+            self.total_length = self.total_length.wrapping_add(length);
             self.replace_candidates(index, &mask);
             self.scopes[index].live_mask = self.scopes[index].candidate_mask;
         }

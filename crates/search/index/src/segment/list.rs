@@ -262,24 +262,40 @@ impl<'a> PostingList<'a> {
         }
     }
 
-    /// Calls `visit(row in the partition, exact frequency, positions)` for each posting in ascending row order.
+    /// Calls `visit(row in the partition, exact frequency, positions)` for each row that `is_selected`, in ascending
+    /// order. The positions of the rows between two such are skipped together.
     #[inline]
-    pub fn visit_positions(&self, mut visit: impl FnMut(u32, u32, Positions<'_>)) -> Result<(), Corruption> {
+    pub fn visit_positions(
+        &self,
+        is_selected: impl Fn(u32) -> bool,
+        mut visit: impl FnMut(u32, u32, Positions<'_>),
+    ) -> Result<(), Corruption> {
         let list = match self {
             &Self::Inline(Occurrence { row, position, .. }) => {
                 let bytes = [position as u8 | u8::from(position >= 0x80) << 7, (position >> 7) as u8];
-                visit(row, 1, Positions(&bytes[..1 + usize::from(position >= 0x80)]));
+                if is_selected(row) {
+                    visit(row, 1, Positions(&bytes[..1 + usize::from(position >= 0x80)]));
+                }
                 return Ok(());
             }
             Self::Stored(list) => list,
         };
         let (exact_frequencies, mut positions) = list.read_tail()?;
-        self.visit_postings(|row, posting| {
-            let frequency = list.get_frequency(exact_frequencies, row, posting)?;
-            let bytes = skip_varints(&mut positions, frequency).ok_or_else(|| list.create_error())?;
-            visit(row, frequency, Positions(bytes));
-            Ok(())
-        })
+        let mut skipped_count = 0u32;
+        self.visit_postings(
+            #[inline(always)]
+            |row, posting| {
+                let frequency = list.get_frequency(exact_frequencies, row, posting)?;
+                if !is_selected(row) {
+                    skipped_count = skipped_count.wrapping_add(frequency);
+                    return Ok(());
+                }
+                let skipped = skip_varints(&mut positions, std::mem::take(&mut skipped_count));
+                let bytes = skipped.and_then(|_| skip_varints(&mut positions, frequency));
+                visit(row, frequency, Positions(bytes.ok_or_else(|| list.create_error())?));
+                Ok(())
+            },
+        )
     }
 }
 

@@ -201,7 +201,7 @@ mod tests {
             let list = PostingList::read(&section, &Partition { row_count, ..Partition::zeroed() }, reference)?;
 
             let mut actual = Vec::new();
-            list.visit_positions(|row, _, positions| actual.push((row, positions.decode().collect::<Vec<_>>())))?;
+            list.visit_positions(|_| true, |row, _, positions| actual.push((row, positions.decode().collect::<Vec<_>>())))?;
             prop_assert_eq!(actual, Vec::from_iter(expected));
         }
     }

@@ -53,6 +53,8 @@ pub(crate) struct Segment {
     keys: Section,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
+    /// By a tenant's first row and the hash of a language's term, the summed length of its rows, deleted or not.
+    pub language_lengths: parking_lot::Mutex<std::collections::BTreeMap<(u32, u64), u64>>,
     pub visible_lengths: LengthCache,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
     evidence: OnceLock<Result<Evidence, Corruption>>,
@@ -95,6 +97,7 @@ impl Segment {
             keys: blocks.get_section(section::KEYS)?,
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
+            language_lengths: Default::default(),
             visible_lengths: LengthCache::default(),
             version_order: OnceLock::new(),
             evidence: OnceLock::new(),

@@ -88,12 +88,13 @@ impl<'a> Occurrences<'a> {
                 Expansion::Segment(segment, partition, entries) => {
                     for &entry in entries {
                         let (list, earlier_count) = (segment.read_list(partition, entry)?, positions[pattern].len());
-                        list.visit_positions(|row, _, encoded| {
-                            if get_bit(mask, row) {
+                        list.visit_positions(
+                            |row| get_bit(mask, row),
+                            |row, _, encoded| {
                                 positions[pattern]
                                     .extend(encoded.decode().map(|position| pack_position(row, position)));
-                            }
-                        })?;
+                            },
+                        )?;
                         if should_stop(10 * (list.count_postings() + positions[pattern].len() - earlier_count)) {
                             return Ok(vec![Vec::new(); is_needed.len()]);
                         }

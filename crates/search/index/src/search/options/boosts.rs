@@ -1,21 +1,21 @@
-//! The factor of each row's score, and cheap upper bounds of it.
+//! The factor of each row's score, and cheap bounds of it.
 
 use std::cell::Cell;
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_columns::{DocumentFilter, RowTimes, TimeKey};
+use raftsearch_columns::{DocumentFilter, OrdinalSteps, RowTimes, TimeKey};
 use raftsearch_model::{Boost, BoostTarget, FormatVersion, Timestamp};
 use raftsearch_runtime::should_stop;
 
-use crate::bitmap::get_bit;
-use crate::search::document_filter::select_matching_rows;
+use crate::bitmap::{get_bit, iterate_word};
+use crate::search::document_filter::{retain_matching_rows, select_matching_rows};
 use crate::search::scope::{Scope, Scopes};
 use crate::{IndexError, Result};
 
-/// The ordinals of a scope's times are divided into at most this many steps, whose rows share one upper bound.
+/// The ordinals of a scope's times are divided into at most this many steps, whose rows share their bounds.
 const MAX_STEP_COUNT: usize = 256;
-/// A step costs as much as two exact factors, so a scope gets one step for this many rows.
-const ROWS_PER_STEP: usize = 64;
+/// A scope gets one step for this many rows.
+const ROWS_PER_STEP: usize = 8;
 /// Covers the rounding errors of factors.
 const BOUND_MARGIN: f64 = 1.0 + 1e-6;
 
@@ -36,10 +36,9 @@ struct RecencyBoost<'a> {
 #[derive(Default)]
 struct ScopeTimes<'a> {
     times: RowTimes<'a>,
-    /// An ordinal, less 1, is shifted by this to get its step.
-    step_shift: u32,
-    /// The upper bound of each step's factors, or 0 until it is needed.
-    step_bounds: Vec<Cell<f32>>,
+    steps: OrdinalSteps,
+    /// The lower and the upper bound of each step's factors, or zeros until they are needed.
+    step_bounds: Vec<Cell<[f32; 2]>>,
 }
 
 /// The boosts of one search.
@@ -92,14 +91,54 @@ impl<'a> RowBoosts<'a> {
         Ok(factor)
     }
 
-    /// Returns an upper bound of [`RowBoosts::compute_factor`]. In a large segment it reads no time.
+    /// Returns a lower and an upper bound of [`RowBoosts::compute_factor`]. In a large segment it reads no time.
     #[inline]
-    pub fn bound_factor(&self, scope: &Scope<'_>, row: u32) -> Result<f32, Corruption> {
-        let mut bound = (self.compute_filter_factor(scope, row) * BOUND_MARGIN) as f32;
+    pub fn bound_factor(&self, scope: &Scope<'_>, row: u32) -> Result<[f32; 2], Corruption> {
+        let factor = self.compute_filter_factor(scope, row);
+        let mut bounds = widen_bounds(factor, factor);
         for boost in &self.recencies {
-            bound *= boost.bound_factor(scope, row)?;
+            let [lower, upper] = boost.bound_factor(scope, row)?;
+            bounds = [bounds[0] * lower, bounds[1] * upper];
         }
-        Ok(bound)
+        Ok(bounds)
+    }
+
+    /// Clears most rows whose factors are below `min_factor` in the mask of each scope, and no others.
+    pub fn retain_rows(&self, scopes: &Scopes<'_>, min_factor: f64, masks: &mut [Vec<u64>]) -> Result<(), Corruption> {
+        // What one boost must contribute if all others are at their maximum.
+        let compute_minimum = |weight: f64| min_factor * weight.max(1.0) / f64::from(self.max_factor);
+        for boost in self.filters.iter().filter(|boost| compute_minimum(boost.weight) > boost.weight.min(1.0)) {
+            let inversion = if boost.weight < 1.0 { u64::MAX } else { 0 };
+            for (mask, matches) in masks.iter_mut().zip(&boost.masks) {
+                mask.iter_mut().zip(matches).for_each(|(word, matching)| *word &= matching ^ inversion);
+            }
+        }
+        for boost in self.recencies.iter().filter(|boost| boost.weight > 1.0 && compute_minimum(boost.weight) > 1.0) {
+            let decay = (compute_minimum(boost.weight) - 1.0) / (boost.weight - 1.0);
+            let start_ms = boost.origin_ms as f64 + boost.half_life_ms * libm::log2(decay).min(0.0);
+            let filter = DocumentFilter::Columns(boost.key.create_start_filter(start_ms - 1.0));
+            for (scope, mask) in
+                scopes.scopes.iter().zip(&mut *masks).filter(|(_, mask)| mask.iter().any(|&word| word != 0))
+            {
+                retain_matching_rows(scopes, scope, &filter, mask)?;
+            }
+        }
+        if self.filters.len() + self.recencies.len() == 1 && self.recencies.iter().all(|boost| boost.weight > 1.0) {
+            return Ok(());
+        }
+        for (scope, mask) in scopes.scopes.iter().zip(masks) {
+            for (first_row, word) in (scope.rows.start..).step_by(64).zip(mask).take_while(|_| !should_stop(500)) {
+                for bit in iterate_word(*word) {
+                    *word ^= u64::from(f64::from(self.bound_factor(scope, first_row + bit)?[1]) < min_factor) << bit;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the factors take more than a few distinct values.
+    pub fn is_continuous(&self) -> bool {
+        !self.recencies.is_empty()
     }
 
     #[inline]
@@ -115,17 +154,15 @@ impl<'a> ScopeTimes<'a> {
     fn open(key: &TimeKey, scope: &Scope<'a>) -> Result<Self, Corruption> {
         let Some(segment) = scope.snapshot.as_segment() else { return Ok(Self::default()) };
         let times = key.open_times(&segment.columns, scope.rows.clone())?;
-        let step_count = (scope.rows.len() / ROWS_PER_STEP).min(MAX_STEP_COUNT) as u32;
-        let Some(ordinal_count) = times.count_ordinals().filter(|_| step_count > 1) else {
-            return Ok(Self { times, ..Self::default() });
-        };
-        let step_shift = ordinal_count.div_ceil(step_count).next_power_of_two().ilog2();
-        Ok(Self {
-            times,
-            step_shift,
-            step_bounds: vec![Cell::new(0.0); ordinal_count.div_ceil(1 << step_shift) as usize],
-        })
+        let steps = times.divide_ordinals((scope.rows.len() / ROWS_PER_STEP).min(MAX_STEP_COUNT)).unwrap_or_default();
+        Ok(Self { times, steps, step_bounds: vec![Cell::default(); steps.count] })
     }
+}
+
+/// Returns the smaller and the larger of two factors, with a margin.
+#[inline]
+fn widen_bounds(first: f64, second: f64) -> [f32; 2] {
+    [(first.min(second) / BOUND_MARGIN) as f32, (first.max(second) * BOUND_MARGIN) as f32]
 }
 
 impl RecencyBoost<'_> {
@@ -146,27 +183,18 @@ impl RecencyBoost<'_> {
     }
 
     #[inline]
-    fn bound_factor(&self, scope: &Scope<'_>, row: u32) -> Result<f32, Corruption> {
-        let times = &self.scopes[scope.index as usize];
-        let step = times.times.get_ordinal(row - scope.rows.start).wrapping_sub(1) >> times.step_shift;
-        match times.step_bounds.get(step as usize) {
-            Some(bound) if scope.snapshot.get_parsed_metadata(row).is_none() => {
-                if bound.get() == 0.0 {
-                    bound.set(self.bound_step(times, step)?);
-                }
-                Ok(bound.get())
-            }
-            _ => Ok((self.compute_factor(scope, row)? * BOUND_MARGIN) as f32),
+    fn bound_factor(&self, scope: &Scope<'_>, row: u32) -> Result<[f32; 2], Corruption> {
+        let ScopeTimes { times, steps, step_bounds } = &self.scopes[scope.index as usize];
+        let step = steps.find_step(times.get_ordinal(row - scope.rows.start));
+        let Some(bounds) = step_bounds.get(step).filter(|_| scope.snapshot.get_parsed_metadata(row).is_none()) else {
+            return self.compute_factor(scope, row).map(|factor| widen_bounds(factor, factor));
+        };
+        if bounds.get()[0] == 0.0 {
+            // The factor is monotonic in the time.
+            let span = times.read_span(*steps, step..step + 1)?;
+            let [first, last] = span.map_or([1.0, self.weight], |span| span.map(|time| self.convert_time(time)));
+            bounds.set(widen_bounds(first, last));
         }
-    }
-
-    /// The factor is monotonic in the time, so it is largest at an end of the step. It is 1 for a row without a time.
-    #[cold]
-    fn bound_step(&self, ScopeTimes { times, step_shift, .. }: &ScopeTimes<'_>, step: u32) -> Result<f32, Corruption> {
-        let last = ((step + 1) << step_shift).min(times.count_ordinals().unwrap_or(0));
-        let bound = times
-            .read_span((step << step_shift) + 1..=last)?
-            .map_or(self.weight.max(1.0), |span| self.convert_time(*span.start()).max(self.convert_time(*span.end())));
-        Ok((bound * BOUND_MARGIN) as f32)
+        Ok(bounds.get())
     }
 }

@@ -19,12 +19,12 @@ use super::extended::compute_filter_mask;
 use super::scope::Scopes;
 use super::{Candidate, KeywordCandidate};
 use crate::Result;
-use crate::bitmap::iterate_word;
+use crate::bitmap::count_bits;
 use groups::GroupReader;
 
-/// The first round of a ranking asks for this many times the documents that it needs, and each round doubles that.
+/// The first round of a ranking asks for this many times the documents that it needs.
 const FIRST_ROUND_FACTOR: usize = 2;
-/// The least number of documents of a round. Fewer would hardly be cheaper.
+/// The least number of documents of a round for groups. Fewer would hardly be cheaper.
 const MIN_ROUND_LENGTH: usize = 32;
 /// The most documents of a round, unless the ranking needs more.
 const MAX_ROUND_LENGTH: usize = 1 << 14;
@@ -74,17 +74,14 @@ impl RemainingRows<'_> {
         masks
     }
 
-    fn is_empty(&self) -> bool {
-        self.masks.as_ref().is_some_and(|masks| masks.iter().flatten().all(|&word| word == 0))
+    /// Returns 0 until a row is removed.
+    fn count_rows(&self) -> u64 {
+        self.masks.iter().flatten().map(|mask| u64::from(count_bits(mask))).sum()
     }
 }
 
-fn iterate_round_lengths(limit: usize) -> impl Iterator<Item = usize> {
-    let first = limit.saturating_mul(FIRST_ROUND_FACTOR).max(MIN_ROUND_LENGTH);
-    let lengths = std::iter::successors(Some(first), move |length| {
-        Some(length.saturating_mul(2).min(MAX_ROUND_LENGTH.max(first)))
-    });
-    lengths.take_while(move |_| limit > 0 && !should_stop(0))
+fn double_length(length: usize) -> usize {
+    length.saturating_mul(2).min(MAX_ROUND_LENGTH.max(length))
 }
 
 impl<'a> OptionRanker<'a> {
@@ -131,7 +128,8 @@ impl<'a> OptionRanker<'a> {
     ) -> Result<Vec<T>> {
         let Some(groups) = groups else { return self.add_details(rank(rows, limit)?) };
         let (mut remaining, mut best_hits) = (RemainingRows { all_rows: rows, masks: None }, Vec::new());
-        for length in iterate_round_lengths(limit) {
+        let mut length = limit.saturating_mul(FIRST_ROUND_FACTOR).max(MIN_ROUND_LENGTH);
+        while limit > 0 && !should_stop(0) {
             let hits = rank(remaining.get_rows(), length)?;
             let (is_last, mut found_groups) = (hits.len() < length, HashSet::default());
             for mut hit in hits.into_iter().take_while(|_| !should_stop(200)) {
@@ -149,6 +147,7 @@ impl<'a> OptionRanker<'a> {
             }
             let masks = remaining.remove_hits(best_hits.iter_mut().map(|hit| &*hit.as_mut()));
             groups.remove_groups(self.scopes, &found_groups, masks)?;
+            length = double_length(length);
         }
         self.add_details(best_hits)
     }
@@ -164,7 +163,9 @@ impl<'a> OptionRanker<'a> {
     ) -> Result<Vec<Candidate>> {
         let (mut remaining, mut best_hits) = (RemainingRows { all_rows: rows, masks: None }, Vec::new());
         let min_similarity = self.options.min_vector_score.unwrap_or(f64::NEG_INFINITY);
-        for length in iterate_round_lengths(limit) {
+        let factor = if boosts.is_continuous() { FIRST_ROUND_FACTOR } else { 1 };
+        let (mut length, mut last_row_count) = (limit.saturating_mul(factor).saturating_add(1), u64::MAX);
+        while limit > 0 && !should_stop(0) {
             let mut hits = rank(remaining.get_rows(), length)?;
             hits.retain(|hit| hit.score >= min_similarity);
             for hit in hits.iter().take_while(|_| !should_stop(200)) {
@@ -174,20 +175,25 @@ impl<'a> OptionRanker<'a> {
             best_hits.sort_unstable_by(Candidate::compare_rank);
             best_hits.truncate(limit);
             let (Some(farthest), Some(cutoff)) = (hits.get(length - 1), best_hits.last()) else { break };
-            let is_competitive = |factor: f32| apply_boost(farthest.score, factor.into()) >= cutoff.score;
-            if !is_competitive(boosts.max_factor) {
+            let min_factor = match (farthest.score, cutoff.score) {
+                (similarity, cutoff) if similarity < 0.0 && cutoff < 0.0 => similarity / cutoff,
+                (similarity, cutoff) if similarity > 0.0 => cutoff / similarity,
+                (similarity, cutoff) if similarity >= cutoff => 0.0,
+                _ => break,
+            };
+            if min_factor > boosts.max_factor.into() {
                 break;
             }
-            for (scope, mask) in self.scopes.scopes.iter().zip(remaining.remove_hits(hits.iter())) {
-                for (first_row, word) in (scope.rows.start..).step_by(64).zip(mask).take_while(|_| !should_stop(500)) {
-                    for bit in iterate_word(*word) {
-                        *word ^= u64::from(!is_competitive(boosts.bound_factor(scope, first_row + bit)?)) << bit;
-                    }
-                }
-            }
-            if remaining.is_empty() {
+            boosts.retain_rows(self.scopes, min_factor * (1.0 - 1e-12), remaining.remove_hits(hits.iter()))?;
+            let row_count = remaining.count_rows();
+            if row_count == 0 {
                 break;
             }
+            // Ties keep the rows from shrinking.
+            if row_count > last_row_count / 2 {
+                length = double_length(length);
+            }
+            last_row_count = row_count;
         }
         Ok(best_hits)
     }
