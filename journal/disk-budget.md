@@ -54,3 +54,6 @@ large disk. An earlier build also loaded and overwrote one shard of 752 MiB with
   would have freed. And checkpoints that free nothing took the space of those that do.
 - A full leader refused writes for up to one tick before it handed over, in about 1 of 500 seeds. It now accepts them while a majority
   has space.
+- In 3 of 201 seeds, a full follower never recovered. Its log had used the reserve, so it received no deletions, and no snapshot fitted beside
+  the files that it would replace. A larger reserve would only move that point. The follower now discards one replica's files once a majority has
+  committed more than it holds, and keeps its log and vote like a damaged replica. None of the 201 seeds fails since.

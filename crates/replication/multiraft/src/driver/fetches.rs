@@ -105,7 +105,8 @@ impl Driver {
         sources.extend(
             request.leader.filter(|&leader| ![request.advice.source, self.context.shared.node].contains(&leader)),
         );
-        Some(Fetch { group: id, replica: request.replica, sources, min_index, local_files })
+        let handle = self.groups.get(&id).map(|group| group.handle.clone());
+        Some(Fetch { group: id, replica: request.replica, sources, min_index, local_files, handle })
     }
 
     pub(super) fn finish_fetch(&mut self, fetch: Fetch, snapshot: Option<Snapshot>) {

@@ -5,22 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
 use raftsearch_model::{LogIndex, NodeId};
-use raftsearch_runtime::{File, Pool, SpaceLevel, SpaceReservation};
+use raftsearch_runtime::{File, Instant, Pool, SpaceLevel, SpaceReservation};
 use raftsearch_transport::{Lane, Transport};
 use serde::de::DeserializeOwned;
 
 use super::files::{
-    PARTIAL_SUFFIX, is_plain_file_name, open_partial_file, prepare_incoming_directory, sum_file_lengths,
+    PARTIAL_SUFFIX, discard_files, is_plain_file_name, open_partial_file, prepare_incoming_directory, sum_file_lengths,
 };
 use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_message, encode_message};
 use crate::record::StoredCheckpoint;
 use crate::shared::Shared;
 use crate::wire::{Position, SNAPSHOT_SERVICE};
-use crate::{GroupId, ReplicaId};
+use crate::{GroupId, ReplicaHandle, ReplicaId};
 
 /// The first attempt of a call times out after the quorum timeout, and each further one after twice the previous.
 const CALL_ATTEMPT_COUNT: u32 = 4;
+/// A replica gives up its files for a smaller snapshot once none has fitted for this many quorum timeouts.
+const BLOCKED_QUORUM_TIMEOUTS: u32 = 5;
 /// Syncing this often keeps the kernel from flushing a whole file at once, which would stall the WAL.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
@@ -41,12 +44,16 @@ pub(crate) struct Fetch {
     pub sources: Vec<NodeId>,
     pub min_index: LogIndex,
     pub local_files: LocalFiles,
+    /// The local replica, if there is one.
+    pub handle: Option<Arc<ReplicaHandle>>,
 }
 
 pub(crate) struct Fetcher {
     shared: Arc<Shared>,
     transport: Transport,
     limiter: RateLimiter,
+    /// Since when snapshots that would free space have not fitted.
+    blocked_time: Mutex<Option<Instant>>,
     received_bytes: metrics::Counter,
 }
 
@@ -54,7 +61,7 @@ impl Fetcher {
     pub fn new(shared: Arc<Shared>, transport: Transport) -> Self {
         let limiter = RateLimiter::new(shared.tuning.snapshot_bytes_per_second);
         let received_bytes = metrics::counter!("raftsearch_raft_snapshot_received_bytes_total");
-        Self { shared, transport, limiter, received_bytes }
+        Self { shared, transport, limiter, blocked_time: Mutex::default(), received_bytes }
     }
 
     /// Returns a snapshot whose files are all durable in the group's directory or in its incoming directory.
@@ -115,19 +122,55 @@ impl Fetcher {
             missing_bytes += self.call::<Chunk>(fetch, source, operation).await?.file_length;
         }
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
-        self.run_on_disk(move || {
+        let is_damaged = matches!(fetch.local_files, LocalFiles::Unverified);
+        let reserve = move || {
             let (disk, budget) = (&*shared.runtime.disk, &shared.disk_budget);
+            let status = budget.get_status();
             let is_replaced = |name: &String| !checkpoint.get_files().contains(name);
-            if budget.get_status().level == SpaceLevel::Exhausted
-                && missing_bytes > sum_file_lengths(disk, &shared.get_group_directory(group), is_replaced)?
-            {
-                return Ok(None);
+            let mut would_fit = false;
+            if status.level == SpaceLevel::Exhausted && !is_damaged {
+                let replaced_bytes = sum_file_lengths(disk, &shared.get_group_directory(group), is_replaced)?;
+                if missing_bytes > replaced_bytes {
+                    return anyhow::Ok((None, false));
+                }
+                would_fit = missing_bytes + status.margin_bytes <= replaced_bytes + status.free_bytes;
             }
             let is_partial = |name: &String| name.ends_with(PARTIAL_SUFFIX);
             let received_bytes = sum_file_lengths(disk, &shared.get_incoming_directory(group), is_partial)?;
-            Ok(budget.reserve_space(missing_bytes.saturating_sub(received_bytes), disk.get_space(&shared.directory)?))
-        })
-        .await
+            let space = disk.get_space(&shared.directory)?;
+            Ok((budget.reserve_space(missing_bytes.saturating_sub(received_bytes), space), would_fit))
+        };
+        let (reservation, would_fit) = self.run_on_disk(reserve).await?;
+        if reservation.is_some() {
+            *self.blocked_time.lock() = None;
+        } else if would_fit {
+            self.discard_state_if_blocked(fetch, snapshot).await?;
+        }
+        Ok(reservation)
+    }
+
+    /// Ends the deadlock of a disk that has room for no snapshot beside the files that it replaces, and so never learns of
+    /// deletions. One replica at a time removes those files, and continues like a damaged one, with its log and its vote.
+    async fn discard_state_if_blocked(&self, fetch: &Fetch, snapshot: &Snapshot) -> anyhow::Result<()> {
+        // A majority of other replicas has then committed more than this one holds.
+        let is_behind = |handle: &&Arc<ReplicaHandle>| handle.get_last_term_and_index().1 < snapshot.checkpoint.index;
+        let Some(handle) = fetch.handle.as_ref().filter(is_behind).filter(|handle| !handle.is_closed()) else {
+            return Ok(());
+        };
+        let (now, delay) = (self.shared.runtime.now(), self.shared.tuning.quorum_timeout * BLOCKED_QUORUM_TIMEOUTS);
+        {
+            let mut blocked_time = self.blocked_time.lock();
+            if now < *blocked_time.get_or_insert(now) + delay {
+                return Ok(());
+            }
+            *blocked_time = None;
+        }
+        tracing::warn!(group = %fetch.group, "discarding the files of a lagging replica to make room for its snapshot");
+        handle.report_corruption();
+        let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
+        let discard =
+            move || discard_files(&*shared.runtime.disk, &shared.get_group_directory(group), checkpoint.get_files());
+        Ok(self.run_on_disk(discard).await?)
     }
 
     async fn lease_snapshot(&self, fetch: &Fetch) -> anyhow::Result<(NodeId, Snapshot)> {

@@ -83,3 +83,15 @@ pub(crate) fn move_received_files(shared: &Shared, group: GroupId, files: &[Stri
     disk.sync_directory(&target)?;
     disk.sync_directory(&source)
 }
+
+/// Frees the space of the files in `directory` that are not in `retained_names`, even while views hold them open.
+pub(super) fn discard_files(disk: &dyn Disk, directory: &Path, retained_names: &[String]) -> io::Result<()> {
+    for name in disk.list_directory(directory)?.iter().filter(|name| !retained_names.contains(name)) {
+        let path = directory.join(name);
+        match disk.open_file(&path).and_then(|file| disk.remove_file(&path).and_then(|()| file.set_length(0))) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    disk.sync_directory(directory)
+}

@@ -95,6 +95,25 @@ fn full_follower_stalls_no_single_write_and_catches_up_after_deletions() {
 }
 
 #[test]
+fn follower_without_room_for_any_snapshot_discards_stale_files_and_catches_up() {
+    run_scenario(0..3, (1, 3), async |harness| {
+        create_collection_on_small_disks(harness, 3..4).await;
+        let first_id = fill_disks(harness).await * BATCH_SIZE;
+        harness.sleep_millis(5000).await;
+        // Another program takes the headroom, and the log then takes the reserve.
+        let member = harness.cluster.get_member(3);
+        let disk = member.host.get_disk();
+        disk.set_capacity(disk.count_used_bytes() + (16 << 10));
+        for id in first_id..first_id + 500 {
+            assert_eq!(put_document(harness, id).await, Ok(()));
+        }
+        delete_tenants(harness, 0..TENANT_COUNT / 2).await;
+        harness.wait_for_health(&[]).await;
+        assert!(harness.get_counter("raftsearch_raft_damaged_replicas_total") > 0);
+    });
+}
+
+#[test]
 fn drop_frees_disks_that_another_program_has_filled() {
     for restarts_nodes in [false, true] {
         run_scenario(0..2, (1, 3), async |harness| {
