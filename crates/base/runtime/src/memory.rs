@@ -14,7 +14,7 @@ pub enum MemoryUse {
     Requests,
     /// The working memory and the unsent responses of searches and reads.
     Searches,
-    /// Views that searches and exports pin.
+    /// Replaced memtables and patches that a search, an export, a build or a checkpoint still holds.
     Views,
     /// Rows and patches that no segment holds yet.
     Memtables,

@@ -171,13 +171,13 @@ impl Applier {
         Ok(machine)
     }
 
-    /// Limits how many costly batches a node applies at once. They also wait while the state machines hold twice their
-    /// share of memory and a build is about to free some.
+    /// Limits how many costly batches a node applies at once. They also wait while the state machines exceed their
+    /// share of memory by half and a build is about to free some.
     async fn reserve_batch_memory(&mut self) -> Option<Reservation> {
         let memory = &self.shared.runtime.memory;
         while !self.must_stop() && self.handle.get_group() != GroupId::METADATA {
-            let is_full =
-                memory.get_used_bytes(MemoryUse::Memtables) > 2 * memory.get_share_bytes(MemoryUse::Memtables);
+            let used_bytes = memory.get_used_bytes(MemoryUse::Memtables) + memory.get_used_bytes(MemoryUse::Views);
+            let is_full = used_bytes > memory.get_share_bytes(MemoryUse::Memtables) / 2 * 3;
             if !(is_full && memory.get_used_bytes(MemoryUse::Builds) > 0)
                 && let Ok(reservation) = memory.try_reserve(MemoryUse::Entries, BATCH_MEMORY_BYTES)
             {

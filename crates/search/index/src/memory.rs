@@ -35,6 +35,13 @@ impl Snapshot {
         heap_bytes
     }
 
+    /// Moves the charge of a source that has left its index to [`MemoryUse::Views`], so that its holders delay no write.
+    pub fn charge_as_replaced(&self, budget: &MemoryBudget) {
+        if let Some(reservation) = &mut *self.get_charge().reservation.lock() {
+            *reservation = budget.charge(MemoryUse::Views, reservation.get_byte_count());
+        }
+    }
+
     /// Returns the bytes of a memtable's rows and of any source's patches, later ones included.
     pub fn count_heap_bytes(&self) -> u64 {
         self.as_memtable().map_or(0, Memtable::get_heap_bytes) + self.get_changes().get_patch_bytes()

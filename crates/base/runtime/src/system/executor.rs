@@ -452,7 +452,7 @@ mod tests {
         }));
         let expected = (0..task_count).step_by(RESUMED_TASKS).flat_map(|start| {
             let indexes = start..start + RESUMED_TASKS;
-            let has_backlog = task_count - indexes.end >= MIN_BACKLOG_TASKS;
+            let has_backlog = task_count - indexes.end >= YIELDED_TASKS_PER_WORKER;
             let resumed = indexes.clone().map(move |index| ("resumed", index, has_backlog));
             resumed.chain(indexes.map(|index| ("spawned", index, false)))
         });

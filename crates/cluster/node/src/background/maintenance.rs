@@ -9,7 +9,7 @@ use futures::future::join_all;
 use raftsearch_metadata::{Command, ConfigurationReport};
 use raftsearch_model::LogIndex;
 use raftsearch_multiraft::GroupId;
-use raftsearch_runtime::{HashMap, MemoryUse};
+use raftsearch_runtime::HashMap;
 
 use super::PROPOSAL_TIMEOUT;
 use crate::member::Member;
@@ -65,11 +65,10 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
 /// leads once their bulk writes have ended. Replicas seal and merge by the log alone, so the decision that depends on time is made here and travels as an
 /// entry.
 pub(super) async fn maintain_replicas(member: &Member) -> Infallible {
-    let mut view_memory = member.runtime.memory.charge(MemoryUse::Views, 0);
     let mut activities = HashMap::<GroupId, Activity>::default();
     loop {
         member.runtime.sleep(MAINTENANCE_INTERVAL).await;
-        member.service.release_views(&mut view_memory);
+        member.service.release_views();
         let previous_activities = std::mem::take(&mut activities);
         let mut handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {

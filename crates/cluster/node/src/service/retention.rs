@@ -1,14 +1,14 @@
-//! Charges the views of searches and exports to the memory budget.
+//! Keeps the views of searches and exports within the memory budget.
 
 use raftsearch_index::View;
-use raftsearch_runtime::{HashSet, MemoryUse, Reservation};
+use raftsearch_runtime::{HashSet, MemoryUse};
 
 use super::Service;
 
 impl Service {
-    /// Removes the expired pins and exports, and sets `reservation` to the memory that only the others keep in use.
-    /// Evicts those that do not fit into the share of [`MemoryUse::Views`], unless they are the first.
-    pub fn release_views(&self, reservation: &mut Reservation) {
+    /// Removes the expired pins and exports. Evicts the others whose replaced sources do not fit into the share of
+    /// [`MemoryUse::Views`], unless they are the first.
+    pub fn release_views(&self) {
         let now = self.runtime.now();
         self.pins.remove_expired(now);
         self.exports.remove_expired(now);
@@ -36,7 +36,6 @@ impl Service {
         // Exports come first, because a search repeats on new views without its client.
         self.exports.evict(&mut is_evicted);
         self.pins.evict(now, &mut is_evicted);
-        reservation.resize(total_bytes);
         metrics::gauge!("raftsearch_search_pins").set(self.pins.count_pins() as f64);
     }
 }

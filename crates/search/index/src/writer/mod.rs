@@ -326,7 +326,12 @@ impl Index {
 
 impl Drop for Index {
     fn drop(&mut self) {
-        self.state.lock().layout.segments.iter().for_each(LogicalSegment::cancel_build);
+        let state = self.state.lock();
+        state.layout.segments.iter().for_each(LogicalSegment::cancel_build);
+        state
+            .snapshots
+            .iter()
+            .for_each(|snapshot| snapshot.charge_as_replaced(&state.builder.directory.runtime.memory));
     }
 }
 

@@ -327,6 +327,8 @@ impl State {
     pub fn replace_snapshots(&mut self, indexes: Range<usize>, replacement: Option<Snapshot>) {
         let saved_snapshots = self.snapshots[indexes.clone()].iter().filter(|snapshot| snapshot.is_checkpointed());
         self.saved_memtable_bytes = self.saved_memtable_bytes.saturating_sub(sum_memtable_bytes(saved_snapshots));
+        let budget = &self.builder.directory.runtime.memory;
+        self.snapshots[indexes.clone()].iter().for_each(|snapshot| snapshot.charge_as_replaced(budget));
         let replaced = self.snapshots.splice(indexes, replacement);
         self.obsolete_bytes +=
             replaced.filter(Snapshot::is_checkpointed).map(|snapshot| snapshot.get_byte_count()).sum::<u64>();

@@ -97,9 +97,10 @@ fn a_replaced_memtable_counts_for_as_long_as_a_view_holds_it() {
     let (view, memory) = (subject.replica.get_view(), subject.replica.runtime.memory.clone());
     subject.apply_entry(&Entry::Compact);
     subject.replica.finish_builds();
-    assert!(memory.get_used_bytes(MemoryUse::Memtables) > 100_000);
-    drop(view);
+    assert!(memory.get_used_bytes(MemoryUse::Views) > 100_000);
     assert_eq!(memory.get_used_bytes(MemoryUse::Memtables), 0);
+    drop(view);
+    assert_eq!(memory.get_used_bytes(MemoryUse::Views), 0);
 }
 
 #[test]
