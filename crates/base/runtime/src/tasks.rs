@@ -45,9 +45,9 @@ pub trait Tasks: Send + Sync {
         Box::pin(tokio::task::yield_now())
     }
 
-    /// Blocks the calling thread for a bounded time while many tasks wait in [`Tasks::yield_to_io`]. A job of
+    /// Blocks the calling thread for a bounded time while searches keep the cores busy. A job of
     /// [`Pool::Background`] that calls it often runs mostly when cores are free, but is never starved.
-    fn pause_during_backlog(&self) {}
+    fn pause_for_searches(&self) {}
 
     /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
     fn expect_bursts(&self) {}

@@ -18,7 +18,18 @@ struct CpuTimes {
     /// The cores that the process may run on.
     core_count: usize,
     idle_seconds: f64,
+    /// The user time of all threads with a lowered priority, which are mostly builds.
+    nice_seconds: f64,
     process_seconds: f64,
+}
+
+/// The use of the cores in the last interval.
+#[derive(Clone, Copy)]
+pub(super) struct CoreEstimate {
+    /// The threads that the process should keep busy.
+    pub thread_count: usize,
+    /// The fraction of the cores' time that all processes have used at normal priority.
+    pub foreground_load: f64,
 }
 
 impl CpuTimes {
@@ -38,18 +49,19 @@ impl CpuTimes {
     /// Takes the texts of `/proc/stat` and `/proc/self/stat`.
     #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
     fn parse(system: &str, process: &str, is_allowed: impl Fn(usize) -> bool, ticks_per_second: f64) -> Option<Self> {
-        let sum_two_fields = |text: &str, first_field: usize| {
-            let fields = text.split_ascii_whitespace().skip(first_field).take(2);
+        let sum_fields = |text: &str, first_field: usize, field_count: usize| {
+            let fields = text.split_ascii_whitespace().skip(first_field).take(field_count);
             fields.map(|field| Some(field.parse::<f64>().ok()? / ticks_per_second)).sum::<Option<f64>>()
         };
         // `utime` and `stime`. The command name before them may contain any character.
-        let process_seconds = sum_two_fields(process.rsplit_once(')')?.1, 11)?;
-        let mut times = Self { core_count: 0, idle_seconds: 0.0, process_seconds };
+        let process_seconds = sum_fields(process.rsplit_once(')')?.1, 11, 2)?;
+        let mut times = Self { core_count: 0, idle_seconds: 0.0, nice_seconds: 0.0, process_seconds };
         for (core, fields) in system.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
             if core.parse().is_ok_and(&is_allowed) {
                 times.core_count += 1;
                 // `idle` and `iowait`.
-                times.idle_seconds += sum_two_fields(fields, 3)?;
+                times.idle_seconds += sum_fields(fields, 3, 2)?;
+                times.nice_seconds += sum_fields(fields, 1, 1)?;
             }
         }
         // A sandbox may report only zeros.
@@ -68,16 +80,21 @@ impl CoreShare {
         Self { times: CpuTimes::read(), updated_at: Instant::now() }
     }
 
-    /// Returns the threads that the process should keep busy, or `None` if no new estimate is due.
-    pub fn update_estimate(&mut self) -> Option<usize> {
+    /// Returns `None` if no new estimate is due.
+    pub fn update_estimate(&mut self) -> Option<CoreEstimate> {
         let elapsed = Some(self.updated_at.elapsed()).filter(|&elapsed| elapsed >= UPDATE_INTERVAL)?.as_secs_f64();
         let previous = std::mem::replace(self, Self::new());
         Some(match previous.times.zip(self.times) {
             Some((old, new)) if old.core_count == new.core_count => {
                 let idle_cores = (new.idle_seconds - old.idle_seconds) / elapsed;
-                compute_share(new.core_count as f64, (new.process_seconds - old.process_seconds) / elapsed, idle_cores)
+                let own_cores = (new.process_seconds - old.process_seconds) / elapsed;
+                let (core_count, nice_cores) = (new.core_count as f64, (new.nice_seconds - old.nice_seconds) / elapsed);
+                CoreEstimate {
+                    thread_count: compute_share(core_count, own_cores, idle_cores),
+                    foreground_load: 1.0 - (idle_cores + nice_cores) / core_count,
+                }
             }
-            _ => usize::MAX,
+            _ => CoreEstimate { thread_count: usize::MAX, foreground_load: 0.0 },
         })
     }
 }
@@ -101,6 +118,7 @@ mod tests {
         let process = "7 (a) b) S 1 7 7 0 -1 4194560 10 0 0 0 150 50 3 3 20 0\n";
         let times = CpuTimes::parse(system, process, |core| core > 0, 100.0).unwrap();
         assert_eq!((times.core_count, times.idle_seconds, times.process_seconds), (2, 5.5, 2.0));
+        assert_eq!(times.nice_seconds, 0.02);
         assert!(CpuTimes::parse("cpu0 0 0 0 0 0\n", process, |_| true, 100.0).is_none());
     }
 

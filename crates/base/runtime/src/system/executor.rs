@@ -95,6 +95,10 @@ struct State {
     /// Whether a worker has run out of tasks, and whether one has started a task, since the monitor's last check.
     was_idle: bool,
     was_busy: bool,
+    /// Whether a task has asked to yield since the last estimate of the cores' use.
+    has_searched: bool,
+    /// See [`Executor::get_search_load`].
+    search_load: f64,
 }
 
 impl State {
@@ -155,6 +159,7 @@ impl Executor {
                 return Poll::Ready(());
             }
             let mut state = self.state.lock();
+            state.has_searched = true;
             if state.waiting_poller.is_some() {
                 // No task is ready and no event is pending.
                 return Poll::Ready(());
@@ -168,6 +173,11 @@ impl Executor {
     /// Returns whether more tasks have yielded than a short burst of requests explains.
     pub fn has_backlog(&self) -> bool {
         self.state.lock().yielded_tasks.len() >= MIN_BACKLOG_TASKS.min(YIELDED_TASKS_PER_WORKER * self.max_worker_count)
+    }
+
+    /// Returns the recent load of the cores without builds, from 0 to 1, or 0 if no search was part of it.
+    pub fn get_search_load(&self) -> f64 {
+        self.state.lock().search_load
     }
 
     /// Trades CPU time for latency until the monitor's second check from now. See `journal/time-slots.md`.
@@ -296,11 +306,15 @@ impl Executor {
     fn run_monitor(&'static self, mut core_share: Option<CoreShare>) {
         let mut state = self.state.lock();
         loop {
-            let new_share = MutexGuard::unlocked(&mut state, || {
+            let estimate = MutexGuard::unlocked(&mut state, || {
                 thread::sleep(MONITOR_INTERVAL);
                 core_share.as_mut()?.update_estimate()
             });
-            state.max_awake_count = new_share.unwrap_or(state.max_awake_count);
+            if let Some(estimate) = estimate {
+                state.max_awake_count = estimate.thread_count;
+                state.search_load =
+                    if std::mem::take(&mut state.has_searched) { estimate.foreground_load } else { 0.0 };
+            }
             self.burst_check_count.store(self.burst_check_count.load(Relaxed).saturating_sub(1), Relaxed);
             let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));
             let is_waiting = state.waiting_poller.is_some();

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::num::NonZero;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
@@ -33,6 +33,9 @@ const RELEASE_DELAY: Duration = Duration::from_secs(2);
 const PAUSE_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(5);
 /// A pause lasts at most this many times as long as the job has run before it.
 const MAX_PAUSE_RATIO: u32 = 8;
+/// Over these loads, the pause without a backlog grows from nothing to this many times the run time.
+const PACED_LOADS: Range<f64> = 0.25..0.6;
+const PACED_PAUSE_RATIO: f64 = 4.0;
 const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -75,6 +78,13 @@ impl SystemTasks {
             }),
         }
     }
+}
+
+/// Returns the time for which a job sleeps even without a backlog, relative to its run time. All replicas of a shard
+/// merge at once, and a queue forms long before the cores are full. See `journal/aged-collections.md`.
+fn compute_pause_ratio(search_load: f64) -> f64 {
+    let fraction = (search_load - PACED_LOADS.start) / (PACED_LOADS.end - PACED_LOADS.start);
+    PACED_PAUSE_RATIO * fraction.clamp(0.0, 1.0)
 }
 
 /// Starts threads that run the jobs sent to the result, until it is dropped. Callers bound the jobs that they submit.
@@ -149,13 +159,15 @@ impl Tasks for SystemTasks {
     }
 
     /// A low priority is not enough: a worker that wakes is often queued behind another worker, while the job keeps its core.
-    fn pause_during_backlog(&self) {
+    fn pause_for_searches(&self) {
         thread_local! {
             static RESUMED_AT: Cell<Instant> = Cell::new(Instant::now());
         }
         let run_time = RESUMED_AT.get().elapsed();
         if run_time >= *PAUSE_INTERVALS.start() {
-            let deadline = Instant::now() + run_time.min(*PAUSE_INTERVALS.end()) * MAX_PAUSE_RATIO;
+            let run_time = run_time.min(*PAUSE_INTERVALS.end());
+            let deadline = Instant::now() + run_time * MAX_PAUSE_RATIO;
+            thread::sleep(run_time.mul_f64(compute_pause_ratio(WORKERS.get_search_load())));
             while WORKERS.has_backlog() && Instant::now() < deadline {
                 thread::sleep(BACKLOG_CHECK_INTERVAL);
             }

@@ -234,7 +234,7 @@ impl SegmentJob {
         let _reservation = reservation.ok_or(std::io::Error::from(std::io::ErrorKind::OutOfMemory))?;
         let is_cancelled = || {
             if self.pool == Pool::Background {
-                self.builder.directory.runtime.tasks.pause_during_backlog();
+                self.builder.directory.runtime.tasks.pause_for_searches();
             }
             self.is_cancelled.load(Ordering::Relaxed)
         };

@@ -93,7 +93,7 @@ impl Plan {
         for PlannedTenant { row_count, parts, .. } in &tenants {
             writer.push_tenant_with(*row_count as usize, |offset| {
                 if offset.is_multiple_of(ROWS_PER_PAUSE) {
-                    tasks.pause_during_backlog();
+                    tasks.pause_for_searches();
                 }
                 let (index, row) = find_part(parts, offset as u32);
                 let Some(segment) = &segments[parts[index].segment_index as usize] else { return Ok(None) };

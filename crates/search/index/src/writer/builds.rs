@@ -214,7 +214,7 @@ impl BuildJob {
             !is_bulk && self.pool == Pool::Background && inputs.iter().filter_map(Snapshot::as_memtable).count() <= 1;
         let is_cancelled = || {
             if may_pause {
-                runtime.tasks.pause_during_backlog();
+                runtime.tasks.pause_for_searches();
             }
             self.is_cancelled.load(Ordering::Relaxed)
         };
