@@ -10,7 +10,8 @@ use raftsearch_shard::{AttemptId, Command, Idempotency, IdempotencyScope, decode
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
-/// How long a bulk write waits before it offers its entry to an overloaded leader again.
+/// How long a bulk write waits before it offers its entry to an overloaded leader again, or a quarter of its wait so
+/// far if that is longer.
 const BULK_BACKOFF: Duration = Duration::from_millis(50);
 
 impl Coordinator {
@@ -109,7 +110,8 @@ impl Coordinator {
             match self.call_leader(&route.group, action.clone(), deadline).await {
                 Ok(reply) => return decode_output(&reply.output),
                 Err(LeaderFailure::Overloaded) if is_bulk && self.runtime.now() + BULK_BACKOFF < last_offer => {
-                    self.runtime.sleep(BULK_BACKOFF).await;
+                    let now = self.runtime.now();
+                    self.runtime.sleep(((now - start) / 4).min(last_offer - now).max(BULK_BACKOFF)).await;
                 }
                 Err(failure) => break failure,
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
-use raftsearch_runtime::{BoxFuture, MemoryUse, Pool, Reservation};
+use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation};
 
 use crate::driver::Command;
 use crate::log::LogEntry;
@@ -26,7 +26,9 @@ const MAX_INLINE_STATE_BYTES: u64 = 128 << 10;
 const MAX_BATCH_BYTES: u64 = 2 << 20;
 /// What applying a batch that leaves the shared workers is expected to allocate.
 const BATCH_MEMORY_BYTES: u64 = 64 << 20;
-const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A wait for memory or for builds polls at an eighth of its duration, because hundreds of replicas may wait at once.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint's data must fit into one WAL record.
 const MAX_CHECKPOINT_DATA_BYTES: usize = 32 << 20;
@@ -49,6 +51,8 @@ struct Applier {
     /// Every checkpoint of this state machine. Its files are kept as long as somebody refers to it.
     checkpoints: Vec<Weak<StoredCheckpoint>>,
     checkpoint_job: Option<BoxFuture<'static, anyhow::Result<StoredCheckpoint>>>,
+    /// Since when the state machine has reported pressure.
+    pressure_start: Option<Instant>,
 }
 
 /// Opens the state machine at `checkpoint`, and runs it until `handle` is closed or damaged.
@@ -60,6 +64,7 @@ pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, checkpoint: Arc<Stor
         configuration: checkpoint.configuration.clone(),
         checkpoints: vec![Arc::downgrade(&checkpoint)],
         checkpoint_job: None,
+        pressure_start: None,
     };
     if let Err(error) = applier.run(checkpoint).await {
         tracing::error!(group = %applier.handle.get_group(), "the state machine failed: {error:#}");
@@ -174,7 +179,7 @@ impl Applier {
     /// Limits how many costly batches a node applies at once. They also wait while the state machines exceed their
     /// share of memory by half and a build is about to free some.
     async fn reserve_batch_memory(&mut self) -> Option<Reservation> {
-        let memory = &self.shared.runtime.memory;
+        let (memory, start) = (&self.shared.runtime.memory, self.shared.runtime.now());
         while !self.must_stop() && self.handle.get_group() != GroupId::METADATA {
             let used_bytes = memory.get_used_bytes(MemoryUse::Memtables) + memory.get_used_bytes(MemoryUse::Views);
             let is_full = used_bytes > memory.get_share_bytes(MemoryUse::Memtables) / 2 * 3;
@@ -183,9 +188,13 @@ impl Applier {
             {
                 return Some(reservation);
             }
-            self.shared.runtime.sleep(PRESSURE_POLL_INTERVAL).await;
+            self.shared.runtime.sleep(self.compute_poll_interval(start)).await;
         }
         None
+    }
+
+    fn compute_poll_interval(&self, wait_start: Instant) -> Duration {
+        ((self.shared.runtime.now() - wait_start) / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
     }
 
     fn announce_applied(&self) {
@@ -240,6 +249,9 @@ impl Applier {
     }
 
     async fn wait_for_work(&mut self, pressure: Pressure) {
+        self.pressure_start =
+            (pressure != Pressure::Normal).then(|| self.pressure_start.unwrap_or_else(|| self.shared.runtime.now()));
+        let poll_interval = self.pressure_start.map(|start| self.compute_poll_interval(start));
         let checkpoint = async {
             match &mut self.checkpoint_job {
                 Some(job) => job.await,
@@ -247,9 +259,9 @@ impl Applier {
             }
         };
         let pressure_poll = async {
-            match pressure {
-                Pressure::Normal => pending().await,
-                _ => self.shared.runtime.sleep(PRESSURE_POLL_INTERVAL).await,
+            match poll_interval {
+                None => pending().await,
+                Some(interval) => self.shared.runtime.sleep(interval).await,
             }
         };
         let result = tokio::select! {
