@@ -64,6 +64,20 @@ Opening and replaying read the rows of all recent writes in random order, which 
 The disk's speed varied as much as that between runs, so these rows prove little. The suspected priority inversion, a search
 that waits for the extent lock of a preload at nice 10, was not measured. Preloads of open segments now run on the disk pool.
 
-## Not covered
+## A merge into a full cache
 
-A merge's output is preloaded only while the cache has room. A node with more data than cache publishes it cold.
+A merge's output used to be preloaded only while the cache had room, so a node with more data than cache published it cold.
+That was the likely cause of 366 failed searches in the scenario `snapshot`. Its three nodes and their data in `tmpfs` had filled the
+machine's memory, one node's resident memory fell by 1.3 GB, and two merges of 2 GB ended in those seconds. A repetition without such a merge had
+no failure. So I capped the cache at 1,100 MiB, for one shard of 200,000 documents with 768 dimensions, 500 searches/s and 2,500 extra writes/s.
+When a rewrite of the shard ended, the cache fell to 150 MB and the node stalled for a second. Without the cap, the worst second had 31 ms.
+
+| Version | Failed searches | Refused writes | Worst one-second search p99, ms |
+|---|---|---|---|
+| Before | 0 | 21,333 | 1,057 |
+| The output's scanned sections evict other files; its misses load no whole extents; two background threads | 372, 0, 0 | 7,708, 256, 553 | 1,090, 371, 524 |
+| **Its exact vectors too, up to half of the cache** | 0, 0 | 0, 0 | 144, 107 |
+
+**Wrong guess:** that the scanned sections would be enough. Each miss on an exact vector calls `mprotect`, which waits for the huge-page faults
+of the preload in the same mapping. The refused writes had another cause: on one core, seals queued behind the merge in a pool of one thread.
+They were refused without the cap too, 20,556 times.

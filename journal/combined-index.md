@@ -54,7 +54,7 @@ with writes, in one run. That run had a p99 of 276 ms and refused 3% of the sear
   looked up, by id.
 - **Rebuilding after any move.** The first version was discarded when a sixteenth of the shards had arrived or left, which
   doubled the cost of searches exactly while a node drained or restarted. Arriving shards are now appended as new segments,
-  and departed ones stay masked until they are half of the index.
+  and departed ones [are deleted](moves-under-load.md).
 - **A reserve of a sixteenth of the disk** kept the index from being built on a large file system that held other data. The
   reserve is now at most 3 GiB.
 

@@ -13,6 +13,7 @@ replica hides that node. But under overload every call is late, and second reque
 | Lag | A node waits 8 ms for a token, and the shard then goes to its leader. A recovering replica is left out of the cover |
 | Hedge | After twice the mean latency (6 to 40 ms), if the node is silent, the other calls have long answered, or 40 ms have passed |
 | Budget | One hedge per 20 responses, with 1,000 saved. While the mean latency is above 20 ms, a hedge costs ten times as much |
+| Work | A node that still answers is only busy. Hedges of its searches repeat at most 2% of the searched shards. See [moves under load](moves-under-load.md) |
 | Load | A node that is silent, or three times slower than the mean, is left out for 200 ms |
 | Silence | It counts from the first unanswered call, because the owner of a [time slot](time-slots.md) calls a node only once per rotation |
 | Outage | A dead node or an unavailable replica is left out for 200 ms, doubling up to 3.2 s |
