@@ -83,7 +83,7 @@ pub trait Cluster: Send + Sync {
     /// Has the failure detector check `node` soon, because a call to it is late.
     fn probe_node(&self, node: NodeId);
 
-    /// Returns whether this node has just resumed from a pause, so that live nodes may look dead to it.
+    /// Returns whether this node has just resumed from a pause or an isolation, so that live nodes may look dead to it.
     fn is_resuming(&self) -> bool {
         false
     }

@@ -172,13 +172,13 @@ impl MultiRaft {
         self.registry.probed_nodes.lock().insert(node);
     }
 
-    /// Returns whether this process has just resumed from a pause. Its peers may have closed their connections, so that
-    /// for a moment they look dead although they are not.
+    /// Returns whether this process has just resumed from a pause, or has heard its first peer after an isolation. Its
+    /// peers reconnect one by one, so for a moment they look dead although they are not.
     pub fn is_resuming(&self) -> bool {
         let (now, tuning) = (self.shared.runtime.now(), &self.shared.tuning);
         let tick_time = Instant::from_nanos(self.registry.tick_time_ns.load(Ordering::Acquire));
         now - tick_time > tuning.quorum_timeout + tuning.heartbeat_interval
-            || now.as_nanos() < self.registry.stall_grace_end_ns.load(Ordering::Relaxed)
+            || now.as_nanos() < self.registry.reconnection_end_ns.load(Ordering::Relaxed)
     }
 
     /// Enqueues the creation of the local replica of a new group, whose `members` must be equal on all nodes.

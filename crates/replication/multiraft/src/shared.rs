@@ -68,8 +68,8 @@ pub(crate) struct Registry {
     pub probed_nodes: Mutex<BTreeSet<NodeId>>,
     /// When the driver last ticked, in nanoseconds of the monotonic clock.
     pub tick_time_ns: AtomicU64,
-    /// Until when the peers may still be reconnecting after a stall of this process.
-    pub stall_grace_end_ns: AtomicU64,
+    /// Until when the peers may still be reconnecting after a stall or an isolation of this node.
+    pub reconnection_end_ns: AtomicU64,
 }
 
 /// A bound on the bytes in a queue.

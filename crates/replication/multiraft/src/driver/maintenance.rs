@@ -146,9 +146,14 @@ impl Driver {
             self.context.disturbance_tick = self.context.tick;
         }
         if delay > tuning.quorum_timeout {
-            self.registry.stall_grace_end_ns.store((now + tuning.quorum_timeout).as_nanos(), Relaxed);
+            self.start_reconnection_grace();
         }
         self.registry.tick_time_ns.store(now.as_nanos(), Release);
+    }
+
+    pub(super) fn start_reconnection_grace(&self) {
+        let end = self.context.now + self.context.shared.tuning.quorum_timeout;
+        self.registry.reconnection_end_ns.store(end.as_nanos(), Relaxed);
     }
 
     fn measure_wal(&mut self) {

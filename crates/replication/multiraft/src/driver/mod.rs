@@ -54,6 +54,8 @@ pub(crate) struct Driver {
     /// The groups to process in this iteration.
     queued_groups: Vec<GroupId>,
     is_registry_stale: bool,
+    /// Whether this node had live peers, and has none now.
+    is_isolated: bool,
     tombstones: Tombstones,
     /// For each group directory, a channel that closes when the last task that was given the directory has ended.
     directory_users: HashMap<GroupId, oneshot::Receiver<()>>,
@@ -95,6 +97,7 @@ impl Driver {
             groups: HashMap::default(),
             queued_groups: Vec::new(),
             is_registry_stale: false,
+            is_isolated: false,
             tombstones: Tombstones::default(),
             directory_users: HashMap::default(),
             fetches: Fetches::new(&shared, recovery.get_transport().clone()),
@@ -386,12 +389,22 @@ impl Driver {
         let has_liveness_changed = std::mem::take(&mut self.context.peers.has_liveness_changed);
         if has_liveness_changed {
             self.context.disturbance_tick = self.context.tick;
-            self.registry.live_peers.store(Arc::new(self.context.peers.list_live_peers()));
+            self.publish_live_peers();
         }
         if has_liveness_changed || !self.context.changed_groups.is_empty() {
             self.context.shared.subscribers.notify(&self.context.changed_groups, has_liveness_changed);
             self.context.changed_groups.clear();
         }
+    }
+
+    fn publish_live_peers(&mut self) {
+        let live_peers = self.context.peers.list_live_peers();
+        if live_peers.is_empty() {
+            self.is_isolated |= !self.registry.live_peers.load().is_empty();
+        } else if std::mem::take(&mut self.is_isolated) {
+            self.start_reconnection_grace();
+        }
+        self.registry.live_peers.store(Arc::new(live_peers));
     }
 }
 

@@ -289,3 +289,21 @@ fn a_paused_node_counts_as_resuming_until_it_has_reconnected() {
         assert!(!node.is_resuming());
     });
 }
+
+#[test]
+fn an_isolated_node_counts_as_resuming_from_its_first_live_peer_until_it_has_all() {
+    run_group(Tuning::default(), async |cluster| {
+        let node = cluster.find_node(1).unwrap();
+        cluster.isolate(1);
+        cluster.sleep(7000).await;
+        assert!(!node.is_resuming());
+        cluster.heal();
+        let mut was_resuming = false;
+        for _ in 0..5000 {
+            was_resuming |= node.is_resuming();
+            assert!(node.is_resuming() || node.is_node_alive(2) == node.is_node_alive(3));
+            cluster.sleep(1).await;
+        }
+        assert!(was_resuming && !node.is_resuming());
+    });
+}
