@@ -13,6 +13,15 @@ started or received replicas took the healthy nodes' CPU time, which separate ma
 | The data is on tmpfs | Other work on the shared disk caused write p99s of 200 to 300 ms before any fault. It also halved the "usual" fsyncs, so the slow disk missed that limit |
 | Runs last until the last move or restart has ended | Paced moves and warm-ups take longer. A rolling restart of 51 s in a run of 45 ended with leader counts 92 apart |
 
+The longer runs had also removed the only limit on the time of a recovery, which was the length of a run. Each scenario now has the limit as a target of its own, at the length
+that its run had in `67cc5ca`: second 17, or 25 for a dead node, 20 for a drain and 35 for a join. The leader counts must be even from second 17 (26 after a slow disk) until the end. Restarts
+miss these limits, because a replica waits until its segments are cached.
+
+## Writes after a partition
+
+In one of three partitions, 4 writes got `no_quorum` in the second of the repair. I inferred the cause from the code: the node is ready as soon as it reaches the majority of the metadata, and a write
+fails at once if all replicas of its shard look dead. For a second after an isolated node has heard its first peer, writes now wait, as they do after a pause.
+
 ## The pace of moves
 
 A drain had a worst second of 167 ms and a dead node's replacement 97 ms. In a profile of five nodes, about 50 moves per second
@@ -27,7 +36,7 @@ not timed apart, and the data had moved to tmpfs meanwhile.
 From 3 to 9 nodes, a third of all searches were refused for a minute, and the old nodes' searches cost three times as much. The combined
 index keeps its files in one replica's directory, and is discarded when that replica leaves. It used the lowest shard, which the planner
 moves first, and so did each rebuild. In a small join, its counter of searches fell to 0 on all three old nodes within 4 s. With the highest shard
-it stayed, and the large join's refusals fell from 114,948 to 16,412. A directory of its own would be the full fix.
+it stayed, and the large join's refusals fell from 114,948 to 16,412. It now has [its own directory](moves-under-load.md).
 
 ## The same code at two rates
 
@@ -51,10 +60,8 @@ seeds to 48 s, and the sixth still missed. Four times that passes.
 
 ## What still misses
 
-- **Write bursts.** At 10 and 30 times the usual writes, searches and writes share one limit of requests in progress. Searches get 429
-  too, and 1 and 20 of them reached their deadline in two runs. Refusing writes first was not built.
-- **A dead node's replacement** had 170 refusals within one second. One guess, not tested: the combined index's lock is held at nice 10,
-  searches that cannot take it search the changed shards directly, and that leaves its holder even less CPU time.
+[Write bursts](write-bursts.md) and [moves](moves-under-load.md) have their own entries.
+
 - **A returning follower installed two snapshots**, 3 s apart, of about 53 and 30 MB. The cause was not found.
 - **Idle CPU.** Three nodes with 512 shards took 3.7% of a core each, and so did `67cc5ca` at the same time; a quiet machine had
   shown 1.5% (`b251983`). Two thirds are the Raft thread, spread over ticks and heartbeats that find their groups out of the cache.
@@ -92,8 +99,8 @@ cargo run --release -p raftsearch-multiraft --example benchmark -- --groups 17 -
 ## A pass on a busy machine
 
 One run each of `54de664`, without link-time optimization, beside other work. It is the only pass with `join` and `large`, which need more
-than 8 cores. A model that wrote none of these changes judged the new method plausible but less strict: the longer runs no longer bound
-the time of a recovery, so the manual reports that time.
+than 8 cores. A model that wrote none of these changes judged the new method plausible but less strict: the longer runs did not bound
+the time of a recovery.
 
 ### Faults and membership changes
 
@@ -112,7 +119,7 @@ starved, stopped or drained, but not before it is killed or gets a slow disk.
 | Rolling restart | 0 | 50 | | 47 for all six |
 | Drain | 0 | 94 | | 15 |
 | A dead node is replaced after 3 s | **170** | **334** | | 25 |
-| [From 3 to 9 nodes](../docs/plots/join.png), at 3,858 searches/s | **114,948** | **819** | | 71 |
+| From 3 to 9 nodes, at 3,858 searches/s | **114,948** | **819** | | 71 |
 
 After the kill, the pause, the partition and the slow disk, the busiest node's syncs and Raft frames rose by at most 1.2 times (target 1.5). The
 node with the slow disk led no group from the fourth second on. Leader counts ended within 2 of each other.

@@ -124,6 +124,28 @@ In most runs, once and within 25 s of the load's start, all nodes retransmitted 
 The p99 then rose to 300–950 ms, with or without slots, and some searches failed. The bare replay met the same in its first two trials, so
 the cause is outside the product. It was not found.
 
+## Stalls at full scale
+
+The run of `46a869b` with 400M documents failed 107 searches after a kill and 107 during a replacement, and two of its three starts from idle stalled for 10 and 35 s. Its
+reports, taken apart by second and driver, showed:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The kill's failures | Not the kill, and neither requests in flight nor forwards to the dead owner: they were 429s in one second, 33 s after the restart | |
+| The replacement's failures | All came through the two drivers that shared one entry node, whose machine had 40 to 60% steal time from 45 s before the fault | |
+| 0.8 hedges of forwards, 138 frames and 39 ms of CPU time per search in a stall | After half of its time, a forward was hedged without a budget | That hedge costs 8 credits, and a timely response earns one |
+| Searches left their slots in a stall | All owners seemed slow | Any live owner will then do |
+| The first second ran without slots | The switch was reviewed only once per interval | It turns on after 100 searches at a sufficient rate |
+| 24% of the searches ran without slots after a zone's restart | Cold nodes get no calls, so they measured a rate of 0 | Their own clients count |
+| Searches ran twice in a simulated stall, in 12 of 16 seeds | The hedges of a fetch ran out of replicas, and the search gathered again | It waits for the late sources; 0 of 16 seeds |
+
+[The run of `c4b46f1`](../docs/performance-scale.md#faults) still stalled at its start, for as long. But it had at most 0.13 hedges of forwards, 39 frames and 15.5 ms per search, and in its worst
+4 s it failed 3% of the requests instead of up to half. **So hedges made the stall worse, and are not its cause.** The retransmissions also returned when a zone restarted, when about
+2,200 pairs of nodes reconnect. Both follow a sudden start of traffic on many connections. Neither a ramp nor other TCP settings were tried.
+
+The old run's other faults, at 25,000 searches/s, had worst seconds of 142 ms (pause), 138 (partition), 127 (slow disk), 623 (zone killed) and 954 (zone restarted). Its replacement was not green
+after 150 s. A snapshot's next chunk is now fetched while the last one is written, and it took 119 s. On 9 machines that change took it from 128 to 115 s, in one run each.
+
 ## Not built: a confirmation that overlaps the gather
 
 Probing another zone's log positions once per slot would cost no more frames than the confirming calls do. But those calls also bring the
