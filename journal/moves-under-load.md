@@ -56,7 +56,7 @@ The product has 0.75. It trades the time of a recovery for requests, and misses 
 
 ## Not fixed: a drain from six nodes to five
 
-At 6,738 searches/s, three of four drains refused searches. Six nodes without zones form three placement groups, and a search asks the two nodes of one. With five, each node is its
+At 6,738 searches/s, three of four drains refused searches. The code before these changes failed 10,797 and 25,170 requests there. Six nodes without zones form three placement groups, and a search asks the two nodes of one. With five, each node is its
 own failure domain, and a search asks itself, the next node and one more: the calls per search rise from 2.0 to 2.8 in the drain's first second. The nodes then use 90% of their cores
 at the slowest rate of moves. The scenario's rate comes from six nodes of which one is dead, where the groups persist. A fix needs a placement in which
 any node and one other hold a full copy, such as three neighbours on a ring.
