@@ -21,6 +21,7 @@ miss these limits, because a replica waits until its segments are cached.
 
 In one of three partitions, 4 writes got `no_quorum` in the second of the repair. I inferred the cause from the code: the node is ready as soon as it reaches the majority of the metadata, and a write
 fails at once if all replicas of its shard look dead. For a second after an isolated node has heard its first peer, writes now wait, as they do after a pause.
+Eight runs on the same machine then had no failure.
 
 ## The pace of moves
 
