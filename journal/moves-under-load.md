@@ -60,3 +60,10 @@ At 6,738 searches/s, three of four drains refused searches. The code before thes
 own failure domain, and a search asks itself, the next node and one more: the calls per search rise from 2.0 to 2.8 in the drain's first second. The nodes then use 90% of their cores
 at the slowest rate of moves. The scenario's rate comes from six nodes of which one is dead, where the groups persist. A fix needs a placement in which
 any node and one other hold a full copy, such as three neighbours on a ring.
+
+[Preferring a node that holds all missing shards](../experiments/complementary-domain) showed no clear gain, and was not kept. The variants ran one after the other, not alternately.
+
+| Searches/s | Failed requests without it | With it | Worst one-second p99 without it, ms | With it |
+|---:|---|---|---|---|
+| 6,738 | 5,169, 0, 447 | 286, 0, 74 | 463, 101, 149 | 160, 84, 191 |
+| 2,951, on a slower machine | 0, 0, 0 | 0, 775, 0 | 145, 68, 51 | 301, 324, 141 |
