@@ -7,7 +7,7 @@ import orjson
 
 import feature_workload as features
 from peers import opensearch, raftsearch
-from peers.base import LOAD_CONCURRENCY, Client
+from peers.base import LOAD_CONCURRENCY, NODE_COUNT, Client
 from workload import LIMIT, Json, Search, Workload
 
 METADATA_KEYS = (*raftsearch.METADATA_KEYS, "ticket", "language")
@@ -100,7 +100,7 @@ class FeatureOpenSearch(opensearch.RoutedOpenSearch):
             "ticket": {"type": "long"},
             **{language: {"type": "text", "analyzer": language} for language in features.LANGUAGES},
         }
-        self.create_index(properties, {"analysis": analysis})
+        self.create_index(properties, {"analysis": analysis, "number_of_replicas": 0})
 
         def to_lines(document: Json) -> list[Json]:
             source = opensearch.to_source(document) | {"ticket": document["ticket"]}
@@ -113,6 +113,10 @@ class FeatureOpenSearch(opensearch.RoutedOpenSearch):
         self.send("POST", f"/{name}/_refresh")
         self.merge_segments()
         self.send("POST", f"/{name}/_flush")
+        # Copying the merged segments is three times as fast as indexing every replica.
+        self.send("PUT", "/_cluster/settings", {"transient": {"indices.recovery.max_bytes_per_sec": "2gb"}})
+        self.send("PUT", f"/{name}/_settings", {"number_of_replicas": NODE_COUNT - 1})
+        self.send("GET", f"/_cluster/health/{name}?wait_for_status=green&timeout=5m")
 
     async def connect(self, workload: Workload) -> Client:
         return FeatureOpenSearchClient(self)
