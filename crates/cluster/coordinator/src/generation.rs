@@ -107,7 +107,7 @@ impl Coordinator {
         }
         let imports = batches.into_iter().map(|(shard, batch)| async move {
             let action = LeaderAction::Propose(Command::Import(Import { source, is_bulk, ..batch }).encode());
-            let reply = self.call_leader(target.get_group(shard), action, deadline).await;
+            let reply = self.offer_to_leader(target.get_group(shard), action, deadline, deadline).await;
             let reply = reply.map_err(|failure| target.describe_write_failure(shard, failure))?;
             decode_output(&reply.output).map(|_| (shard, reply.index))
         });

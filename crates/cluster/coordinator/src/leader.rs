@@ -16,6 +16,9 @@ use crate::{CallError, Coordinator};
 /// The first and the longest backoff after the calls to all replicas have failed.
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(20);
+/// The wait before an entry is offered again to a leader whose builds are behind, or a quarter of the wait so far if
+/// that is longer.
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
 /// How often a pending call checks whether its node is still alive and still leads.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the first attempt waits for a live node. Each further attempt waits twice as long.
@@ -118,6 +121,26 @@ impl Coordinator {
             }
         };
         Err(if is_unresolved { LeaderFailure::Unknown } else { failure })
+    }
+
+    /// Like [`Coordinator::call_leader`], but offers `action` to an overloaded leader again until `last_offer`.
+    pub(crate) async fn offer_to_leader(
+        &self,
+        route: &GroupRoute,
+        action: LeaderAction,
+        last_offer: Instant,
+        deadline: Instant,
+    ) -> Result<LeaderReply, LeaderFailure> {
+        let start = self.runtime.now();
+        loop {
+            match self.call_leader(route, action.clone(), deadline).await {
+                Err(LeaderFailure::Overloaded) if self.runtime.now() + OVERLOAD_BACKOFF < last_offer => {
+                    let now = self.runtime.now();
+                    self.runtime.sleep(((now - start) / 4).min(last_offer - now).max(OVERLOAD_BACKOFF)).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Returns the live node that is most likely to lead, among those not yet `asked`.

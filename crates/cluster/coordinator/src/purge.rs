@@ -1,7 +1,5 @@
 //! Removes deleted documents from every node's disk.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result};
 use raftsearch_runtime::Instant;
@@ -9,9 +7,6 @@ use raftsearch_shard::Command;
 
 use crate::protocol::{LeaderAction, Request, Response};
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
-
-/// The wait before a purge entry is proposed again to a shard whose builds are behind.
-const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
 
 impl Coordinator {
     /// Commits a purge in every shard, then has each of `nodes` discard its older files and log. These are all nodes
@@ -45,16 +40,13 @@ impl Coordinator {
         is_final: bool,
         deadline: Instant,
     ) -> Result<Vec<LogIndex>> {
-        let proposals = routes.shards.iter().enumerate().map(async |(shard, route)| {
-            let entry = create_command(shard).encode();
-            loop {
-                match self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline).await {
-                    Err(LeaderFailure::Overloaded) if self.runtime.now() + OVERLOAD_BACKOFF < deadline => {
-                        self.runtime.sleep(OVERLOAD_BACKOFF).await
-                    }
-                    result => return result,
-                }
-            }
+        let proposals = routes.shards.iter().enumerate().map(|(shard, route)| {
+            self.offer_to_leader(
+                &route.group,
+                LeaderAction::Propose(create_command(shard).encode()),
+                deadline,
+                deadline,
+            )
         });
         let (mut indexes, mut open_shards) = (Vec::new(), Vec::new());
         for (shard, result) in (0..).zip(join_all(proposals).await) {

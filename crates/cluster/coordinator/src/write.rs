@@ -1,7 +1,5 @@
 //! Commits entries in shards.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
@@ -9,10 +7,6 @@ use raftsearch_shard::{AttemptId, Command, Idempotency, IdempotencyScope, decode
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
-
-/// How long a bulk write waits before it offers its entry to an overloaded leader again, or a quarter of its wait so
-/// far if that is longer.
-const BULK_BACKOFF: Duration = Duration::from_millis(50);
 
 impl Coordinator {
     /// Commits one operation.
@@ -105,18 +99,9 @@ impl Coordinator {
         let action =
             if routes.generation.is_retired { LeaderAction::FindOutput(entry) } else { LeaderAction::Propose(entry) };
         let start = self.runtime.now();
-        let last_offer = start + (deadline - start) / 2;
-        let failure = loop {
-            match self.call_leader(&route.group, action.clone(), deadline).await {
-                Ok(reply) => return decode_output(&reply.output),
-                Err(LeaderFailure::Overloaded) if is_bulk && self.runtime.now() + BULK_BACKOFF < last_offer => {
-                    let now = self.runtime.now();
-                    self.runtime.sleep(((now - start) / 4).min(last_offer - now).max(BULK_BACKOFF)).await;
-                }
-                Err(failure) => break failure,
-            }
-        };
-        Err(routes.describe_write_failure(shard, failure))
+        let last_offer = if is_bulk { start + (deadline - start) / 2 } else { start };
+        let reply = self.offer_to_leader(&route.group, action, last_offer, deadline).await;
+        decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output)
     }
 }
 

@@ -49,8 +49,8 @@ pub struct Tuning {
     pub search_time_slice: Duration,
     /// When searches are forwarded to the owners of time slots.
     pub slot_mode: SlotMode,
-    /// The documents that a reindex copies from one shard at a time.
-    pub reindex_page_size: usize,
+    /// The documents that a reindex sends from one shard at a time.
+    pub reindex_batch_size: usize,
     /// How long the shards that a reindex has replaced answer retries. The promise for idempotency keys is 10 minutes.
     pub retired_shard_retention: Duration,
 }
@@ -65,7 +65,7 @@ impl Default for Tuning {
             scrub_interval: Duration::from_secs(6 * 3600),
             search_time_slice: SearchExecutor::DEFAULT_TIME_SLICE,
             slot_mode: SlotMode::default(),
-            reindex_page_size: 128,
+            reindex_batch_size: 128,
             retired_shard_retention: Duration::from_secs(15 * 60),
         }
     }
@@ -89,7 +89,7 @@ impl Tuning {
             replacement_delay: Duration::from_secs(3),
             scrub_interval: Duration::from_secs(10),
             search_time_slice: Duration::from_nanos(1900),
-            reindex_page_size: 3,
+            reindex_batch_size: 1,
             ..Self::default()
         }
     }

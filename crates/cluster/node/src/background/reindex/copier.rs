@@ -16,6 +16,8 @@ use super::reports::Reports;
 use crate::catalog::{CollectionEntry, LocalReplica};
 use crate::member::Member;
 
+/// Reading a page visits each segment and each patch of the shard, whatever its size.
+const BATCHES_PER_PAGE: usize = 8;
 const MAX_PAGE_BYTES: usize = 4 << 20;
 const MAX_PAGE_VERSIONS: usize = 4096;
 /// A page of large documents waits for those of the other shards, and takes seconds to apply. Sending it again would only
@@ -24,7 +26,7 @@ const IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait between two reads of a shard that has no further change. Its changes are the work of the switch.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_BACKOFF: Duration = Duration::from_millis(20);
-/// The throttle delays a page for at most this long, so that the copy ends under any load.
+/// The throttle delays a batch for at most this long, so that the copy ends under any load.
 const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(500);
 /// How long the switch waits for the target's builds, which never end during a bulk load.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(600);
@@ -159,17 +161,13 @@ impl<'a> Copier<'a> {
         target: &CollectionEntry,
         progress: &mut ShardProgress,
     ) -> PageOutcome {
-        let Member { runtime, coordinator, config, .. } = self.member;
+        let Member { runtime, config, .. } = self.member;
         // Later changes are copied as fast as they are made, or the copy would never end.
         let is_throttled = progress.copied_count < progress.total_count;
         let max_rate = reindex.max_documents_per_second.filter(|_| is_throttled);
         let shard_rate = max_rate.map(|rate| f64::from(rate) / reindex.shards.len() as f64);
-        let page_size = config.tuning.reindex_page_size;
+        let page_size = config.tuning.reindex_batch_size * BATCHES_PER_PAGE;
         let limit = shard_rate.map_or(page_size, |rate| page_size.min(rate.ceil() as usize));
-        let _permit = match is_throttled {
-            true => coordinator.bulk_throttle.acquire_permit(limit, runtime.now() + MAX_THROTTLE_DELAY).await,
-            false => None,
-        };
         let start_time = runtime.now();
         let ShardChanges { changes, next, is_complete } = match self.read_page(progress.cursor, limit).await {
             Ok(page) => page,
@@ -185,12 +183,9 @@ impl<'a> Copier<'a> {
         let versions_index = deleted_versions.last().map_or(progress.deleted_versions_index, |last| last.log_index);
         let has_all_versions = deleted_versions.len() < MAX_PAGE_VERSIONS;
         let page = Import { source: self.shard, is_bulk, changes, deleted_versions };
-        match coordinator.import_changes(&target.routes, page, runtime.now() + IMPORT_TIMEOUT).await {
-            Ok(indexes) => self.import_indexes.extend(indexes),
-            Err(error) => {
-                tracing::debug!(shard = self.shard, "cannot import a page: {error}");
-                return PageOutcome::Failed;
-            }
+        if let Err(error) = self.import_page(target, page, is_throttled).await {
+            tracing::debug!(shard = self.shard, "cannot import a page: {error}");
+            return PageOutcome::Failed;
         }
         (progress.cursor, progress.deleted_versions_index) = (next, versions_index);
         // A document that has changed since the start leaves the initial ones, so the position decides when they end.
@@ -202,6 +197,29 @@ impl<'a> Copier<'a> {
             self.next_page_time = start_time + Duration::from_secs_f64(initial_count as f64 / rate);
         }
         if is_complete && has_all_versions { PageOutcome::Complete } else { PageOutcome::Incomplete }
+    }
+
+    /// Commits `page` in batches that are short enough not to delay the searches and writes of the target's nodes.
+    async fn import_page(
+        &mut self,
+        target: &CollectionEntry,
+        mut page: Import,
+        is_throttled: bool,
+    ) -> raftsearch_model::Result<()> {
+        let Member { runtime, coordinator, config, .. } = self.member;
+        while !page.changes.is_empty() || !page.deleted_versions.is_empty() {
+            let count = page.changes.len().min(config.tuning.reindex_batch_size);
+            let (changes, deleted_versions) =
+                (page.changes.drain(..count).collect(), std::mem::take(&mut page.deleted_versions));
+            let _permit = match is_throttled {
+                true => coordinator.bulk_throttle.acquire_permit(count, runtime.now() + MAX_THROTTLE_DELAY).await,
+                false => None,
+            };
+            let batch = Import { changes, deleted_versions, ..page };
+            let indexes = coordinator.import_changes(&target.routes, batch, runtime.now() + IMPORT_TIMEOUT).await?;
+            self.import_indexes.extend(indexes);
+        }
+        Ok(())
     }
 
     async fn read_page(&self, after: FeedPosition, limit: usize) -> Result<ShardChanges, PageOutcome> {
