@@ -251,6 +251,8 @@ impl State {
         self.has_unpublished_changes = true;
         std::mem::take(&mut self.layout).segments.iter().for_each(LogicalSegment::cancel_build);
         self.replace_snapshots(0..self.snapshots.len(), None);
+        // The damaged data is gone, and no later write would report it for a repair.
+        self.corruption = None;
         self.checkpoint_request.store(true, Ordering::Relaxed);
     }
 

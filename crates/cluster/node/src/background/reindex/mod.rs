@@ -17,6 +17,7 @@ use futures::stream::FuturesUnordered;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::CollectionId;
+use raftsearch_multiraft::GroupId;
 use raftsearch_shard::{Command, Fence};
 
 use self::copier::Copier;
@@ -29,10 +30,25 @@ use crate::member::Member;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The same while no collection is being reindexed. A new leader may still have to lift a fence then.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A node empties one retired shard in this time. Freeing the memory and the files of all at once delays searches.
+const CLEAR_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Duty {
     Copy(CollectionId),
-    Commit(Command),
+    SetFence(Fence),
+    /// Removes the documents of a retired shard.
+    Clear,
+}
+
+impl Duty {
+    /// Duties with equal keys run one after another.
+    fn get_key(&self, group: GroupId) -> (u8, Option<GroupId>) {
+        match self {
+            Self::Copy(_) => (0, Some(group)),
+            Self::SetFence(_) => (1, Some(group)),
+            Self::Clear => (2, None),
+        }
+    }
 }
 
 pub(super) async fn run_reindexes(member: &Member) -> Infallible {
@@ -62,14 +78,20 @@ async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
             let reindex = snapshot.state.extension.reindexes.get(&routes.name);
             let target = reindex.filter(|it| it.source == routes.id && !it.needs_restart).map(|reindex| reindex.target);
             for replica in entry.replicas.load().by_shard.iter().flatten().filter(|it| it.handle.is_leader()) {
-                let cleanup = plan_cleanup(&snapshot.state, routes, replica).map(Duty::Commit);
+                let cleanup = plan_cleanup(&snapshot.state, routes, replica);
                 for duty in target.map(Duty::Copy).into_iter().chain(cleanup) {
-                    let (key, replica) = ((replica.handle.get_group(), matches!(duty, Duty::Copy(_))), replica.clone());
+                    let (key, replica) = (duty.get_key(replica.handle.get_group()), replica.clone());
                     if running_duties.insert(key) {
                         duties.push(async move {
                             match duty {
                                 Duty::Copy(target) => Copier::new(member, reports, &replica, target).copy_shard().await,
-                                Duty::Commit(command) => drop(commit_command(member, &replica, command).await),
+                                Duty::SetFence(fence) => {
+                                    commit_command(member, &replica, Command::SetFence(fence)).await;
+                                }
+                                Duty::Clear => {
+                                    member.runtime.sleep(CLEAR_INTERVAL).await;
+                                    commit_command(member, &replica, Command::Purge).await;
+                                }
                             }
                             key
                         });
@@ -89,24 +111,23 @@ async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
     }
 }
 
-/// Returns the entry that a shard of `routes` needs after an attempt to switch has ended.
-fn plan_cleanup(state: &ClusterState, routes: &CollectionRoutes, replica: &LocalReplica) -> Option<Command> {
+/// Returns what a shard of `routes` needs after an attempt to switch has ended.
+fn plan_cleanup(state: &ClusterState, routes: &CollectionRoutes, replica: &LocalReplica) -> Option<Duty> {
     let (id, name) = (routes.id, &routes.name);
     let get_phase = || state.extension.reindexes.get(name).filter(|it| it.source == id).map(|reindex| reindex.phase);
     match replica.reader.get_fence() {
         // A forced recovery may have lost the retirement.
         Fence::Lifted(_) | Fence::Frozen(_) if routes.generation.is_retired && get_phase().is_none() => {
-            Some(Command::SetFence(Fence::Retired))
+            Some(Duty::SetFence(Fence::Retired))
         }
         Fence::Lifted(_) => None,
         Fence::Frozen(attempt) => {
             let is_current = state.find_live_collection(name).is_some_and(|current| current.id == id);
             let has_ended = state.index >= attempt && get_phase() != Some(Phase::Freezing { attempt });
-            (is_current && has_ended).then_some(Command::SetFence(Fence::Lifted(attempt)))
+            (is_current && has_ended).then_some(Duty::SetFence(Fence::Lifted(attempt)))
         }
-        // A purge empties a retired shard. That is not urgent, so it does not prolong the switch.
         Fence::Retired => {
-            (get_phase().is_none() && replica.reader.get_view().get_document_count() > 0).then_some(Command::Purge)
+            (get_phase().is_none() && replica.reader.get_view().get_document_count() > 0).then_some(Duty::Clear)
         }
     }
 }
