@@ -62,6 +62,23 @@ simply full, and workers were preempted for 0.3 s per second and node, although 
 Instead a build sleeps while 12 searches wait, for at most eight times as long as it has run. Builds of bulk writes or of several memtables
 never do, because writes are refused when those fall behind. The build of the [vector copy](vector-copy.md) pauses as well.
 
+### Pacing
+
+Sleeping during a backlog reacts too late. On an idle machine at 59% load, every second with a p99 above 30 ms was one in which all three nodes
+rewrote a shard of 87,000 rows, each on a full core for 2 s. Now a build also sleeps without a backlog: from nothing at a load of 25% to four times its
+run time at 60%. The load leaves out threads of low priority, so it does not rise and fall with the build itself, and it is 0 without searches.
+
+One binary, 3 nodes on 6 cores of an idle machine, 1M documents on disk, no LTO, one run each in this order:
+
+| Searches/s, duration | Sleep per run time | Search p50 / p99 / p99.9, ms | Seconds above 25 ms | Write p99, ms | CPU µs per search |
+|---|---:|---|---:|---:|---:|
+| 7,000 for 420 s | **4** | 2.6 / 10.6 / 25 | 8 | 19 | 494 |
+| | 0 | 2.4 / 19.6 / 44 | 31 | 26 | 479 |
+| 9,000 for 330 s | **4** | 3.4 / 17.0 / 40 | 18 | 24 | 428 |
+| | 0 | 3.7 / 28.9 / 74 | 53 | 30 | 432 |
+
+A merge then takes up to five times as long. Single seconds still reached 95 to 167 ms, three times in those two paced runs, for a cause that I did not find.
+
 ## What gained nothing
 
 **The merge policy is at a flat optimum.** `node_benchmark`, 14 rounds of 60,000 writes, all four variants at the same time, one run. A search

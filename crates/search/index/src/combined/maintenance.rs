@@ -80,6 +80,7 @@ impl CombinedIndex {
             |&shard: &ShardId| published.as_ref().is_none_or(|view| view.revisions[shard as usize].is_none());
         let is_warm = shards.filter(is_missing).count() < self.options.min_combined_shards as usize
             || self.suspension_count.load(Ordering::SeqCst) > 0
+            || self.has_failed.load(Ordering::Relaxed)
             || std::mem::take(&mut self.schedule.lock().is_oversized);
         if !is_warm {
             self.spawn_maintenance(list_views, true);

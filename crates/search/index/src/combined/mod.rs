@@ -13,7 +13,7 @@ mod search;
 mod shared_tenant;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapOption;
@@ -54,6 +54,8 @@ pub struct CombinedIndex {
     /// The searches since the last maintenance.
     search_count: AtomicU64,
     suspension_count: AtomicUsize,
+    /// Whether the last update has failed, as it does again and again if the index does not fit the memory.
+    has_failed: AtomicBool,
     /// The searches that the index answered for all of their shards, and for some of them.
     search_counters: [Counter; 2],
 }
@@ -73,6 +75,7 @@ impl CombinedIndex {
             directories: Mutex::default(),
             search_count: AtomicU64::new(0),
             suspension_count: AtomicUsize::new(0),
+            has_failed: AtomicBool::new(false),
             search_counters: ["all", "some"]
                 .map(|shards| counter!("raftsearch_index_combined_searches_total", "shards" => shards)),
         }
@@ -109,6 +112,7 @@ impl CombinedIndex {
 
     fn discard_after_error(&self, follower: &mut Option<Follower>, error: &IndexError) {
         tracing::warn!(%error, "the combined index of a collection is discarded");
+        self.has_failed.store(true, Ordering::Relaxed);
         self.discard(follower);
     }
 
@@ -116,7 +120,10 @@ impl CombinedIndex {
     fn update_follower(&self, slot: &mut Option<Follower>, update: impl FnOnce(&mut Follower) -> crate::Result<()>) {
         let Some(follower) = slot else { return };
         match update(follower) {
-            Ok(()) => self.published.store(Some(Arc::new(follower.publish()))),
+            Ok(()) => {
+                self.published.store(Some(Arc::new(follower.publish())));
+                self.has_failed.store(false, Ordering::Relaxed);
+            }
             Err(error) => self.discard_after_error(slot, &error),
         }
     }

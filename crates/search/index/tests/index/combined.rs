@@ -216,4 +216,5 @@ fn the_index_is_discarded_before_its_changes_crowd_out_the_shards() {
     }
     node.run_maintenance(1);
     assert_eq!(node.combined.count_shards(), 0);
+    assert!(node.combined.warm_up(0..SHARD_COUNT, Vec::new), "nobody waits for an index that has failed");
 }
