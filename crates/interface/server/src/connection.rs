@@ -38,7 +38,7 @@ use crate::deadline::{ConnectionDeadline, ObservedStream};
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
 use crate::request_log::{REQUEST_ID, RequestLog};
 use crate::response::ApiError;
-use crate::routes::{create_router, match_plain_search, serve_plain_search};
+use crate::routes::{PlainWrite, create_router, match_plain_search, serve_plain_search};
 use crate::state::ServerState;
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -262,6 +262,8 @@ impl HttpServer {
         } else if let Some(collection) = match_plain_search(&method, &uri) {
             // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
             Box::pin(serve_plain_search(&self.state, collection, request)).await.into_response()
+        } else if let Some(write) = PlainWrite::match_request(&method, &uri) {
+            Box::pin(write.serve(&self.state, request)).await.into_response()
         } else {
             self.router.clone().call(request).await?
         };

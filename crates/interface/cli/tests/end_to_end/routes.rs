@@ -177,3 +177,24 @@ fn a_deletion_whose_path_nginx_has_resolved_deletes_nothing() {
         assert_eq!(send_verbatim(&nginx.url, "DELETE", &target, "Raftsearch-Resource: collection\r\n"), 200);
     }
 }
+
+#[test]
+fn a_write_gets_the_same_answer_whether_or_not_it_skips_the_router() {
+    let cluster = TestCluster::get_shared();
+    let collection = create_collection(&cluster, true);
+    // `timeout_ms` makes a request take the router.
+    for (method, path, body, expected_status) in [
+        (Method::PUT, "/documents/a:b=c?tenant=x=y", r#"{"text": "a"}"#, 200),
+        (Method::PATCH, "/documents/a:b=c?tenant=x=y", r#"{"metadata": {"a": 1}}"#, 200),
+        (Method::PUT, "/documents/a+b%2Fc?tenant=x+y%26z", "{}", 200),
+        (Method::PATCH, "/documents/absent?tenant=acme", r#"{"text": "a"}"#, 404),
+        (Method::PUT, "/documents/1?tenant=acme", r#"{"txt": "a"}"#, 400),
+        (Method::PUT, "/documents/1?tenant=..", "{}", 400),
+        (Method::PUT, "/documents/1?tenant=", "{}", 400),
+    ] {
+        let replies = [path.to_owned(), format!("{path}&timeout_ms=5000")]
+            .map(|path| collection.send_with_key(method.clone(), &path, method.as_str(), body));
+        assert_eq!(replies.each_ref().map(|reply| reply.status), [expected_status; 2], "{path}: {replies:?}");
+        assert_eq!(replies[0].body, replies[1].body);
+    }
+}

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, State};
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, Request, Uri};
 use bytes::Bytes;
 use raftsearch_model::json::{
     self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, PatchJson, WriteResultJson,
@@ -18,7 +18,7 @@ use utoipa::IntoParams;
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
-use crate::body::RequestBody;
+use crate::body::{RequestBody, RequestStream};
 use crate::extract::{PathParameters, QueryParameters, check_empty_body, describe_path_segment, parse_write_options};
 use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::{ServerState, SharedState};
@@ -47,7 +47,7 @@ pub(super) struct ReadQuery {
     timeout_ms: Option<u64>,
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct WriteQuery {
@@ -94,17 +94,64 @@ impl FromRequestParts<Arc<ServerState>> for WriteTarget {
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<ServerState>) -> Result<Self, ApiError> {
         let caller = Caller::from_request_parts(parts, state).await?;
-        let PathParameters(DocumentPath { collection, id }) = PathParameters::from_request_parts(parts, state).await?;
-        let QueryParameters::<WriteQuery>(query) = QueryParameters::from_request_parts(parts, state).await?;
-        let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
-        caller.authorize_collection(&[Action::Write], &collection)?;
-        caller.authorize_tenant(&key.tenant)?;
-        let options = parse_write_options(query.timeout_ms, &parts.headers)?;
-        Ok(Self { collection, key, if_version: query.if_version, external_version: query.external_version, options })
+        let PathParameters(path) = PathParameters::from_request_parts(parts, state).await?;
+        let QueryParameters(query) = QueryParameters::from_request_parts(parts, state).await?;
+        Ok(Self::authorize(&caller, path, query, &parts.headers)?)
     }
 }
 
+/// A put or a patch whose URI needs no decoding, and has no parameter but `tenant`. It skips the router, as a plain
+/// search does.
+pub(crate) struct PlainWrite<'a> {
+    collection: &'a str,
+    id: &'a str,
+    tenant: Option<&'a str>,
+    decode: fn(&[u8]) -> Result<Change>,
+}
+
+impl<'a> PlainWrite<'a> {
+    pub fn match_request(method: &Method, uri: &'a Uri) -> Option<Self> {
+        let decode = match *method {
+            Method::PUT => decode_put,
+            Method::PATCH => json::decode_patch,
+            _ => return None,
+        };
+        let (collection, rest) = uri.path().strip_prefix("/v1/collections/")?.split_once('/')?;
+        let id = rest.strip_prefix("documents/")?;
+        let tenant = match uri.query() {
+            Some(query) => Some(query.strip_prefix("tenant=")?),
+            None => None,
+        };
+        let is_plain = |value: &str| !value.is_empty() && !value.bytes().any(|byte| b"/%&+".contains(&byte));
+        [collection, id].into_iter().chain(tenant).all(is_plain).then_some(Self { collection, id, tenant, decode })
+    }
+
+    /// Answers exactly as [`put_document`] or [`patch_document`] would.
+    pub async fn serve(self, state: &Arc<ServerState>, request: Request<impl RequestStream>) -> ApiResult {
+        let (mut parts, body) = request.into_parts();
+        let caller = Caller::from_request_parts(&mut parts, state).await?;
+        let path = DocumentPath { collection: self.collection.to_owned(), id: self.id.to_owned() };
+        let query = WriteQuery { tenant: self.tenant.map(str::to_owned), ..WriteQuery::default() };
+        let headers = { parts }.headers;
+        let target = WriteTarget::authorize(&caller, path, query, &headers)?;
+        target.write_content(state, RequestBody::receive(headers, body, state).await?, self.decode).await
+    }
+}
+
+fn decode_put(bytes: &[u8]) -> Result<Change> {
+    json::decode_content(bytes).map(Change::Put)
+}
+
 impl WriteTarget {
+    fn authorize(caller: &Caller, path: DocumentPath, query: WriteQuery, headers: &HeaderMap) -> Result<Self> {
+        let DocumentPath { collection, id } = path;
+        let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
+        caller.authorize_collection(&[Action::Write], &collection)?;
+        caller.authorize_tenant(&key.tenant)?;
+        let options = parse_write_options(query.timeout_ms, headers)?;
+        Ok(Self { collection, key, if_version: query.if_version, external_version: query.external_version, options })
+    }
+
     async fn write_content(
         self,
         state: &ServerState,
@@ -130,7 +177,7 @@ impl WriteTarget {
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
 pub(super) async fn put_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
-    target.write_content(&state, body, |bytes| json::decode_content(bytes).map(Change::Put)).await
+    target.write_content(&state, body, decode_put).await
 }
 
 /// Merges metadata keys and named text fields into a document, appends to its text, and edits its lists.

@@ -32,6 +32,7 @@ use utoipa::openapi::{ContentBuilder, Ref, Required, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::documents::PlainWrite;
 pub(crate) use self::search::{match_plain_search, serve_plain_search};
 use crate::response::ApiError;
 use crate::state::ServerState;
