@@ -76,3 +76,44 @@ The round that writes yield to reads with is now 3 ms. In one cluster that switc
 2 ms took the CPU time per search from 494 to 469 µs, and the write p50 from 18.4 to 19.6 ms. But a search that carries a fresh token
 waits for a round too, and the p99 of calm seconds was 14 to 19 ms in a run with 4 ms, against 10 to 15 ms in one with 2 ms. The
 compromise itself was not timed alone.
+
+## The regression against `67cc5ca`, and the stall
+
+All figures are from an idle 8-core VM with three nodes on 6 cores and the driver on 2, in alternating runs. The new builds
+used the `quick` profile and `67cc5ca` was a release build with LTO, which favors it. Nothing was timed with 8 cores for the nodes.
+
+`67cc5ca` reached 26,170 and 27,145 writes/s at 193 and 192 µs of CPU each, and this round's code 24,169 and 23,137 at 214 and 220 µs.
+The profile is flat (workers 49%, builds 20%, idle 18%), and **the cause of the difference was not isolated**. The target of 40,000 is missed.
+
+### The stall is a large file that is flushed at once
+
+An idle disk showed no stall (at most 140 ms). With the disk capped at 250 MiB/s, writes after a load of 600,000 documents stalled
+in every run: a checkpoint synced whole merged segments, and the WAL's sync waited behind them. A block file is now synced
+every 8 MiB while it is written, from 16 MiB on.
+
+| Disk capped at 250 MiB/s | Longest write, ms | Writes/s | Load, documents/s |
+|---|---|---|---|
+| Synced by the checkpoint | 4,522, 4,424, 4,424 | 7,920, 9,075, 8,029 | 55,000, 80,000, 80,000 |
+| **Synced every 8 MiB** | 991, 1,458, 436 | 17,893, 17,558, 17,971 | 47,000, 48,000, 52,000 |
+| The same, except in a bulk load | 4,456, 3,768, 4,489 | 6,020, 8,446, 7,364 | Not recorded |
+
+The price is a load that is about a third slower on such a disk, because it no longer leaves its writes in the page cache.
+Exempting the load brings the stall back, since its files are the ones that the checkpoint flushes.
+
+### Plain writes skip the router
+
+A `PUT` or `PATCH` of a document is dispatched without axum's router: 24,010, 24,949 and 25,870 writes/s against 24,245, 24,104
+and 24,231. That is about 3%, close to the noise.
+
+### What did not help
+
+| Change | Result | Default in the same runs |
+|---|---|---|
+| No rounds | 24,190, 23,178 writes/s | 25,814, 24,346 |
+| Rounds of 1 ms | 21,636, 23,671 | The same |
+| Frames sent before the sync | 22,632, 24,332 | The same |
+| Fixed rounds of 5 ms | 25,098, 23,499, 24,072, with less CPU | About the same throughput |
+| No rounds below 1,500 entries/s | Write until searchable, p50: 2.62, 2.78, 3.89 ms | 3.60, 3.57, 2.81 ms |
+
+The time until a write is searchable is a serial chain of wake-ups and syncs. It was 2.1 to 4.8 ms on this VM, so the target of 2 ms
+is not shown. Lookups in the B-tree of idempotency keys take 1.7% of the profile. It stays, because a hash table stalls when it grows.

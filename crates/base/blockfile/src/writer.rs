@@ -13,6 +13,9 @@ use crate::parity::{PARITY_SECTION, add_to_parity};
 
 /// The size of one write. The format pads a file of at least half this size to a multiple of it.
 const BUFFER_BYTES: usize = EXTENT_BYTES;
+/// A large file is synced this often while it is written. Flushed at once, it would fill the disk's queue and stall the
+/// log. Smaller files are often removed before they reach the disk. See `journal/write-path.md`.
+const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
 /// Writes the sections of a file, one after another. [`Write`] appends to the section that was begun last.
 ///
@@ -76,7 +79,7 @@ impl BlockFileWriter {
         self.sections.last().map_or(0, |section| self.get_length() - section.offset)
     }
 
-    /// Completes the file without syncing it. Returns the file and a hash of its content.
+    /// Completes the file without syncing its end. Returns the file and a hash of its content.
     pub fn finish(mut self) -> io::Result<(Box<dyn File>, u128)> {
         self.end_section();
         self.write_parity_section()?;
@@ -135,6 +138,9 @@ impl BlockFileWriter {
             self.file.write_all_at(&self.buffer, self.flushed_length)?;
             self.flushed_length += BUFFER_BYTES as u64;
             self.buffer.clear();
+            if self.flushed_length > SYNC_INTERVAL_BYTES && self.flushed_length.is_multiple_of(SYNC_INTERVAL_BYTES) {
+                self.file.sync()?;
+            }
         }
         Ok(())
     }

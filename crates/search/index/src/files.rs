@@ -1,8 +1,8 @@
 //! The files of an index.
 //!
-//! A file is written under a private temporary name and is not synced, so a segment that is merged before the next
-//! checkpoint costs no `fdatasync`. A checkpoint syncs it and renames it after its content hash. A file with such a name
-//! is therefore always complete, and equal on every replica.
+//! A file is written under a private temporary name and is not synced unless it is large, so a small segment that is
+//! merged before the next checkpoint costs no `fdatasync`. A checkpoint syncs it and renames it after its content hash.
+//! A file with such a name is therefore always complete, and equal on every replica.
 
 use std::io;
 use std::path::{Path, PathBuf};
