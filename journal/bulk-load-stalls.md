@@ -31,3 +31,22 @@ The figures of each change alone were lost. The causes are those that the profil
 The factor of two is gone: the medians of the load differ by 4%, and equal runs by up to 85%. The work after the load and the peak memory
 are still about a quarter above the release's. The target of 160,000 documents/s is missed by both. The load of 40M documents was not
 repeated, so the end of its stalls is not confirmed.
+
+## Checkpoints during a load
+
+A load writes 192 MiB of WAL within a few seconds, so checkpoints kept writing memtables that only waited for their builds:
+12 to 18% of the profile. Checkpoints are now at least 8 s of writes apart, up to 512 MiB (`Tuning::bulk_checkpoint_wal_bytes`).
+The price is a longer replay after a crash in a load.
+
+Documents/s on an idle VM, three nodes on 6 cores, `quick` profile, alternating. The first run of a series has a cold VM:
+
+| | Before | After |
+|---|---|---|
+| 1M documents | 48,375 (cold), 76,343, 67,683, 67,328 | 97,922, 100,967, 86,661, 101,867 |
+| 2M documents, with the periodic sync of [write-path.md](write-path.md) | 57,445, 54,149 | 42,589 (cold), 57,827 |
+
+So the gain is shown only at 1M, and without the periodic sync. With both changes, a later and noisy series at 1M gave 79,848, 68,726 and 64,842
+against 55,191, 57,422 and 66,715 for `67cc5ca`. The target of 160,000 is missed.
+
+Between 20 and 55% of a load's profile is the kernel zeroing fresh pages, which is the next thing to try. Turning off mimalloc's
+transparent huge pages did not help: 83,000 to 89,000 documents/s against 87,000 to 102,000.

@@ -28,6 +28,8 @@ pub struct Tuning {
     /// A group is checkpointed once this many WAL bytes follow its oldest entry that no checkpoint covers. This bounds
     /// the work of a restart. A node that writes slowly checkpoints sooner, after a sixteenth of it at the earliest.
     pub checkpoint_wal_bytes: u64,
+    /// The limit to which `checkpoint_wal_bytes` is raised while the node writes that much within seconds.
+    pub bulk_checkpoint_wal_bytes: u64,
     /// The WAL bytes that are kept so that a returning follower needs no snapshot.
     pub retained_wal_bytes: u64,
     /// The WAL bytes that are kept for a live follower that lags or receives a snapshot.
@@ -65,6 +67,7 @@ impl Default for Tuning {
             max_batch_interval: Duration::from_millis(3),
             wal_segment_bytes: 32 << 20,
             checkpoint_wal_bytes: 192 << 20,
+            bulk_checkpoint_wal_bytes: 512 << 20,
             retained_wal_bytes: 256 << 20,
             max_wal_bytes: 8 << 30,
             max_reserve_file_bytes: 64 << 20,
@@ -86,6 +89,7 @@ impl Tuning {
         Self {
             wal_segment_bytes: 8 << 10,
             checkpoint_wal_bytes: 16 << 10,
+            bulk_checkpoint_wal_bytes: 0,
             retained_wal_bytes: 32 << 10,
             max_wal_bytes: 1 << 20,
             max_reserve_file_bytes: 0,

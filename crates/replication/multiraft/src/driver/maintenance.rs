@@ -24,6 +24,9 @@ const IDLE_MAINTENANCE_TICKS: u64 = 20;
 /// A group is checkpointed once as many WAL bytes follow its oldest uncovered entry as the node writes in this time at
 /// its present rate. After a bulk load, a restart or a new replica then opens files instead of building them again.
 const CHECKPOINT_INTERVAL_SECONDS: u64 = 120;
+/// A checkpoint writes the memtables that wait for their builds, and in a bulk load those hold several seconds of writes.
+/// So checkpoints are at least this far apart, up to [`crate::Tuning::bulk_checkpoint_wal_bytes`].
+const MIN_CHECKPOINT_INTERVAL_SECONDS: u64 = 8;
 /// That is never fewer bytes than [`crate::Tuning::checkpoint_wal_bytes`] divided by this.
 const MIN_CHECKPOINT_DIVISOR: u64 = 16;
 /// The disk space that applying an entry is expected to take, as a multiple of its size.
@@ -215,8 +218,10 @@ impl Driver {
         let limits = self.compute_wal_limits();
         let limit_bytes = if is_disk_full { limits.retained_bytes } else { limits.max_bytes };
         let running_checkpoint_count = self.groups.values().filter(|group| group.is_checkpoint_running()).count();
-        let checkpoint_bytes = (self.maintenance.disk.get_bytes_per_second() * CHECKPOINT_INTERVAL_SECONDS)
+        let bytes_per_second = self.maintenance.disk.get_bytes_per_second();
+        let checkpoint_bytes = (bytes_per_second * CHECKPOINT_INTERVAL_SECONDS)
             .clamp(tuning.checkpoint_wal_bytes / MIN_CHECKPOINT_DIVISOR, tuning.checkpoint_wal_bytes)
+            .max((bytes_per_second * MIN_CHECKPOINT_INTERVAL_SECONDS).min(tuning.bulk_checkpoint_wal_bytes))
             .min(limits.checkpoint_bytes);
         // Nothing else may be written while bulk writes wait.
         let is_rewrite_urgent = self.context.peers.own_health.delays_bulk_writes

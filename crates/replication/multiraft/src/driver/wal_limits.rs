@@ -19,7 +19,10 @@ impl WalLimits {
         // A quarter of what the WAL could take.
         let share_bytes = (wal_bytes.saturating_add_signed(space.headroom_bytes) / 4).max(space.margin_bytes);
         Self {
-            checkpoint_bytes: tuning.checkpoint_wal_bytes.min(share_bytes / 4 * 3),
+            checkpoint_bytes: tuning
+                .bulk_checkpoint_wal_bytes
+                .max(tuning.checkpoint_wal_bytes)
+                .min(share_bytes / 4 * 3),
             retained_bytes: tuning.retained_wal_bytes.min(share_bytes),
             max_bytes: tuning.max_wal_bytes.min(3 * share_bytes),
             is_exceeded: wal_bytes > share_bytes / 2 * 5,
