@@ -76,8 +76,9 @@ One binary, 3 nodes on 6 cores of an idle machine, 1M documents on disk, no LTO,
 | | 0 | 2.4 / 19.6 / 44 | 31 | 26 | 479 |
 | 9,000 for 330 s | **4** | 3.4 / 17.0 / 40 | 18 | 24 | 428 |
 | | 0 | 3.7 / 28.9 / 74 | 53 | 30 | 432 |
+| | 8 | 4.4 / 23.3 / 64 | 50 | 28 | 449 |
 
-A merge then takes up to five times as long. Single seconds still reached 95 to 167 ms, three times in those two paced runs, for a cause that I did not find.
+A merge then takes up to five times as long. Single seconds still reached 95 to 167 ms, three times in the two runs with 4, for a cause that I did not find.
 
 ## What gained nothing
 
