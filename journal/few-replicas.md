@@ -21,8 +21,10 @@ Every quorum of two voters has both, so the survivor has every committed entry. 
 "Lost" means that the node is live with another disk id. A node that is merely down proves nothing to wait for less: going on
 without it would acknowledge writes with one copy. The rule also covers the metadata group of a cluster of two nodes.
 
-The price: if both disks are lost and one returns as an old copy that no reachable peer can expose, the group now continues from that
-copy. Before, it stopped.
+**Wrong guess:** that an old copy which no peer can expose was an acceptable price. The independent check restored one of two nodes with `cp` and
+emptied the other: health was green, and 50 of 100 acknowledged documents were gone. The empty peer had "confirmed" the copy. Now a copy whose only
+peer has had several disks is no survivor, also after restarts. With three nodes, the same faults stop the metadata group. A rollback in place still
+cannot be told from a restart.
 
 The simulator now damages, wipes and rolls back disks under two replicas too. Its first run failed a seed by stopping one of the two
 nodes for good, which no rule can survive; that fault still needs three replicas. A longer run found the first rule too narrow: it left out a lost voter that

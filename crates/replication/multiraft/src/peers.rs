@@ -74,6 +74,11 @@ impl Peers {
         }
     }
 
+    /// See [`Recovery::is_unconfirmed_copy`].
+    pub fn is_own_disk_unconfirmed(&self) -> bool {
+        self.recovery.is_unconfirmed_copy()
+    }
+
     /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
     pub fn accept_frame(&mut self, node: NodeId, header: &FrameHeader) -> Option<DiskId> {
         let disk = self.recovery.accept_watermark(node, &header.watermark)?;

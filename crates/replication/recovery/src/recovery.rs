@@ -38,6 +38,11 @@ impl Recovery {
         self.boot.watermark.disk_id
     }
 
+    /// Returns whether the directory is a copy that no peer could show to be current.
+    pub fn is_unconfirmed_copy(&self) -> bool {
+        self.boot.state.lock().is_unconfirmed_copy
+    }
+
     /// Returns the cluster's genesis.
     pub fn get_genesis(&self) -> &Genesis {
         &self.genesis

@@ -113,7 +113,11 @@ impl Startup {
     async fn accept_disk(&self) -> Result<bool, RecoveryError> {
         {
             let mut state = self.boot.state.lock();
-            if std::mem::take(&mut state.is_copy) {
+            let has_changed_disk = |peer: &_| state.identity.get_watermarks(*peer).len() > 1;
+            state.is_unconfirmed_copy =
+                state.is_copy && state.peers.len() == 1 && state.peers.keys().all(has_changed_disk);
+            // An unconfirmed copy is still one at its next start.
+            if std::mem::take(&mut state.is_copy) && !state.is_unconfirmed_copy {
                 state.identity.file_identity = self.boot.file_identity;
                 state.revision += 1;
             }

@@ -45,6 +45,8 @@ pub(crate) struct State {
     pub departed_peers: BTreeSet<NodeId>,
     /// The directory is a copy that peers have not accepted yet.
     pub is_copy: bool,
+    /// The directory is a copy, and its only peer has had several disks, so it may not know the later state.
+    pub is_unconfirmed_copy: bool,
     /// While `is_copy`, the nodes that have left the cluster according to each peer.
     pub reported_departures: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// Start-up has finished, so the disk id can no longer change within this process.
@@ -68,6 +70,7 @@ impl State {
             peers: addresses.into_iter().map(create_peer).collect(),
             departed_peers: BTreeSet::new(),
             is_copy,
+            is_unconfirmed_copy: false,
             reported_departures: BTreeMap::new(),
             is_running: false,
             is_stopped: false,

@@ -193,25 +193,30 @@ impl<'a> Evaluation<'a> {
         if request.is_hybrid() { self.check_omissions() } else { Ok(()) }
     }
 
-    /// Checks a page that may lie past the first windows. It equals `expected` up to a hit whose rank rounding decides.
+    /// Checks a page that may lie past the first windows. Only a document whose rank rounding decides may have another
+    /// score, and each of those can shift the page by one hit.
     fn check_widened_order(&self, expected: &[ExpectedHit]) -> Result<(), Mismatch> {
-        let Case { request, hits } = self.case;
-        let differs = |(hit, expected): &(&Hit, &ExpectedHit)| {
-            hit.document.key.id != expected.id || !are_close(hit.score, expected.score)
+        let hits = self.case.hits;
+        let is_equal = |hit: &Hit, expected: &ExpectedHit| {
+            hit.document.key.id == expected.id && are_close(hit.score, expected.score)
         };
-        let Some((hit, expected)) = hits.iter().zip(expected).find(differs) else { return Ok(()) };
-        let is_explained = |ranking: &Ranking| {
-            ranking.iterate_ids().any(|id| {
-                let (best, worst) = ranking.get_possible_ranks(id).into_inner();
-                (best < worst && (id == hit.document.key.id || id == expected.id))
-                    || iterate_windows(request).any(|window| (best..worst).contains(&window))
-            })
+        let Some((first_hit, first_expected)) = hits.iter().zip(expected).find(|(hit, other)| !is_equal(hit, other))
+        else {
+            return Ok(());
         };
-        require!(
-            is_explained(&self.keyword) || is_explained(&self.vector),
-            "hit {} stands where {expected:?} belongs",
-            hit.document.key.id
-        );
+        let mut tied_ids = std::collections::BTreeSet::new();
+        for ranking in [&self.keyword, &self.vector] {
+            tied_ids.extend(ranking.iterate_ids().filter(|id| ranking.get_possible_ranks(id).nth(1).is_some()));
+        }
+        require!(!tied_ids.is_empty(), "hit {} stands where {first_expected:?} belongs", first_hit.document.key.id);
+        let mut shifted_count = 0;
+        for hit in hits.iter().filter(|hit| !tied_ids.contains(hit.document.key.id.as_str())) {
+            match expected.iter().find(|expected| expected.id == hit.document.key.id) {
+                Some(expected) => require!(is_equal(hit, expected), "{expected:?} has the score {}", hit.score),
+                None => shifted_count += 1,
+            }
+        }
+        require!(shifted_count <= tied_ids.len(), "{shifted_count} hits belong to other pages");
         Ok(())
     }
 

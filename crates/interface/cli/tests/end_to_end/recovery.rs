@@ -45,3 +45,33 @@ fn forced_recovery_keeps_the_surviving_replicas_and_invalidates_old_tokens() {
     assert_eq!(replicated[2].search_ids(search).len(), 101);
     cluster.create_collection(json!({"dimensions": 2}));
 }
+
+#[test]
+fn old_copy_beside_an_empty_disk_serves_nothing_in_a_cluster_of_two() {
+    let mut cluster = TestCluster::start(2);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1, "replicas": 2}))[1];
+    let directory = cluster.get_data_directory(2);
+    let old_copy = directory.with_extension("old");
+    collection.load(generate_tickets(10));
+    cluster.stop_node(2).unwrap();
+    copy_directory(&directory, &old_copy);
+    cluster.start_all().unwrap();
+    collection.load(generate_tickets(20));
+    for id in [1, 2] {
+        cluster.kill_node(id).unwrap();
+        cluster.wipe_node(id).unwrap();
+    }
+    copy_directory(&old_copy, &directory);
+    cluster.start_node(1).unwrap();
+    // The second start shows that the node remembers the doubt.
+    for _ in 0..2 {
+        cluster.start_node(2).unwrap();
+        for _ in 0..20 {
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            let request =
+                || collection.build_request(reqwest::Method::GET, "/documents/019?timeout_ms=100").send().ok();
+            assert_eq!(wait_for("the node to answer", request).status(), 503);
+        }
+        cluster.kill_node(2).unwrap();
+    }
+}

@@ -11,10 +11,12 @@ use raftsearch_model::LogIndex;
 use super::{Context, Group};
 use crate::Member;
 
-/// Returns one of exactly two `voters` whose node now has another disk.
+/// Returns one of exactly two `voters` whose node now has another disk. A disk that may be an old copy is no survivor.
 pub(super) fn find_lost_voter<'a>(context: &Context, voters: &'a [Member]) -> Option<&'a Member> {
     let pair: &[Member; 2] = voters.try_into().ok()?;
-    pair.iter().find(|voter| context.find_disk(voter.node).is_some_and(|disk| disk != voter.disk))
+    pair.iter()
+        .find(|voter| context.find_disk(voter.node).is_some_and(|disk| disk != voter.disk))
+        .filter(|_| !context.peers.is_own_disk_unconfirmed())
 }
 
 impl Group {
