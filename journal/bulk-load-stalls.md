@@ -38,7 +38,7 @@ A load writes 192 MiB of WAL within a few seconds, so checkpoints kept writing m
 12 to 18% of the profile. Checkpoints are now at least 8 s of writes apart, up to 512 MiB (`Tuning::bulk_checkpoint_wal_bytes`).
 The price is a longer replay after a crash in a load.
 
-Documents/s on an idle VM, three nodes on 6 cores, `quick` profile, alternating. The first run of a series has a cold VM:
+Documents/s on an idle VM, three nodes on 6 cores, no LTO, alternating. The first run of a series has a cold VM:
 
 | | Before | After |
 |---|---|---|

@@ -57,7 +57,7 @@ the open chunk of deletions 21 of 50.
 
 ## Measurements
 
-`quick` profile, on a shared machine at a load average of 47 to 100, so times are upper bounds and noisy. Three nodes, 200,000
+No LTO, on a shared machine at a load average of 47 to 100, so times are upper bounds and noisy. Three nodes, 200,000
 documents from `raftsearch bench --phases load`, one reader with pages of 1,000 without vectors.
 
 | | 12 shards | 512 shards |

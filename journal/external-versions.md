@@ -25,7 +25,7 @@ document that lacks the last edit of the old one, and no rule can merge the two.
 
 ## Appends and list edits
 
-Four threads that each append 25 comments to one document, on three local nodes (`quick` profile, busy machine), alternately:
+Four threads that each append 25 comments to one document, on three local nodes (no LTO, busy machine), alternately:
 
 | Method | Retries | Seconds |
 |---|---|---|

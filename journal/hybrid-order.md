@@ -83,4 +83,5 @@ vectors in one tenant and 100 searches of 12 pages each:
 A first page pays one hash of its query, one of its shard lists and one 8-byte store. A later page pays one more round trip.
 In the test above on 6 busy nodes, searches with a repeated hit went from 28 directly after the load and 67 later to 0 and 0.
 The first histories with cursors failed twice in the oracle, whose check of pages past the windows had no allowance for two cosines that only rounding
-separates. It now has the one of the other checks. A node without a replica of the collection is not asked for its records.
+separates. Its first allowance excused the whole rest of a page, which the independent check rejected. A second one forgot that a tie also scales the scores of
+later windows. Now the documents without a tie must keep their order and, within a window, the ratios of their scores. A node without a replica of the collection is not asked for its records.

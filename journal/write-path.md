@@ -80,9 +80,9 @@ compromise itself was not timed alone.
 ## The regression against `67cc5ca`, and the stall
 
 All figures are from an idle 8-core VM with three nodes on 6 cores and the driver on 2, in alternating runs. The new builds
-used the `quick` profile and `67cc5ca` was a release build with LTO, which favors it. Nothing was timed with 8 cores for the nodes.
+had no LTO and `67cc5ca` was a release build with LTO, which favors it. Nothing was timed with 8 cores for the nodes.
 
-`67cc5ca` reached 26,170 and 27,145 writes/s at 193 and 192 µs of CPU each, and this round's code 24,169 and 23,137 at 214 and 220 µs.
+`67cc5ca` reached 26,170 and 27,145 writes/s at 193 and 192 µs of CPU each, and the present code 24,169 and 23,137 at 214 and 220 µs.
 The profile is flat (workers 49%, builds 20%, idle 18%), and **the cause of the difference was not isolated**. The target of 40,000 is missed.
 
 ### The stall is a large file that is flushed at once

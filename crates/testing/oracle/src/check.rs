@@ -193,8 +193,8 @@ impl<'a> Evaluation<'a> {
         if request.is_hybrid() { self.check_omissions() } else { Ok(()) }
     }
 
-    /// Checks a page that may lie past the first windows. Only a document whose rank rounding decides may have another
-    /// score, and each of those can shift the page by one hit.
+    /// Checks a page that may lie past the first windows. Only a document whose rank rounding decides may move. Each
+    /// of those can shift the page by one hit, and scale all scores of the later windows.
     fn check_widened_order(&self, expected: &[ExpectedHit]) -> Result<(), Mismatch> {
         let hits = self.case.hits;
         let is_equal = |hit: &Hit, expected: &ExpectedHit| {
@@ -209,13 +209,19 @@ impl<'a> Evaluation<'a> {
             tied_ids.extend(ranking.iterate_ids().filter(|id| ranking.get_possible_ranks(id).nth(1).is_some()));
         }
         require!(!tied_ids.is_empty(), "hit {} stands where {first_expected:?} belongs", first_hit.document.key.id);
-        let mut shifted_count = 0;
+        let (mut indexes, mut factors, mut shifted_count) = (Vec::new(), Vec::new(), 0);
         for hit in hits.iter().filter(|hit| !tied_ids.contains(hit.document.key.id.as_str())) {
-            match expected.iter().find(|expected| expected.id == hit.document.key.id) {
-                Some(expected) => require!(is_equal(hit, expected), "{expected:?} has the score {}", hit.score),
+            match expected.iter().position(|expected| expected.id == hit.document.key.id) {
+                Some(index) => {
+                    indexes.push(index);
+                    factors.push(hit.score / expected[index].score);
+                }
                 None => shifted_count += 1,
             }
         }
+        factors.dedup_by(|left, right| are_close(*left, *right));
+        require!(indexes.is_sorted(), "the hits without a tie have the expected positions {indexes:?}");
+        require!(factors.len() <= iterate_windows(self.case.request).count(), "the scores are off by {factors:?}");
         require!(shifted_count <= tied_ids.len(), "{shifted_count} hits belong to other pages");
         Ok(())
     }
