@@ -137,6 +137,7 @@ async fn run_workload(
     if cluster.held_version.is_some() {
         // The version rightly does not rise while a member does not answer.
         injector.drain_destroyed_nodes().await?;
+        workload.expect_purges();
         cluster.wait_until_upgraded().await?;
         workload.check_progress().await?;
     }

@@ -99,6 +99,11 @@ impl<'a> Workload<'a> {
         self.keys[sample_skewed_index(generator, self.keys.len())].clone()
     }
 
+    /// Lets a purge expire the feed readers' cursors from now on.
+    pub fn expect_purges(&self) {
+        self.feed_readers.borrow_mut().iter_mut().for_each(|reader| reader.has_purges = true);
+    }
+
     /// Returns content whose metadata field `write` is unique.
     pub fn create_content(&self) -> Content {
         let generator = &mut *self.generator.borrow_mut();

@@ -7,7 +7,7 @@ use raftsearch_coordinator::DeletionProgress;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
     ChangesPage, ChangesRequest, Deletion, DeletionRequest, Document, DocumentKey, Error, ErrorCode, ExportPage,
-    Filter, Result, SearchRequest, ShardId, Token,
+    FeedStart, Filter, Result, SearchRequest, ShardId, Token,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -73,6 +73,10 @@ impl Node {
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
         let _permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
+        // A cursor of shards that a reindex has just replaced would expire at once.
+        if !matches!(request.start, FeedStart::Cursor(_)) {
+            context.sync_catalog().await?;
+        }
         let request = &request;
         let read = |entry: Arc<CollectionEntry>| async move {
             request.tenant.as_deref().map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
