@@ -84,7 +84,9 @@ large ones are mapped beside them. Two further changes:
   Seed 3018 aborted without it and passed with it, before its first chunks were counted.
 - **A refused allocation waits** for up to 10 s, since a build or a request soon ends. It was not measured alone.
 
-Neither helps under a cgroup, which counts resident pages. There the block cache now also yields to the measured resident size, at seven eighths of the limit.
+**Wrong guess:** that a replaced memtable could go on counting as a memtable. Eight exports then had single writes refused. Its charge now moves to the views.
+
+Neither change of the allocator helps under a cgroup, which counts resident pages. There the block cache now also yields to the measured resident size, at seven eighths of the limit.
 
 ## Connections
 

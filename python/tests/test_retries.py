@@ -1,5 +1,6 @@
 """Retries against scripted responses."""
 
+import base64
 import json
 import time
 from email.utils import formatdate
@@ -62,14 +63,24 @@ def test_bulk_keeps_the_results_of_earlier_attempts() -> None:
     assert collection.write_bulk([{"id": "1"}, {"id": "2"}]).errors == {}
 
 
+def encode_token(shard: int, version: int) -> str:
+    """Return a token of collection 7 whose checksum, which the client does not read, is zero."""
+    return base64.urlsafe_b64encode(bytes([1, 7, shard, version, 0, 0, 0, 0])).decode().rstrip("=")
+
+
 def test_session_sends_the_newest_token_of_each_shard() -> None:
-    writes = [COMMITTED, COMMITTED | {"token": "older", "version": 4}, COMMITTED | {"token": "other", "shard": 1}]
+    positions = [(0, 5), (0, 4), (1, 5)]
+    newest, _, other = tokens = [encode_token(shard, version) for shard, version in positions]
+    writes = [
+        COMMITTED | {"token": token, "shard": shard, "version": version}
+        for token, (shard, version) in zip(tokens, positions, strict=True)
+    ]
     collection, requests = open_collection([{"items": writes}, REFUSED], 0)
     session = collection.start_session()
     session.write_bulk([{"id": "1"}] * 3)
     with pytest.raises(ApiError):
         session.search("a", tokens=["own"])
-    assert json.loads(requests[1].content)["tokens"] == ["own", "t", "other"]
+    assert json.loads(requests[1].content)["tokens"] == ["own", newest, other]
     assert collection.tokens == []
 
 
