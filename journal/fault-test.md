@@ -159,6 +159,19 @@ else of the test changed, and the same two seeds then passed.
 One round at `2e13cf7` saw `GET C` succeed on two nodes after the drop had returned. Both had been cut off a second before. They could not refresh the metadata,
 and the count accepted a replica's claim to lead. Such a node now makes a linearizable read first. `isolated_leader_does_not_describe_a_dropped_collection` fails without it.
 
+## The independent check of reindexing
+
+| Finding | Cause |
+|---|---|
+| 6 of 10 rounds with `--reindex` made no progress in 120 s | A purge also waited for the feed readers of retired shards: 20.3 s, against the test's timeout of 15 s. With `d690aaa` it takes 10.3 s, and the six seeds pass. The first guess, a reindex that never settles, was wrong: the last error was a 409 only because the next reindex had begun |
+| Two nodes lost 50 of 100 acknowledged documents, with green health | See [few-replicas.md](few-replicas.md). At `86479d1` the same steps end in 503 |
+| `WrongRanking` with seeds 9000, 9004, 9011 and 9024 at `86479d1` | The oracle. Each history has two equal cosines of different vectors at the differing rank. Past the first windows a score is s × n / r, so such a tie changes s, n or r for hits that have no tie themselves. `8e0830c` had excused too much, and `86479d1` too little |
+
+The first run with power losses counts only for its bulk load. The checker's script took a zombie process for a running node and did not restart the cluster,
+so the other clients gave up with writes in flight, two of which had committed. They were run again.
+
+The 20 rounds at `2e13cf7` had 846 faults and 1,667,269 events, and found the dropped collection above.
+
 ## The results of the first release
 
 A model that wrote none of the product's code chose the seeds and ran these checks at commit 2cb67df. They ran side by side
