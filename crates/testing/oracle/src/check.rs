@@ -221,7 +221,9 @@ impl<'a> Evaluation<'a> {
         }
         factors.dedup_by(|left, right| are_close(*left, *right));
         require!(indexes.is_sorted(), "the hits without a tie have the expected positions {indexes:?}");
-        require!(factors.len() <= iterate_windows(self.case.request).count(), "the scores are off by {factors:?}");
+        // A hit that a tied one has passed has a factor of its own.
+        let max_factor_count = iterate_windows(self.case.request).count() + 2 * (hits.len() - indexes.len());
+        require!(factors.len() <= max_factor_count, "the scores are off by {factors:?}");
         require!(shifted_count <= tied_ids.len(), "{shifted_count} hits belong to other pages");
         Ok(())
     }
