@@ -81,3 +81,9 @@ one record.
 - The deletion log is in memory. It is charged to the budget, but its capacity cannot depend on a node's limit, because
   replicas must agree. A segment's version order is not charged.
 - One tenant's mass deletion can exceed the capacity and expire the cursors of the others.
+
+## A first page on replaced shards
+
+Seed 1601312 with `--reindex`, one of about 8,000, saw a cursor expire and the next first page come from the same shards. By my reading, one node had
+learned of the switch and another had not. The answers were right, but the reader would have begun a copy that expired at once. A first page now
+reads the metadata linearizably, which costs it a majority of the metadata group.

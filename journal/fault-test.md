@@ -170,7 +170,7 @@ and the count accepted a replica's claim to lead. Such a node now makes a linear
 The first run with power losses counts only for its bulk load. The checker's script took a zombie process for a running node and did not restart the cluster,
 so the other clients gave up with writes in flight, two of which had committed. They were run again.
 
-The 20 rounds at `2e13cf7` had 846 faults and 1,667,269 events, and found the dropped collection above.
+The simulator had run 166,000 seeds of `46a869b` and 65,000 of `2e13cf7` without a violation. The 20 rounds at `2e13cf7` had 846 faults and 1,667,269 events, and found the dropped collection above.
 
 ## The results of the first release
 

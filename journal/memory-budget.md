@@ -88,6 +88,23 @@ large ones are mapped beside them. Two further changes:
 
 Neither change of the allocator helps under a cgroup, which counts resident pages. There the block cache now also yields to the measured resident size, at seven eighths of the limit.
 
+### Runs after these changes
+
+Two runs shared each machine, which had 4 cores, or 8 in the last two rows. **No node aborted or exceeded 2 GiB.** The greatest resident size was 1,920 MiB.
+
+| Commit | Steps | Runs | Result |
+|---|---|---:|---|
+| Shortly before `7c89d82` | Without the features of version 2 | 4 of one hour | Passed |
+| `f984044` | The same | 4 of one hour | 3 passed. In the fourth, a step of seed 3039 used 2.97 CPU seconds, against a bound of 2.19 |
+| `650a6df`, `df1b262` | With those features and a reindex | 8 | Each ended within an hour at a reindex that took more than the generator's 180 s |
+| `c6ccd79` | The same | 2 of 40 minutes | Passed |
+| `86479d1` | Without those features | 4 of 25 minutes | Passed |
+
+- `VmData` did reach the cap in some runs, so the waiting allocation is in use.
+- **Wrong guess** for seed 3039: that waiting replicas polled too often. A repetition waited as long and used 0.24 s, before the polling was slowed. The cause is not known.
+- The reindex of seed 8002 waited for a combined index that could never fit. After that fix it took 22 s. The slow ones that I inspected were otherwise still copying.
+- The bound for appends counts lines times document size once the edited documents exceed one entry. That is the real cost, but no bound per input byte.
+
 ## Connections
 
 Bodies up to 64 KiB had no reservation, so 9,000 stalled connections took 2.6 GB under any limit. Reserving each small body would put a
