@@ -161,3 +161,7 @@ A write burst also gets more than half of the searches refused with 429.
 | | Seconds until the empty node was ready | 43 | |
 | | Failed requests; worst one-second search p99, ms | 0; 79 | 0; 100 |
 | 512 idle shards | CPU time per node, % of a core | **4.1** | 1 |
+
+## The flood on other machines
+
+Commits before `c4b46f1` raised the other tenants' p99 2.4 times on one machine and 1.1 times on another.
