@@ -1,0 +1,148 @@
+"""Volumes with faults, damage to files, and errors in system calls."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+from support.system import require_programs, require_root, wait_until
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+class MemoryVolume:
+    """A tmpfs at `path`, as a context manager."""
+
+    def __init__(self, size_mib):
+        require_root()
+        self.size_mib, self.is_frozen = size_mib, False
+
+    def __enter__(self):
+        with contextlib.ExitStack() as stack:
+            self.path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="raftsearch-volume-")))
+            self.create_device(stack)
+            self.mount()
+            stack.callback(self.unmount)
+            self.exit_stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self.exit_stack.close()
+
+    def create_device(self, stack):
+        self.mount_arguments = ["-t", "tmpfs", "-o", f"size={self.size_mib}m", "tmpfs"]
+
+    def mount(self):
+        subprocess.run(["mount", *self.mount_arguments, self.path], check=True)
+
+    def unmount(self):
+        wait_until(lambda: subprocess.run(["umount", self.path], capture_output=True).returncode == 0)
+
+    def resize(self, size_bytes):
+        subprocess.run(["mount", "-o", f"remount,size={size_bytes}", self.path], check=True)
+
+    def set_frozen(self, is_frozen):
+        """While an ext4 volume is frozen, every write blocks, as on a hung disk."""
+        if is_frozen != self.is_frozen:
+            subprocess.run(["fsfreeze", "--freeze" if is_frozen else "--unfreeze", self.path], check=True)
+            self.is_frozen = is_frozen
+
+
+class Ext4Volume(MemoryVolume):
+    """An ext4 file system on a loop device, whose image is a sparse file in a tmpfs."""
+
+    def __init__(self, size_mib=2048):
+        super().__init__(size_mib)
+        require_programs("mkfs.ext4", "fsfreeze")
+
+    def create_device(self, stack):
+        self.pool = stack.enter_context(MemoryVolume(self.size_mib))
+        image = self.pool.path / "image"
+        options = ["-q", "-b", "4096", "-J", "size=4", "-E", "lazy_itable_init=0"]
+        subprocess.run(["mkfs.ext4", *options, image, f"{self.size_mib}m"], check=True, capture_output=True)
+        self.mount_arguments = ["-o", "loop", image]
+
+    def remount(self):
+        """Discard the page cache, as a reboot does."""
+        self.unmount()
+        self.mount()
+
+    def allocate_journal(self):
+        """Write every block of the journal once, so that `set_failing` fails only data blocks."""
+        with open(self.path / "journal-filler", "wb", buffering=0) as file:
+            for _ in range(800):
+                file.write(b"a")
+                os.fsync(file.fileno())
+
+    def set_failing(self, is_failing):
+        """Fail writes of blocks that were never written, as an exhausted, thinly provisioned volume does."""
+        self.pool.resize(shutil.disk_usage(self.pool.path).used if is_failing else self.size_mib << 20)
+
+
+def cut_power(cluster, nodes):
+    """Kill `nodes`, and discard what their ext4 volumes have not synced."""
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGSTOP)
+    for node in nodes:
+        descriptor = os.open(cluster.volumes[node].path, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(descriptor)
+    for node in nodes:
+        cluster.stop_node(node)
+        cluster.volumes[node].remount()
+
+
+def copy_directory(source, destination):
+    """Replace `destination` with a `cp -a` copy of `source`, whose files have other inodes."""
+    temporary = Path(f"{destination}.new")
+    subprocess.run(["cp", "-a", source, temporary], check=True)
+    shutil.rmtree(destination, ignore_errors=True)
+    temporary.rename(destination)
+
+
+def flip_byte(path, offset):
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+
+
+def find_files_containing(directory, marker):
+    paths = []
+    for parent, _, names in os.walk(directory):
+        for path in (Path(parent, name) for name in names):
+            with contextlib.suppress(FileNotFoundError):
+                if marker.encode() in path.read_bytes():
+                    paths.append(str(path.relative_to(directory)))
+    return paths
+
+
+@contextlib.contextmanager
+def attach_strace(cluster, node, *options):
+    """Trace all threads of `node` with the strace `options`, and yield the path of the trace."""
+    require_root()
+    require_programs("strace")
+    trace = cluster.directory / f"node{node}.trace"
+    command = ["strace", "-f", "-y", "-o", trace, "-p", str(cluster.processes[node].pid), *options]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            if "attached" not in (line := process.stderr.readline()):
+                raise OSError(f"strace did not attach: {line}")
+            yield trace
+        finally:
+            process.terminate()
+            process.communicate()
+
+
+@contextlib.contextmanager
+def inject_fault(cluster, nodes, system_call, fault="error=EIO"):
+    """Apply `fault`, in the syntax of strace's `inject`, to every `system_call` of `nodes`."""
+    options = ["-e", f"trace={system_call}", "-e", f"inject={system_call}:{fault}"]
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(attach_strace(cluster, node, *options))
+        yield
