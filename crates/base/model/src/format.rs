@@ -16,11 +16,18 @@ pub enum FormatVersion {
     V1 = 1,
     /// The second release.
     V2 = 2,
+    /// The third release.
+    V3 = 3,
 }
 
 impl FormatVersion {
     /// The newest version that this release reads and writes.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
+
+    /// Returns the version of the segments that a shard of this version builds. Version 3 did not change them.
+    pub fn get_segment_version(self) -> Self {
+        self.min(Self::V2)
+    }
 
     /// Fails with a message that names `feature` if this cluster version is below `required`.
     pub fn check_feature(self, required: Self, feature: impl fmt::Display) -> Result<()> {
@@ -47,6 +54,7 @@ impl TryFrom<u8> for FormatVersion {
         match number {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(FormatError::UnknownVersion(number)),
         }
     }
@@ -81,9 +89,20 @@ pub fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<(FormatVers
 
 /// Like [`encode_versioned`], but from version 2 on `extension` follows `value`.
 pub fn encode_extended(version: FormatVersion, value: &impl Serialize, extension: &impl Serialize) -> Vec<u8> {
+    encode_with_extensions(version, value, extension, &())
+}
+
+/// Like [`encode_extended`], but from version 3 on `extension_3` follows `extension_2`.
+pub fn encode_with_extensions(
+    version: FormatVersion,
+    value: &impl Serialize,
+    extension_2: &impl Serialize,
+    extension_3: &impl Serialize,
+) -> Vec<u8> {
     match version {
         FormatVersion::V1 => postcard::to_stdvec(&(version, value)),
-        FormatVersion::V2 => postcard::to_stdvec(&(version, value, extension)),
+        FormatVersion::V2 => postcard::to_stdvec(&(version, value, extension_2)),
+        FormatVersion::V3 => postcard::to_stdvec(&(version, value, extension_2, extension_3)),
     }
     .expect("a versioned value has a known length")
 }
@@ -92,14 +111,22 @@ pub fn encode_extended(version: FormatVersion, value: &impl Serialize, extension
 pub fn decode_extended<T: DeserializeOwned, E: DeserializeOwned + Default>(
     bytes: &[u8],
 ) -> Result<(FormatVersion, T, E), FormatError> {
+    decode_with_extensions(bytes).map(|(version, value, extension, ())| (version, value, extension))
+}
+
+/// Decodes the result of [`encode_with_extensions`]. An extension that the version lacks has its default value.
+pub fn decode_with_extensions<T: DeserializeOwned, E2: DeserializeOwned + Default, E3: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Result<(FormatVersion, T, E2, E3), FormatError> {
     let (number, body) = postcard::take_from_bytes::<u8>(bytes).map_err(FormatError::Malformed)?;
     let version = FormatVersion::try_from(number)?;
-    let (value, extension) = match version {
-        FormatVersion::V1 => postcard::from_bytes(body).map(|value| (value, E::default())),
-        FormatVersion::V2 => postcard::from_bytes(body),
+    let (value, extension_2, extension_3) = match version {
+        FormatVersion::V1 => postcard::from_bytes(body).map(|value| (value, E2::default(), E3::default())),
+        FormatVersion::V2 => postcard::from_bytes(body).map(|(value, extension)| (value, extension, E3::default())),
+        FormatVersion::V3 => postcard::from_bytes(body),
     }
     .map_err(FormatError::Malformed)?;
-    Ok((version, value, extension))
+    Ok((version, value, extension_2, extension_3))
 }
 
 #[cfg(test)]
@@ -112,6 +139,14 @@ mod tests {
         assert_eq!(encode_extended(FormatVersion::V2, &7u8, &9u8), [2, 7, 9]);
         assert_eq!(decode_extended(&[1, 7]), Ok((FormatVersion::V1, 7u8, 0u8)));
         assert_eq!(decode_extended(&[2, 7, 9]), Ok((FormatVersion::V2, 7u8, 9u8)));
-        assert_eq!(decode_versioned::<u8>(&[3, 7]), Err(FormatError::UnknownVersion(3)));
+        assert_eq!(decode_versioned::<u8>(&[4, 7]), Err(FormatError::UnknownVersion(4)));
+    }
+
+    #[test]
+    fn second_extension_exists_from_version_3_on() {
+        assert_eq!(encode_with_extensions(FormatVersion::V2, &7u8, &9u8, &5u8), [2, 7, 9]);
+        assert_eq!(encode_with_extensions(FormatVersion::V3, &7u8, &9u8, &5u8), [3, 7, 9, 5]);
+        assert_eq!(decode_with_extensions(&[2, 7, 9]), Ok((FormatVersion::V2, 7u8, 9u8, 0u8)));
+        assert_eq!(decode_with_extensions(&[3, 7, 9, 5]), Ok((FormatVersion::V3, 7u8, 9u8, 5u8)));
     }
 }

@@ -146,7 +146,13 @@ impl ClusterState {
         if !self.nodes.iter().all(|(&node, record)| prepared_nodes.contains(&(node, record.disk))) {
             return Outcome::Outdated;
         }
-        (self.version, self.extension.first_version_2_group) = (version, self.next_group);
+        if self.version == FormatVersion::V1 {
+            self.extension.first_version_2_group = self.next_group;
+        }
+        if version == FormatVersion::V3 {
+            self.extension_3.first_version_3_group = self.next_group;
+        }
+        self.version = version;
         Outcome::Done
     }
 

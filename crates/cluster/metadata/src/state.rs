@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use raftsearch_model::{
     ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, Lineage, LogIndex, NodeId,
-    decode_extended, encode_extended, get_epoch,
+    decode_with_extensions, encode_with_extensions, get_epoch,
 };
 use raftsearch_multiraft::{DiskId, GroupId, Target};
 use serde::{Deserialize, Serialize};
@@ -125,12 +125,15 @@ pub struct ClusterState {
     /// The state that version 1 lacks.
     #[serde(skip)]
     pub extension: StateExtension,
+    /// The state that version 2 lacks.
+    #[serde(skip)]
+    pub extension_3: StateExtension3,
 }
 
 /// The fields that version 2 adds to [`ClusterState`]. They have their default values at version 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StateExtension {
-    /// The groups from this one on were created at version 2.
+    /// The groups from this one on were created at version 2 or later.
     pub first_version_2_group: u64,
     /// The synonyms of all tenants.
     pub synonyms: crate::SynonymStore,
@@ -144,6 +147,13 @@ pub struct StateExtension {
     pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
     /// The log index at which settings last changed in place, or a reindex last began.
     pub last_settings_index: LogIndex,
+}
+
+/// The fields that version 3 adds to [`ClusterState`]. They have their default values at earlier versions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StateExtension3 {
+    /// The groups from this one on were created at version 3.
+    pub first_version_3_group: u64,
 }
 
 impl ClusterState {
@@ -160,20 +170,24 @@ impl ClusterState {
 
     /// Returns the state in the encoding of its version.
     pub fn encode(&self) -> Vec<u8> {
-        encode_extended(self.version, self, &self.extension)
+        encode_with_extensions(self.version, self, &self.extension, &self.extension_3)
     }
 
     /// Decodes the result of [`ClusterState::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (version, state, extension) = decode_extended(bytes)?;
-        let mut state = Self { version, extension, ..state };
+        let (version, state, extension, extension_3) = decode_with_extensions(bytes)?;
+        let mut state = Self { version, extension, extension_3, ..state };
         state.attach_grant_extensions();
         Ok(state)
     }
 
     /// Returns the version at which the shards of `collection` began.
     pub fn get_initial_version(&self, collection: &Collection) -> FormatVersion {
-        if collection.first_group < self.extension.first_version_2_group { FormatVersion::V1 } else { self.version }
+        match collection.first_group {
+            group if group < self.extension.first_version_2_group => FormatVersion::V1,
+            group if group < self.extension_3.first_version_3_group => FormatVersion::V2,
+            _ => self.version,
+        }
     }
 
     /// Returns the collection called `name`, unless it is being dropped.

@@ -3,8 +3,8 @@
 //! Invariants:
 //!
 //! - A request is encoded at the cluster version, which every member supports, and a response at its request's version.
-//! - The latest version is the `postcard` encoding of the types themselves. `version_1` lists what version 1 has of
-//!   them, so they may gain fields and variants without changing its bytes.
+//! - Versions 2 and 3 are the `postcard` encoding of the types themselves. `version_1` lists what version 1 has of them.
+//! - Version 3 only appends variants to enums. A node sends those once it knows that the cluster is at version 3.
 //! - A service id keeps its meaning in every release.
 //!
 //! The messages of Raft and of the handshakes belong to the replication crates, which know nothing of documents.
@@ -36,7 +36,7 @@ pub fn encode_message(version: FormatVersion, message: &(impl Serialize + Frozen
     let mut output = Vec::with_capacity(MESSAGE_CAPACITY);
     match version {
         FormatVersion::V1 => message.write_to(&mut output).map(|()| output),
-        FormatVersion::V2 => postcard::to_extend(message, output).ok(),
+        FormatVersion::V2 | FormatVersion::V3 => postcard::to_extend(message, output).ok(),
     }
 }
 
@@ -44,6 +44,6 @@ pub fn encode_message(version: FormatVersion, message: &(impl Serialize + Frozen
 pub fn decode_message<T: DeserializeOwned + Frozen>(version: FormatVersion, mut bytes: &[u8]) -> Option<T> {
     match version {
         FormatVersion::V1 => T::read_from(&mut bytes),
-        FormatVersion::V2 => postcard::from_bytes(bytes).ok(),
+        FormatVersion::V2 | FormatVersion::V3 => postcard::from_bytes(bytes).ok(),
     }
 }

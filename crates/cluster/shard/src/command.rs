@@ -91,8 +91,8 @@ pub enum Command {
     Compact,
     /// Rewrites every file that holds a deleted or superseded document. It changes no document.
     Purge,
-    /// Switches the shard to version 2, as any entry of that version does.
-    SwitchFormat,
+    /// Switches the shard to a version above 1, as any entry of that version does.
+    SwitchFormat(FormatVersion),
     /// Rewrites one segment of an earlier format version. It changes no document.
     RewriteSegment,
     /// Stores changes of the shards that a reindex replaces.
@@ -118,7 +118,7 @@ impl Command {
             Self::Drop => encode_header(FormatVersion::V1, DROP_KIND, &[], 0).into(),
             Self::Compact => encode_header(FormatVersion::V1, COMPACT_KIND, &[], 0).into(),
             Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
-            Self::SwitchFormat => encode_header(FormatVersion::V2, SWITCH_FORMAT_KIND, &[], 0).into(),
+            Self::SwitchFormat(version) => encode_header(*version, SWITCH_FORMAT_KIND, &[], 0).into(),
             Self::RewriteSegment => encode_header(FormatVersion::V2, REWRITE_SEGMENT_KIND, &[], 0).into(),
             Self::Import(import) => {
                 let key_hashes = import.changes.iter().map(|change| change.get_key().compute_hash());

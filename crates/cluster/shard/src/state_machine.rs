@@ -266,7 +266,9 @@ impl ShardStateMachine {
 
     /// Runs at the same log index on every replica.
     fn switch_format(&mut self, version: FormatVersion, log_index: LogIndex) {
-        self.reader.deletions.lock().set_floor(log_index - 1);
+        if self.format_version == FormatVersion::V1 {
+            self.reader.deletions.lock().set_floor(log_index - 1);
+        }
         self.format_version = version;
         self.index.raise_format_version(version);
     }

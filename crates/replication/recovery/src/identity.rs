@@ -65,7 +65,9 @@ impl Identity {
         let genesis_version = self.genesis.as_ref().map_or(FormatVersion::V1, |genesis| genesis.format_version);
         match self.disk_version {
             FormatVersion::V1 => postcard::to_stdvec(self),
-            FormatVersion::V2 => postcard::to_stdvec(&(self, self.cluster_version, genesis_version)),
+            FormatVersion::V2 | FormatVersion::V3 => {
+                postcard::to_stdvec(&(self, self.cluster_version, genesis_version))
+            }
         }
     }
 

@@ -173,7 +173,7 @@ fn check_filters(rows: &[Value], filters: &[Filter]) {
         let compiled = compile_filter(filter, rules);
         let expected: Vec<_> = match rules {
             V1 => rows.iter().map(|row| evaluate_on_json(filter, row)).collect(),
-            V2 => trees.iter().map(|tree| matches_filter(filter, "", tree)).collect(),
+            _ => trees.iter().map(|tree| matches_filter(filter, "", tree)).collect(),
         };
         assert_eq!(parsed_rows.iter().map(|row| row.matches(&compiled)).collect::<Vec<_>>(), expected, "{filter:?}");
         for range in [0..rows.len(), rows.len() / 3..rows.len() * 3 / 4] {

@@ -106,7 +106,7 @@ impl Context<'_> {
                     let is_alive = |node| member.multiraft.is_node_alive(node);
                     let analyzer_version = match state.version {
                         FormatVersion::V1 => 1,
-                        FormatVersion::V2 => Analyzer::CURRENT_VERSION,
+                        FormatVersion::V2 | FormatVersion::V3 => Analyzer::CURRENT_VERSION,
                     };
                     Analyzer::new(&request.analyzer, analyzer_version)?;
                     let collection = plan_collection(&state, id, name, request.clone(), analyzer_version, is_alive)?;

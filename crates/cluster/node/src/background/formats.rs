@@ -52,7 +52,7 @@ pub(super) async fn upgrade_shards(member: &Member) -> Infallible {
         let mut replicas = member.catalog.list_local_replicas();
         replicas.retain(|replica| replica.handle.is_leader() && !replica.reader.is_dropped());
         let unswitched = replicas.iter().filter(|replica| replica.reader.get_view().get_format_version() < version);
-        join_all(unswitched.map(|replica| propose_command(member, replica, Command::SwitchFormat))).await;
+        join_all(unswitched.map(|replica| propose_command(member, replica, Command::SwitchFormat(version)))).await;
 
         replicas.retain(|replica| replica.reader.get_view().get_outdated_segment_count() > 0);
         // The choice is random, so that a shard that refuses proposals does not hold up the others.

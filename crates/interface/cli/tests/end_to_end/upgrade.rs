@@ -15,12 +15,12 @@ pub fn get_previous_binary() -> PathBuf {
 }
 
 fn wait_until_upgraded(cluster: &TestCluster) {
-    let expected = json!({"supported_version": 2, "disk_version": 2, "outdated_replicas": 0});
+    let expected = json!({"supported_version": 3, "disk_version": 3, "outdated_replicas": 0});
     wait_for("the end of the upgrade", || {
         let status = cluster.connect(1).get(UPGRADE_PATH).body;
         let is_current =
             |node: &Value| expected.as_object().unwrap().iter().all(|(key, value)| node["versions"][key] == *value);
-        (status["cluster_version"] == 2 && status["nodes"].as_array()?.iter().all(is_current)).then_some(())
+        (status["cluster_version"] == 3 && status["nodes"].as_array()?.iter().all(is_current)).then_some(())
     });
 }
 
@@ -29,7 +29,7 @@ fn new_cluster_is_founded_at_the_latest_version() {
     let mut cluster = TestCluster::start(3);
     cluster.kill_node(3).unwrap();
     let status = cluster.connect(1).get(UPGRADE_PATH).expect_success();
-    assert_eq!((&status["cluster_version"], &status["nodes"][2]["versions"]), (&json!(2), &Value::Null));
+    assert_eq!((&status["cluster_version"], &status["nodes"][2]["versions"]), (&json!(3), &Value::Null));
     assert!(!std::fs::read_to_string(cluster.get_log_path(1)).unwrap().contains("the cluster is at version 1"));
 }
 
@@ -57,11 +57,11 @@ fn held_version_rises_on_request_once_every_node_answers() {
     assert!(error.contains("node 3 does not answer"), "{error}");
     cluster.start_all().unwrap();
     let status = cluster.connect(2).get(UPGRADE_PATH).expect_success();
-    let versions = json!({"supported_version": 2, "disk_version": 1, "held_version": 1, "outdated_replicas": 0});
+    let versions = json!({"supported_version": 3, "disk_version": 1, "held_version": 1, "outdated_replicas": 0});
     assert_eq!((&status["cluster_version"], &status["nodes"][1]["versions"]), (&json!(1), &versions));
 
     let output = run_command(&["upgrade", "--finish", "--url", &cluster.get_url(2)]).unwrap();
-    assert!(output.contains("The cluster is at version 2."), "{output}");
+    assert!(output.contains("The cluster is at version 3."), "{output}");
     wait_until_upgraded(&cluster);
     cluster.stop_all().unwrap();
     cluster.start_all().unwrap();
@@ -90,7 +90,7 @@ fn cluster_of_the_previous_release_rises_by_itself_and_then_refuses_that_release
     assert_eq!(collections[2].search_ids(json!({"text": "ticket", "limit": 100, "tokens": tokens})).len(), 50);
 
     let joiner = cluster.add_node().unwrap();
-    let reason = "the cluster is at version 2, but the release of node 4 supports versions up to 1";
+    let reason = "the cluster is at version 3, but the release of node 4 supports versions up to 1";
     wait_for("the refusal in the log of the old node", || cluster.read_log_tail(joiner).contains(reason).then_some(()));
     assert_eq!(cluster.connect(1).get("/v1/cluster").expect_success()["nodes"].as_array().unwrap().len(), 3);
 }

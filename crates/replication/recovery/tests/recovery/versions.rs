@@ -1,6 +1,6 @@
 //! The versions of a cluster and of its disks.
 
-use raftsearch_model::FormatVersion::{V1, V2};
+use raftsearch_model::FormatVersion::{V1, V2, V3};
 use raftsearch_recovery::RecoveryConfig;
 
 use crate::cluster::Cluster;
@@ -23,7 +23,7 @@ fn cluster_is_founded_at_the_lowest_version_of_any_founder() {
                     recovery.get_cluster_version(),
                     recovery.get_disk_version(),
                 ];
-                assert_eq!(versions, [if held_founder.is_some() { V1 } else { V2 }; 3]);
+                assert_eq!(versions, [if held_founder.is_some() { V1 } else { V3 }; 3]);
             }
         });
     }
