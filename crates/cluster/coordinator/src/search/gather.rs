@@ -36,6 +36,8 @@ struct Assignment {
 struct Gathering<'s, 'a> {
     search: &'s mut Search<'a>,
     calls: HedgedCalls<'a, Assignment>,
+    /// Replaces the search's own query in every request.
+    lookup_query: Option<Arc<Query>>,
     /// Whether some shard may be neither in a part nor in an active call.
     has_unassigned_shards: bool,
     /// The slow nodes that are asked only if the other replicas fail.
@@ -52,7 +54,12 @@ struct Gathering<'s, 'a> {
 
 impl Search<'_> {
     /// Completes `self.parts`. Each of `repeated_parts` is first searched again on its views, with its query.
-    pub(super) async fn gather_parts(&mut self, repeated_parts: Vec<Part>) -> Result<()> {
+    /// Other replicas get `lookup_query`, or without one the search's own query.
+    pub(super) async fn gather_parts(
+        &mut self,
+        repeated_parts: Vec<Part>,
+        lookup_query: Option<Arc<Query>>,
+    ) -> Result<()> {
         let runtime = &self.coordinator.runtime;
         self.resources.set_memory(self.parts.iter().map(|part| part.candidates.estimate_byte_count()).sum())?;
         let mut step_deadline = self.compute_step_deadline();
@@ -66,6 +73,7 @@ impl Search<'_> {
                 CallTimes { send_by, deadline: self.deadline },
             ),
             search: self,
+            lookup_query,
             has_unassigned_shards: true,
             diverted_nodes: SmallVec::new(),
             retry_at: None,
@@ -81,7 +89,7 @@ impl Search<'_> {
         let usual_call_count = gathering.calls.sent.len();
         for (node, shards) in page_grouping.into_iter().flatten() {
             if gathering.search.coordinator.cluster.is_node_alive(node) {
-                let query = gathering.search.queries.build_query(shards.len());
+                let query = gathering.build_query(shards.len());
                 gathering.send_request(node, shards, query, None);
             }
         }
@@ -120,6 +128,10 @@ impl Gathering<'_, '_> {
         covered_count + self.search.abandoned_shards.len() == self.search.routes.shards.len()
     }
 
+    fn build_query(&mut self, shard_count: usize) -> Arc<Query> {
+        self.lookup_query.clone().unwrap_or_else(|| self.search.queries.build_query(shard_count))
+    }
+
     /// Sends the precomputed requests, except to diverted nodes, and to those that are dead or penalized, which the next
     /// cover leaves out.
     fn send_usual_requests(&mut self) {
@@ -139,7 +151,7 @@ impl Gathering<'_, '_> {
                 self.diverted_nodes.push(*node);
             } else if coordinator.is_responsive(*node, now) {
                 assigned_count += shards.len();
-                let query = self.search.queries.build_query(shards.len());
+                let query = self.build_query(shards.len());
                 self.send_request(*node, shards.clone(), query, None);
             } else {
                 let cause = if coordinator.cluster.is_node_alive(*node) { Cause::Late } else { Cause::Unavailable };
@@ -217,7 +229,7 @@ impl Gathering<'_, '_> {
             Some(3 * u32::from(is_avoided) + cost)
         });
         for (node, shards) in assignments {
-            let query = self.search.queries.build_query(shards.len());
+            let query = self.build_query(shards.len());
             self.send_request(node, shards, query, None);
         }
         if !exhausted_shards.is_empty() {

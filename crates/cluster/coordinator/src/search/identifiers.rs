@@ -87,7 +87,7 @@ impl Search<'_> {
             query: query.clone(),
             candidates: Default::default(),
         };
-        self.gather_parts(parts.iter().map(create_lookup).collect()).await?;
+        self.gather_parts(parts.iter().map(create_lookup).collect(), Some(query.clone())).await?;
         let lookup_parts = std::mem::take(&mut self.parts);
         if list_positions(&lookup_parts) != list_positions(&parts) {
             return Ok(None);

@@ -228,7 +228,7 @@ impl Search<'_> {
         self.check_future_epochs().await?;
         let (mut inexact_parts, mut pager) = (Vec::new(), Pager::default());
         loop {
-            self.gather_parts(std::mem::take(&mut inexact_parts)).await?;
+            self.gather_parts(std::mem::take(&mut inexact_parts), None).await?;
             self.check_token_epochs()?;
             let Some(exact_matches) = self.find_exact_matches().await? else {
                 self.repeat_count += 1;

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{Consistency, Hit, SearchRequest, Token};
+use raftsearch_model::{Change, Consistency, Content, Hit, Operation, SearchRequest, Text, Token};
+use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
+use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
 
@@ -116,5 +118,47 @@ fn a_later_hybrid_page_reuses_the_grouping_of_another_node_and_outlives_it() {
         }
         ids.sort_unstable();
         assert_eq!(ids, Vec::from_iter(0..40));
+    });
+}
+
+#[test]
+fn the_document_with_an_identifier_stays_first_if_a_replica_dies_during_its_lookup() {
+    const WORDS: &str = "refund parcel delayed courier warehouse invoice damaged replacement";
+    let create_cluster = |simulation| Cluster::new(simulation, 4, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+        let puts = (0..40).map(|id| {
+            let (text, vector) = match id {
+                0 => ("a question about 48213 with many more words than others", [-1.0, 0.0]),
+                1..8 => (WORDS, [1.0, 0.0]),
+                _ => ("password reset", [1.0, 1.0]),
+            };
+            let content =
+                Content { text: Some(Text::Plain(text.into())), vector: Some(vector.into()), ..Content::default() };
+            Operation { key: create_key(id), change: Change::Put(content), if_version: None }
+        });
+        harness.commit(&harness.cluster.get_member(1), puts).await;
+        let request = SearchRequest {
+            text: Some(format!("{WORDS} 48213")),
+            vector: Some(vec![1.0, 0.0]),
+            limit: 3,
+            rank_window: 3,
+            ..create_search(Consistency::Local)
+        };
+        for (round, victim) in (0..64).zip(harness.cluster.list_members().iter().cycle()) {
+            harness.converge().await;
+            let search_repeatedly = async |member: &Member| {
+                for _ in 0..10 {
+                    assert_eq!(list_ids(&harness.find_hits(member, request.clone()).await)[0], 0);
+                }
+            };
+            let members = harness.cluster.list_members();
+            let searches =
+                members.iter().filter(|member| member.id != victim.id).map(|member| search_repeatedly(member));
+            let kill = async {
+                harness.cluster.simulation.sleep(Duration::from_micros(20 * round)).await;
+                victim.host.kill();
+            };
+            futures::future::join(futures::future::join_all(searches), kill).await;
+        }
     });
 }
