@@ -63,6 +63,7 @@ impl Member {
             key_lease: KeyLease::default(),
             initial_state: Arc::new(initial_state),
         });
+        member.service.member.get_or_init(|| Arc::downgrade(&member));
         peers::register_services(&member);
         crate::recovery::register_service(&member);
         crate::health::register_service(&member);

@@ -31,6 +31,7 @@ mod log_writer;
 mod membership;
 mod multi_raft;
 mod peers;
+mod purge;
 mod record;
 #[cfg(test)]
 mod record_version_1_tests;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_recovery::{Recovery, RecoveryConfig};
@@ -123,8 +122,8 @@ fn forward_peer_traffic(recovery: &Recovery, commands: &mpsc::UnboundedSender<Co
 /// All replicas of one node. Cloning is cheap.
 #[derive(Clone)]
 pub struct MultiRaft {
-    shared: Arc<Shared>,
-    registry: Arc<Registry>,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) registry: Arc<Registry>,
     recovery: Recovery,
     /// A group id that no group has.
     scratch_group: GroupId,
@@ -230,38 +229,6 @@ impl MultiRaft {
         let (sender, receiver) = oneshot::channel();
         self.shared.send(Command::ForceRecovery { group, epoch, sender });
         receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
-    }
-
-    /// Removes every entry that is applied now from the WAL's files, and every file that only older checkpoints need.
-    ///
-    /// All groups with such entries are checkpointed. It waits for live followers that still need the entries, for a
-    /// full disk and for the repair of a damaged replica, so the caller sets a timeout. After an error or a timeout,
-    /// nothing is promised until a later call succeeds.
-    pub async fn purge_log(&self) -> anyhow::Result<()> {
-        // An applied entry may still be on its way to the WAL.
-        let (sender, receiver) = oneshot::channel();
-        self.shared.send(Command::SyncLog(sender));
-        receiver.await.context("the node is stopping")?;
-        let log = self.recovery.get_log();
-        let (sequence, position) = log.begin_purge().await.context("cannot start a new WAL segment")?;
-        let send_purge = async || {
-            let (sender, receiver) = oneshot::channel();
-            self.shared.send(Command::PurgeBelow(position, sender));
-            receiver.await.context("the node is stopping")
-        };
-        let wait_until = async |condition: &(dyn Fn() -> bool + Sync)| {
-            while !condition() {
-                anyhow::ensure!(!self.shared.commands.is_closed(), "the node is stopping");
-                self.shared.runtime.sleep(self.shared.tuning.heartbeat_interval).await;
-            }
-            Ok(())
-        };
-        send_purge().await?;
-        wait_until(&|| log.list_segments().iter().all(|segment| segment.first_sequence >= sequence)).await?;
-        log.wait_until_released().await;
-        // The checkpoints that were the newest at the first command are superseded now.
-        send_purge().await?;
-        wait_until(&|| !self.registry.replicas.load().values().any(|replica| replica.is_cleanup_pending())).await
     }
 
     /// Creates an empty replica as the only voter of `group`, at the first index of `epoch`, after the loss of all

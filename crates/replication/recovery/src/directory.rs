@@ -24,6 +24,7 @@ use crate::space::RESERVE_FILE_NAME;
 use crate::{RESERVED_RECORD_KIND, RecoveryConfig, RecoveryError, log};
 
 const DATA_NAME: &str = "data";
+const QUARANTINE_PREFIX: &str = "quarantine-";
 /// A log segment takes at most the disk's capacity divided by this, because space is freed by whole segments.
 const SEGMENT_DIVISOR: u64 = 256;
 
@@ -148,10 +149,17 @@ fn has_data(runtime: &Runtime, directory: &Path) -> io::Result<bool> {
     Ok(runtime.disk.list_directory(directory)?.iter().any(|name| name == DATA_NAME))
 }
 
+/// Returns the paths of the quarantined directories in `directory`.
+pub(crate) fn list_quarantines(runtime: &Runtime, directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let names = runtime.disk.list_directory(directory)?.into_iter();
+    Ok(names.filter(|name| name.starts_with(QUARANTINE_PREFIX)).map(|name| directory.join(name)).collect())
+}
+
 fn quarantine_data(runtime: &Runtime, directory: &Path, identity: &Identity) -> io::Result<()> {
     if has_data(runtime, directory)? {
         // An old copy that is restored over the directory can bring a disk id back, so the name has a random part.
-        let name = format!("quarantine-{:016x}-{:04x}", identity.history.current.disk_id, generate_id(runtime) as u16);
+        let name =
+            format!("{QUARANTINE_PREFIX}{:016x}-{:04x}", identity.history.current.disk_id, generate_id(runtime) as u16);
         let target = directory.join(name);
         runtime.disk.rename(&directory.join(DATA_NAME), &target)?;
         tracing::warn!(path = %target.display(), "quarantined the old data; delete it once the cluster is healthy");

@@ -1,15 +1,17 @@
 //! What a running node sees of its disk and its peers.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use raftsearch_model::FormatVersion;
+use raftsearch_runtime::Pool;
 use raftsearch_transport::{NodeId, Transport};
 
 use crate::boot::Boot;
-use crate::directory::DirectoryLock;
+use crate::directory::{DirectoryLock, list_quarantines};
 use crate::{DiskId, Genesis, Log, WATERMARK_BYTES};
 
 /// A member of a cluster that may take part in Raft. Its disk id and genesis never change. Cloning is cheap.
@@ -41,6 +43,15 @@ impl Recovery {
     /// Returns whether the directory is a copy that no peer could show to be current.
     pub fn is_unconfirmed_copy(&self) -> bool {
         self.boot.state.lock().is_unconfirmed_copy
+    }
+
+    /// Returns the paths of the directories with the data of this node's rejected disks.
+    pub async fn list_quarantines(&self) -> io::Result<Vec<PathBuf>> {
+        let boot = Arc::clone(&self.boot);
+        self.boot
+            .runtime
+            .run_blocking(Pool::Disk, move || list_quarantines(&boot.runtime, &boot.config.data_directory))
+            .await
     }
 
     /// Returns the cluster's genesis.

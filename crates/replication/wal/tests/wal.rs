@@ -315,3 +315,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn batch_that_is_replayed_after_its_sync_failed_survives_power_loss() {
+    let mut replayed_count = 0;
+    for seed in 0..20 {
+        let fixture = Fixture::new(seed, SEGMENT_BYTES);
+        let (wal, _) = fixture.open_log().unwrap();
+        fixture.host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
+        assert!(wal.append(create_batch(&wal, &[2_000])).is_none());
+        fixture.host.get_disk().set_failing_operation(None);
+        let (wal, replayed) = fixture.open_log().unwrap();
+        replayed_count += replayed.len();
+        append_records(&wal, &[100]);
+        fixture.host.cut_power();
+        let (wal, records) = fixture.open_log().unwrap();
+        assert_eq!(check_records(&wal, &records), replayed.len() + 1, "seed {seed}");
+    }
+    assert!(replayed_count > 0);
+}

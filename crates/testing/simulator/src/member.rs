@@ -131,6 +131,15 @@ impl Member {
         }
     }
 
+    /// Deletes the quarantined directories of a running node, as its operator would.
+    pub fn remove_quarantines(&self) {
+        let Some(node) = self.get_node() else { return };
+        let (disk, directory) = (&node.get_runtime().disk, &self.config.data_directory);
+        for name in disk.list_directory(directory).iter().flatten().filter(|name| name.starts_with("quarantine-")) {
+            disk.remove_directory(&directory.join(name)).expect("no disk fault is in effect");
+        }
+    }
+
     /// Returns the number of segments that the process can never evict.
     pub(crate) fn count_pinned_files(&self) -> usize {
         self.process.borrow().as_ref().map_or(0, |process| process.block_cache.count_pinned_files())

@@ -11,19 +11,21 @@ mod retention;
 mod search;
 mod views;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use raftsearch_admission::{ExecutionError, SearchExecutor};
 use raftsearch_coordinator::protocol::{Request, Response};
-use raftsearch_multiraft::{GroupId, MultiRaft};
-use raftsearch_runtime::{Instant, Runtime};
+use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
+use raftsearch_runtime::{HashMap, Instant, Runtime};
 use raftsearch_shard::Stamper;
 
 use self::export::ExportTable;
 use self::pins::PinTable;
 use crate::catalog::{Catalog, LocalReplicas};
+use crate::member::Member;
 
 /// Where a request comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,6 +45,10 @@ pub(crate) struct Service {
     pub catalog: Arc<Catalog>,
     pub executor: SearchExecutor,
     pub search_call_count: AtomicU64,
+    /// The owner of this service, through which a purge reaches the metadata leader.
+    pub member: OnceLock<Weak<Member>>,
+    /// The replicas that have finished the rewrites of a purge whose final round has yet to come.
+    rewritten_replicas: Mutex<HashMap<GroupId, Weak<ReplicaHandle>>>,
 }
 
 /// The collection of a request was dropped.
@@ -65,6 +71,8 @@ impl Service {
             stamper: Stamper::new(&runtime),
             executor,
             search_call_count: AtomicU64::new(0),
+            member: OnceLock::new(),
+            rewritten_replicas: Mutex::default(),
             runtime,
             multiraft,
             catalog,

@@ -1,12 +1,14 @@
 //! Discards the files and the log that precede a collection's purge entries.
 
+use std::ops::Range;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use raftsearch_coordinator::protocol::Response;
 use raftsearch_index::View;
 use raftsearch_model::{LogIndex, ShardId};
-use raftsearch_multiraft::GroupId;
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_runtime::Instant;
 
 use super::Service;
@@ -37,19 +39,26 @@ impl Service {
             self.runtime.sleep(FEED_GRACE_PERIOD.min((deadline - start) / 3)).await;
         }
         let purge = async {
+            awaited = "the metadata, and the removal of dropped shards".into();
+            self.remove_dropped_groups(deadline).await?;
+            let mut handles = Vec::new();
             for (shard, &index) in (0..).zip(indexes) {
                 let group = GroupId(first_group + u64::from(shard));
-                if let Some(handle) = self.multiraft.get_replica(group) {
-                    awaited = format!("the purge entry of shard {shard}");
-                    let result = handle.wait_until_applied(index).await;
-                    result.ok().with_context(|| format!("the replica of group {group} was replaced"))?;
-                    let replica = LocalReplica::new(handle).with_context(|| format!("group {group} is not open"))?;
-                    awaited = format!("shard {shard} to rewrite its segments and remove the old files");
-                    while !is_final && replica.reader.get_view().has_lingering_files() {
-                        self.evict_older_views((first_group, shard), &replica.reader.get_view());
-                        self.runtime.sleep(BUILD_POLL_INTERVAL).await;
-                    }
+                awaited = format!("the purge entry of shard {shard}");
+                let Some(replica) = self.wait_for_purge_entry(group, index).await? else { continue };
+                let handle = Arc::downgrade(&replica.handle);
+                // A replica that was opened after the first round repeats the rewrites.
+                let is_rewritten = is_final
+                    && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
+                awaited = format!("shard {shard} to rewrite its segments and remove the old files");
+                while !is_rewritten && replica.reader.get_view().has_lingering_files() {
+                    self.evict_older_views((first_group, shard), &replica.reader.get_view());
+                    self.runtime.sleep(BUILD_POLL_INTERVAL).await;
                 }
+                if !is_final {
+                    self.rewritten_replicas.lock().insert(group, handle);
+                }
+                handles.push(replica.handle);
             }
             // Every view that a later combined index is built from follows the purge entries.
             let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
@@ -61,11 +70,54 @@ impl Service {
                 }
             }
             awaited = "the checkpoints that truncate the log".into();
-            if is_final { self.multiraft.purge_log().await } else { Ok(()) }
+            let groups = GroupId(first_group)..GroupId(first_group + indexes.len() as u64);
+            if is_final { self.finish_purge(groups, &handles).await } else { Ok(()) }
         };
         let result = self.runtime.timeout_at(deadline, purge).await;
         let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
         Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex.
+    async fn remove_dropped_groups(&self, deadline: Instant) -> anyhow::Result<()> {
+        let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
+        ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
+        let state = self.catalog.get_state();
+        for group in self.multiraft.list_stored_groups().await? {
+            if state.is_group_dropped(group) {
+                self.multiraft.destroy_group(group);
+                self.multiraft.discard_unused_files(group, 0).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the local replica of `group` once it has applied `index`, and no snapshot before `index` is left.
+    async fn wait_for_purge_entry(&self, group: GroupId, index: LogIndex) -> anyhow::Result<Option<LocalReplica>> {
+        let wait_until_applied = async || loop {
+            let Some(handle) = self.multiraft.get_replica(group) else { return Ok(None) };
+            if handle.wait_until_applied(index).await.is_ok() {
+                return LocalReplica::new(handle).map(Some).with_context(|| format!("group {group} is no shard"));
+            }
+            ensure!(handle.is_closed(), "the replica of group {group} is damaged or halted");
+            self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+        };
+        // A transfer that the replica needs ends first. Otherwise each repetition of the purge would restart it.
+        wait_until_applied().await?;
+        self.multiraft.discard_unused_files(group, index).await?;
+        wait_until_applied().await
+    }
+
+    /// `handles` has the replicas of `groups` whose rewrites have finished.
+    async fn finish_purge(&self, groups: Range<GroupId>, handles: &[Arc<ReplicaHandle>]) -> anyhow::Result<()> {
+        self.multiraft.purge_log(groups).await?;
+        for handle in handles {
+            ensure!(!handle.is_closed(), "the replica of group {} was replaced", handle.get_group());
+        }
+        // It may be the last copy of other data, so the operator decides.
+        let paths = self.multiraft.get_recovery().list_quarantines().await?;
+        ensure!(paths.is_empty(), "first delete its quarantined data, {paths:?}");
+        Ok(())
     }
 
     /// Ends the exports and evicts the pins that keep files of a shard on disk which its `current` view lacks.

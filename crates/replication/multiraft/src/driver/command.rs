@@ -1,5 +1,7 @@
 //! What other tasks ask of the driver.
 
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -85,6 +87,16 @@ pub(crate) enum Command {
     },
     /// `None` if the fetch failed.
     FinishFetch(Box<Fetch>, Option<Snapshot>),
+    /// See [`crate::MultiRaft::discard_unused_files`].
+    DiscardFiles {
+        group: GroupId,
+        min_index: LogIndex,
+        sender: oneshot::Sender<io::Result<()>>,
+    },
+    FinishDiscard(GroupId),
+    /// Checkpoints the groups of the range and all that have applied entries since their last checkpoint. Answers with
+    /// one receiver for each checkpoint.
+    CheckpointGroups(Range<GroupId>, oneshot::Sender<Vec<oneshot::Receiver<()>>>),
     /// Answers once every record that was written so far is durable.
     SyncLog(oneshot::Sender<()>),
     /// Checkpoints and compacts everything below a WAL position, and ends the leases on older checkpoints.

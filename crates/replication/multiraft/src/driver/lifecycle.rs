@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use bytes::Bytes;
+use futures::FutureExt;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_wal::{RecordLocation, Sequence};
 use tokio::sync::oneshot;
@@ -198,7 +199,7 @@ impl Driver {
     }
 
     /// Runs `task` after every earlier task that was given the directory of `id`.
-    fn spawn_in_directory(&mut self, id: GroupId, task: impl Future<Output = ()> + Send + 'static) {
+    pub(super) fn spawn_in_directory(&mut self, id: GroupId, task: impl Future<Output = ()> + Send + 'static) {
         let (sender, receiver) = oneshot::channel();
         let predecessor = self.directory_users.insert(id, receiver);
         self.context.shared.runtime.spawn(async move {
@@ -222,7 +223,7 @@ impl Driver {
         if self.tombstones.contains(id, ALL_REPLICAS) {
             directories.push(shared.get_incoming_directory(id));
         }
-        self.spawn_in_directory(id, remove_directories(shared.runtime.clone(), directories));
+        self.spawn_in_directory(id, remove_directories(shared.runtime.clone(), directories).map(drop));
     }
 
     /// Closes all replicas, and waits until their appliers have ended and the WAL is written.
@@ -248,16 +249,13 @@ impl Driver {
     }
 }
 
-pub(super) async fn remove_directories(runtime: Runtime, directories: Vec<PathBuf>) {
+/// Durably removes those of `directories` that exist, and logs a failure.
+pub(super) async fn remove_directories(runtime: Runtime, directories: Vec<PathBuf>) -> io::Result<()> {
     let disk = runtime.disk.clone();
-    let job = move || {
-        for directory in directories {
-            if let Err(error) = disk.remove_directory(&directory)
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                tracing::warn!("cannot remove {directory:?}: {error}");
-            }
-        }
+    let remove_directory = move |directory: PathBuf| match disk.remove_directory(&directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| disk.sync_directory(&directory.with_file_name(""))),
     };
-    runtime.run_blocking(Pool::Disk, job).await;
+    let result = runtime.run_blocking(Pool::Disk, move || directories.into_iter().try_for_each(remove_directory)).await;
+    result.inspect_err(|error| tracing::warn!("cannot remove a replica's directory: {error}"))
 }

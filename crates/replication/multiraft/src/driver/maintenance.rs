@@ -1,5 +1,6 @@
 //! The driver's tick: node health, the groups' timeouts, and WAL truncation.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use super::Driver;
 use super::disk_monitor::DiskMonitor;
 use super::wal_limits::WalLimits;
+use crate::GroupId;
 use crate::group::{Group, Horizons, QUIESCENCE_DELAY_TICKS};
 use crate::log_writer::BatchNumber;
 use crate::shared::Shared;
@@ -244,6 +246,13 @@ impl Driver {
                 }),
             is_cache_full: self.maintenance.cache_bytes > tuning.entry_cache_bytes,
         }
+    }
+
+    pub(super) fn checkpoint_groups(&mut self, ids: Range<GroupId>) -> Vec<oneshot::Receiver<()>> {
+        self.maintenance.is_requested = true;
+        let has_changed = |group: &Group| group.handle.get_applied_index() > group.get_checkpoint().index;
+        let groups = self.groups.values_mut().filter(|group| ids.contains(&group.id) || has_changed(group));
+        groups.map(|group| group.request_new_checkpoint()).collect()
     }
 
     /// Starts checkpoints, compacts logs, and releases the WAL segments that no group needs.

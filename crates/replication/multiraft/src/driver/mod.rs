@@ -261,6 +261,9 @@ impl Driver {
                 }
             }
             Command::FinishFetch(fetch, snapshot) => self.finish_fetch(*fetch, snapshot),
+            Command::DiscardFiles { group, min_index, sender } => self.request_discard(group, min_index, sender),
+            Command::FinishDiscard(id) => self.finish_discard(id),
+            Command::CheckpointGroups(ids, sender) => _ = sender.send(self.checkpoint_groups(ids)),
             Command::SyncLog(sender) => {
                 self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender))
             }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use raft::ProgressState;
 use raftsearch_model::LogIndex;
 use raftsearch_wal::Sequence;
+use tokio::sync::oneshot;
 
 use super::{Context, Group};
 use crate::record::StoredCheckpoint;
@@ -31,7 +32,7 @@ pub(crate) struct Horizons {
     pub may_rewrite: bool,
     /// The bytes of records for whose second copy the disk still has space.
     pub rewrite_budget_bytes: u64,
-    /// Applied entries must not be written again, because they may hold purged data.
+    /// Applied entries wait for their checkpoint instead of being written again.
     pub is_purging: bool,
     pub is_cache_full: bool,
 }
@@ -56,6 +57,9 @@ pub(super) struct Checkpoints {
     required_index: LogIndex,
     /// The entries through this index are compacted as soon as a checkpoint covers them.
     unreadable_index: LogIndex,
+    /// The purges that wait for a checkpoint that has yet to start, and those that wait for the running one.
+    next_waiters: Vec<oneshot::Sender<()>>,
+    running_waiters: Vec<oneshot::Sender<()>>,
 }
 
 impl Checkpoints {
@@ -69,6 +73,8 @@ impl Checkpoints {
             retry_tick: None,
             required_index: 0,
             unreadable_index: 0,
+            next_waiters: Vec::new(),
+            running_waiters: Vec::new(),
         }
     }
 }
@@ -96,6 +102,14 @@ impl Group {
         self.checkpoints.required_index = self.checkpoints.required_index.max(index);
     }
 
+    /// Requests a checkpoint that starts after this call. The receiver fails if the replica is closed first.
+    pub fn request_new_checkpoint(&mut self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.checkpoints.next_waiters.retain(|waiter| !waiter.is_closed());
+        self.checkpoints.next_waiters.push(sender);
+        receiver
+    }
+
     pub(super) fn discard_log_through(&mut self, index: LogIndex) {
         self.require_checkpoint(index);
         self.checkpoints.unreadable_index = self.checkpoints.unreadable_index.max(index);
@@ -112,6 +126,7 @@ impl Group {
         context.metrics.checkpoints.increment(1);
         self.checkpoints.superseded.push(std::mem::replace(&mut self.checkpoints.newest, checkpoint));
         self.write_replica_record(context, false);
+        self.checkpoints.running_waiters.drain(..).for_each(|waiter| _ = waiter.send(()));
     }
 
     pub(super) fn release_superseded_checkpoints(&mut self) {
@@ -217,10 +232,12 @@ impl Group {
                 .get()
                 .and_then(Option::as_ref)
                 .is_some_and(|flag| flag.load(Relaxed))
+            || !checkpoints.next_waiters.is_empty()
             || (checkpoint_index + 1..=applied_index).contains(&checkpoints.required_index);
         if checkpoints.retry_tick.map_or(is_due, |tick| context.tick >= tick) && !self.handle.is_damaged() {
             horizons.checkpoint_budget -= 1;
             (checkpoints.is_running, checkpoints.start_tick) = (true, context.tick);
+            checkpoints.running_waiters.append(&mut checkpoints.next_waiters);
             self.handle.is_checkpoint_requested.store(true, Release);
             self.handle.work.notify_one();
         }

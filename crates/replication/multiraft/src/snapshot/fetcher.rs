@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -46,6 +47,8 @@ pub(crate) struct Fetch {
     pub local_files: LocalFiles,
     /// The local replica, if there is one.
     pub handle: Option<Arc<ReplicaHandle>>,
+    /// Set by a purge, which must not wait for the whole transfer.
+    pub is_cancelled: Arc<AtomicBool>,
 }
 
 pub(crate) struct Fetcher {
@@ -252,6 +255,7 @@ impl Fetcher {
         let payload = encode_message(&SnapshotCall { group: fetch.group, replica: fetch.replica, operation });
         let mut timeout: Duration = self.shared.tuning.quorum_timeout;
         for _ in 0..CALL_ATTEMPT_COUNT {
+            ensure!(!fetch.is_cancelled.load(Relaxed), "a purge has cancelled the transfer");
             let deadline = self.shared.runtime.now() + timeout;
             match self.transport.call(source, Lane::Bulk, SNAPSHOT_SERVICE, &payload, deadline).await {
                 Ok(response) => return decode_message::<Option<T>>(&response)?.context("the source has refused"),

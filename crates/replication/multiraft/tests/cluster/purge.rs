@@ -44,8 +44,8 @@ fn a_purge_leaves_no_applied_entry_in_any_wal_file_and_loses_nothing() {
                 assert!(is_secret_in_wal(cluster, node), "node {node} has nothing to purge");
                 let multi_raft = cluster.find_node(node).unwrap();
                 let purge = async move {
-                    multi_raft.purge_log().await.unwrap();
-                    multi_raft.purge_log().await.unwrap();
+                    multi_raft.purge_log(GROUP..GROUP).await.unwrap();
+                    multi_raft.purge_log(GROUP..GROUP).await.unwrap();
                 };
                 tokio::select! {
                     biased;
@@ -75,7 +75,7 @@ fn a_purge_covers_entries_that_were_applied_before_they_were_durable() {
         cluster.wait_until("node 2 applies", || cluster.get_replica(2, GROUP).get_applied_index() >= index).await;
         assert!(!is_secret_in_wal(cluster, 2));
         let multi_raft = cluster.find_node(2).unwrap();
-        cluster.get_host(2).run(async move { multi_raft.purge_log().await }).await.unwrap().unwrap();
+        cluster.get_host(2).run(async move { multi_raft.purge_log(GROUP..GROUP).await }).await.unwrap().unwrap();
         cluster.sleep(500).await;
         assert!(!is_secret_in_wal(cluster, 2));
     });

@@ -1,8 +1,9 @@
 //! Checkpoints, WAL truncation, snapshots and the repair of damaged replicas.
 
 use raftsearch_multiraft::{GroupId, Tuning};
+use raftsearch_simulation::DiskOperation;
 
-use crate::harness::{Cluster, GROUP, run_group};
+use crate::harness::{Cluster, GROUP, run_cluster, run_group};
 
 /// Several times the retained size of [`Tuning::create_for_small_logs`], and far below what the tests write.
 const MAX_WAL_BYTES: u64 = 160 << 10;
@@ -175,4 +176,25 @@ fn a_damaged_source_is_not_copied_and_gets_repaired() {
         cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
         assert!(damaged_replica.is_closed());
     });
+}
+
+#[test]
+fn a_file_whose_sync_failed_is_durable_before_the_only_other_replica_is_removed() {
+    for seed in 0..8 {
+        run_cluster(seed, 2, Tuning::create_for_small_logs(), async |cluster| {
+            cluster.create_group(GROUP, &[1], 1);
+            cluster.write_many(GROUP, 300).await;
+            let host = cluster.get_host(2);
+            host.get_disk().set_failing_paths(".partial");
+            host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
+            cluster.set_target(GROUP, &[2], &[]);
+            cluster.wait_until("a file is created", || !cluster.list_files(2, ".partial").is_empty()).await;
+            cluster.sleep(50).await;
+            host.get_disk().set_failing_operation(None);
+            cluster.wait_until_placed(GROUP, &[2], &[]).await;
+            host.cut_power();
+            cluster.start(2);
+            cluster.wait_until_converged(GROUP, &[2]).await;
+        });
+    }
 }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use raftsearch_runtime::{Disk, DiskSpace, File, FileIdentity};
+use raftsearch_runtime::{CacheAdvice, Disk, DiskSpace, File, FileIdentity};
 
 use super::DiskOperation::{self, Read, Sync, Write};
 use super::State;
@@ -157,9 +157,15 @@ impl File for OpenFile {
         if result.is_ok() {
             content.sync();
         } else if self.process.is_running() {
-            content.lose_unsynced_writes(&mut self.process.scheduler.lock_generator());
+            content.fail_sync(&mut self.process.scheduler.lock_generator());
         }
         result
+    }
+
+    fn advise_cache(&self, advice: CacheAdvice, _range: std::ops::Range<u64>) {
+        if advice == CacheAdvice::Release {
+            self.file.lock().content.release_cache();
+        }
     }
 }
 

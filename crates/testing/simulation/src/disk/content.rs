@@ -18,11 +18,14 @@ pub(super) struct Content {
     synced_length: usize,
     /// The synced bytes of each changed sector below `synced_length`, by offset. Zeros are implied above it.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
+    /// What the disk holds of each sector that a failed sync has left in the page cache alone, by offset. No later sync
+    /// stores such a sector unless it is written again.
+    unwritten_sectors: BTreeMap<usize, Vec<u8>>,
 }
 
 impl Content {
     pub(super) fn from_synced_bytes(bytes: Vec<u8>) -> Self {
-        Self { synced_length: bytes.len(), bytes, synced_sectors: BTreeMap::new() }
+        Self { synced_length: bytes.len(), bytes, ..Self::default() }
     }
 
     /// Records the synced bytes of `range` before they change.
@@ -30,7 +33,10 @@ impl Content {
         let first_offset = range.start - range.start % SECTOR_BYTES;
         for offset in (first_offset..range.end.min(self.synced_length)).step_by(SECTOR_BYTES) {
             let end = (offset + SECTOR_BYTES).min(self.synced_length);
-            self.synced_sectors.entry(offset).or_insert_with(|| self.bytes[offset..end].to_vec());
+            let synced = self.synced_sectors.entry(offset).or_insert_with(|| self.bytes[offset..end].to_vec());
+            if let Some(stored) = self.unwritten_sectors.remove(&offset) {
+                synced[..stored.len()].copy_from_slice(&stored);
+            }
         }
     }
 
@@ -51,8 +57,30 @@ impl Content {
         self.synced_sectors.clear();
     }
 
+    /// Stores a random part of the changes since the last sync. In half of all cases the others stay readable, as on ext4.
+    pub(super) fn fail_sync(&mut self, generator: &mut Generator) {
+        let cached = self.bytes.clone();
+        self.lose_unsynced_writes(generator);
+        if generator.random() {
+            self.bytes.resize(cached.len(), 0);
+            let sectors = (0..).step_by(SECTOR_BYTES).zip(self.bytes.chunks(SECTOR_BYTES));
+            let lost_sectors = sectors.filter(|(offset, stored)| !cached[*offset..].starts_with(stored));
+            self.unwritten_sectors = lost_sectors.map(|(offset, stored)| (offset, stored.to_vec())).collect();
+            self.bytes = cached;
+            self.sync();
+        }
+    }
+
+    /// Drops the clean pages of the cache, so that reads show what failed syncs have lost.
+    pub(super) fn release_cache(&mut self) {
+        for (offset, stored) in std::mem::take(&mut self.unwritten_sectors) {
+            self.bytes[offset..][..stored.len()].copy_from_slice(&stored);
+        }
+    }
+
     /// Reverts a random part of the changes since the last sync. What remains counts as synced.
     pub(super) fn lose_unsynced_writes(&mut self, generator: &mut Generator) {
+        self.release_cache();
         let (length, synced_length) = (self.bytes.len(), self.synced_length);
         if length == synced_length && self.synced_sectors.is_empty() {
             return;

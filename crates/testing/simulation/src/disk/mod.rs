@@ -122,7 +122,8 @@ impl SimulatedDisk {
         self.state.lock().scheduled_crash.take().is_some()
     }
 
-    /// Makes every call of a class fail with an I/O error. A failed sync of a file loses any of its unsynced writes.
+    /// Makes every call of a class fail with an I/O error. A failed sync of a file loses any of its unsynced writes,
+    /// which may stay readable until a power loss.
     pub fn set_failing_operation(&self, operation: Option<DiskOperation>) {
         self.state.lock().failing_operation = operation;
     }
@@ -166,6 +167,7 @@ impl SimulatedDisk {
     pub fn modify_file(&self, path: &Path, modify: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let file = self.state.lock().tree.find_inode(path)?.into_file()?;
         let content = &mut file.lock().content;
+        content.release_cache();
         modify(&mut content.bytes);
         content.sync();
         Ok(())

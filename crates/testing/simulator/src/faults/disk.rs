@@ -140,6 +140,7 @@ impl FaultInjector<'_> {
     /// Repeats a purge until it succeeds, which it rightly does not while a silent member may hold deleted documents.
     pub async fn finish_purge(&self) -> Result<(), String> {
         self.drain_destroyed_nodes().await?;
+        self.cluster.list_members().iter().for_each(|member| member.remove_quarantines());
         self.cluster
             .wait_until(PROGRESS_TIMEOUT, async || self.cluster.purge_collection(&self.cluster.choose_member()).await)
             .await

@@ -5,6 +5,7 @@ use std::time::Duration;
 use raftsearch_model::{Consistency, HealthCode, SearchRequest, WriteOptions};
 use raftsearch_node::Tuning;
 use raftsearch_shard::ShardReader;
+use raftsearch_simulation::DiskOperation;
 use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::{create_put, create_search, list_ids, run_scenario, run_scenario_on};
@@ -161,6 +162,29 @@ fn only_replica_repairs_an_unreadable_block_of_each_file_from_parity() {
             harness.assert_tickets(0..110).await;
             assert!(harness.get_counter("raftsearch_parity_repairs_total") > 0);
             assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), 0);
+        });
+    }
+}
+
+#[test]
+fn shard_resumes_after_reads_have_failed_on_all_of_its_replicas() {
+    for replica_count in [1, 3] {
+        run_scenario(0..3, (1, replica_count), async |harness| {
+            let members = harness.list_roles().await;
+            harness.commit(&members[0], (0..100).map(|id| create_put(id, "open"))).await;
+            harness.assert_tickets(0..100).await;
+            for member in &members {
+                member.disable_block_cache();
+                member.host.get_disk().set_failing_operation(Some(DiskOperation::Read));
+            }
+            for member in &members {
+                harness.search(member, create_search(Consistency::Local)).await.unwrap().unwrap_err();
+            }
+            assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), u64::from(replica_count));
+            harness.sleep_millis(3000).await;
+            members.iter().for_each(|member| member.host.get_disk().set_failing_operation(None));
+            harness.assert_tickets(0..100).await;
+            harness.commit(&members[0], [create_put(100, "open")]).await;
         });
     }
 }
