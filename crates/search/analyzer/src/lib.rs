@@ -33,7 +33,7 @@ pub use multilingual::LanguageChoice;
 use multilingual::MULTILINGUAL;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind};
-pub use version2::normalize_spelling;
+pub use version2::{CharacterClass, Spelling};
 
 const STANDARD: &str = "standard";
 

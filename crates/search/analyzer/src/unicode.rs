@@ -78,7 +78,7 @@ pub(crate) fn split_runs(text: &str) -> impl Iterator<Item = (RunKind, Range<usi
     })
 }
 
-fn classify_character(character: char) -> RunKind {
+pub(crate) fn classify_character(character: char) -> RunKind {
     let kind = match character {
         // No unspaced script precedes Thai.
         ..'\u{e00}' => return RunKind::Spaced,

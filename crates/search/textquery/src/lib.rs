@@ -8,14 +8,13 @@
 //! Invariant: every string parses. The crate knows nothing of indexes.
 
 mod highlight;
-mod identifier;
 mod matcher;
 mod parse;
 mod pattern;
+mod selection;
 mod synonyms;
 mod syntax;
 mod tokens;
-mod verifier;
 
 use raftsearch_model::FieldWeights;
 use raftsearch_runtime::should_stop;
@@ -23,8 +22,8 @@ use serde::{Deserialize, Serialize};
 
 pub use highlight::Highlighter;
 pub use pattern::{TermMatcher, TermPattern, TermSignature};
+pub use selection::TextSelection;
 pub use synonyms::{SynonymGroup, SynonymMap};
-pub use verifier::SelectionVerifier;
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.
 const WEIGHT_UNIT: u32 = 100;
@@ -128,6 +127,12 @@ impl TextQuery {
             return 0;
         }
         self.scale_weight(weight)
+    }
+
+    fn push_pattern(&mut self, pattern: TermPattern, is_scored: bool) -> usize {
+        self.patterns.push(pattern);
+        self.is_scored.push(is_scored);
+        self.patterns.len() - 1
     }
 
     fn scale_weight(&self, weight: f64) -> u32 {

@@ -7,7 +7,7 @@ use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit}
 use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextOptions};
 use raftsearch_runtime::should_stop;
 
-use crate::syntax::{Item, split_items};
+use crate::syntax::{Item, iterate_items};
 use crate::tokens::{QueryToken, TokenList, iterate_covering, split_connected, split_positions};
 use crate::{Clause, Role, TermPattern, TextQuery};
 
@@ -19,9 +19,19 @@ impl TextQuery {
         options: &TextOptions,
         default_weights: &FieldWeights,
     ) -> Result<Self> {
-        let mut query = Parser::new(analyzer, options, options.operator == Operator::Whole).parse_text(text)?;
+        Self::from_items(analyzer, iterate_items(analyzer, text, options.syntax), options, default_weights)
+    }
+
+    pub(crate) fn from_items<'a>(
+        analyzer: Analyzer,
+        items: impl Iterator<Item = Item<'a>> + Clone,
+        options: &TextOptions,
+        default_weights: &FieldWeights,
+    ) -> Result<Self> {
+        let mut query =
+            Parser::new(analyzer, options, options.operator == Operator::Whole).parse_items(items.clone())?;
         if analyzer.has_written_forms() && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
-            query = Parser::new(analyzer, options, true).parse_text(text)?;
+            query = Parser::new(analyzer, options, true).parse_items(items)?;
         }
         query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
         query.field_weights.retain(|_, weight| *weight != 1.0);
@@ -82,17 +92,8 @@ impl<'a> Parser<'a> {
         }
     }
 
-    fn parse_text(mut self, text: &str) -> Result<TextQuery> {
-        match self.options.syntax {
-            Syntax::Plain => {
-                let is_unfinished = !text.ends_with(char::is_whitespace);
-                self.add_item(Item { text, is_unfinished, ..Item::default() })?;
-            }
-            Syntax::Simple => {
-                let mut items = split_items(self.analyzer, text).take_while(|_| !should_stop(1000));
-                items.try_for_each(|item| self.add_item(item))?;
-            }
-        }
+    fn parse_items<'b>(mut self, mut items: impl Iterator<Item = Item<'b>>) -> Result<TextQuery> {
+        items.try_for_each(|item| self.add_item(item))?;
         Ok(TextQuery { clauses: self.clauses.into_iter().collect(), ..self.query })
     }
 
@@ -103,6 +104,15 @@ impl<'a> Parser<'a> {
             || (self.options.syntax == Syntax::Simple && is_code(source.text))
         {
             let literal = source.text_with_field.and_then(|text| self.add_literal(text, &item));
+            // No term covers a document's `Order:#48213`, so its words in order are the alternative to the field.
+            if let Some(text) = source.text_with_field.filter(|_| literal.is_none() && self.analyzer.get_version() > 1)
+                && !source.text.starts_with(char::is_alphanumeric)
+                && let Some(token) = iterate_covering(tokens).find(|token| self.is_searched(token))
+            {
+                let in_field = self.add_token(&item, token, true);
+                let words = AnalyzedItem { role: item.role, ..self.analyze_item(Item { text, field: None, ..source }) };
+                return self.add_phrase(&words, &words.list.tokens, Some(in_field));
+            }
             return self.add_phrase(&item, tokens, literal);
         }
         for tokens in split_connected(tokens).take_while(|_| !should_stop(1000)) {
@@ -180,9 +190,10 @@ impl<'a> Parser<'a> {
         let mut alternatives = Vec::from_iter(literal);
         // The words of one e-mail address also occur in order in longer ones.
         if let Some(identifier) = iterate_covering(tokens).find(|token| token.is_identifier)
-            && (needs_whole || item.list.get_term(identifier).contains('@'))
+            && !needs_whole
+            && item.list.get_term(identifier).contains('@')
         {
-            let index = self.add_token(item, identifier, !needs_whole);
+            let index = self.add_token(item, identifier, true);
             return self.add_clause(item.role, vec![(index, 0)], alternatives);
         }
         let (is_one_word, mut words, mut identifier_end) = (split_positions(tokens).count() == 1, Vec::new(), 0);
@@ -194,10 +205,7 @@ impl<'a> Parser<'a> {
             }
             if let Some(token) = forms.iter().find(|token| token.is_identifier && token.position >= identifier_end) {
                 identifier_end = token.get_positions().end;
-                let index = self.add_token(item, token, false);
-                if needs_whole {
-                    self.add_clause(item.role, vec![(index, 0)], alternatives.clone())?;
-                }
+                self.add_token(item, token, false);
             }
             self.check_size(words.len())?;
         }
@@ -269,9 +277,7 @@ impl<'a> Parser<'a> {
     fn add_pattern(&mut self, pattern: TermPattern, is_scored: bool) -> usize {
         let index = *self.pattern_indexes.entry(pattern).or_insert_with_key(|pattern| {
             self.expanded_count += usize::from(pattern.is_expanded());
-            self.query.patterns.push(pattern.clone());
-            self.query.is_scored.push(false);
-            self.query.patterns.len() - 1
+            self.query.push_pattern(pattern.clone(), false)
         });
         self.query.is_scored[index] |= is_scored;
         index

@@ -12,7 +12,7 @@ use raftsearch_model::{Error, Result, SynonymSet, Syntax};
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
-use crate::syntax::split_items;
+use crate::syntax::iterate_items;
 use crate::tokens::TokenList;
 use crate::{Clause, Role, TermPattern, TextQuery};
 
@@ -97,11 +97,8 @@ impl SynonymMap {
 fn list_bare_runs(analyzer: Analyzer, text: &str, syntax: Syntax) -> Vec<Vec<String>> {
     let mut scratch = Scratch::default();
     let mut list_terms = |text| analyze_phrase(analyzer, text, &mut scratch).into_iter().map(|(term, _)| term);
-    if syntax == Syntax::Plain {
-        return vec![list_terms(text).collect()];
-    }
     let mut runs = vec![Vec::new()];
-    for item in split_items(analyzer, text).take_while(|_| !should_stop(1000)) {
+    for item in iterate_items(analyzer, text, syntax) {
         match runs.last_mut() {
             Some(run) if !item.is_quoted && !item.is_excluded && item.field.is_none() => {
                 run.extend(list_terms(item.text))
@@ -160,8 +157,6 @@ impl TextQuery {
     }
 
     fn push_exact_pattern(&mut self, term: String, is_scored: bool) -> usize {
-        self.patterns.push(TermPattern { term, prefix: None, max_edits: 0, field: None });
-        self.is_scored.push(is_scored);
-        self.patterns.len() - 1
+        self.push_pattern(TermPattern { term, prefix: None, max_edits: 0, field: None }, is_scored)
     }
 }

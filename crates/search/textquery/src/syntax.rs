@@ -1,7 +1,9 @@
 //! Splits a text in the `simple` syntax into items.
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_model::Syntax;
 use raftsearch_model::limits::MAX_FIELD_NAME_BYTES;
+use raftsearch_runtime::should_stop;
 
 const QUOTES: [char; 12] = ['"', '“', '”', '„', '‟', '«', '»', '＂', '「', '」', '『', '』'];
 /// More than any phone or card number has, with its spaces.
@@ -22,11 +24,21 @@ pub(crate) struct Item<'a> {
     pub(crate) is_unfinished: bool,
 }
 
-/// Returns the items of `input`. A quotation that is not closed extends to the end.
-pub(crate) fn split_items(analyzer: Analyzer, mut input: &str) -> impl Iterator<Item = Item<'_>> {
+/// Returns the items of `input`, which is one item in the `plain` syntax. A quotation that is not closed extends to the end.
+pub(crate) fn iterate_items(
+    analyzer: Analyzer,
+    mut input: &str,
+    syntax: Syntax,
+) -> impl Iterator<Item = Item<'_>> + Clone {
     std::iter::from_fn(move || {
         input = input.trim_start();
-        (!input.is_empty()).then(|| take_item(analyzer, &mut input))
+        (!input.is_empty() && !should_stop(1000)).then(|| match syntax {
+            Syntax::Simple => take_item(analyzer, &mut input),
+            Syntax::Plain => {
+                let is_unfinished = !input.ends_with(char::is_whitespace);
+                Item { text: std::mem::take(&mut input), is_unfinished, ..Item::default() }
+            }
+        })
     })
 }
 
@@ -39,8 +51,10 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     let name_length = input.find(|next: char| !(next.is_alphanumeric() || "_-.".contains(next))).unwrap_or(input.len());
     if let Some(rest) = input[name_length..].strip_prefix(':').filter(|rest| starts_operand(rest))
         && input.starts_with(|first: char| first.is_alphabetic() || first == '_')
+        && (rest.starts_with(QUOTES) || has_word(analyzer, rest))
         && name_length <= MAX_FIELD_NAME_BYTES
         && !continues_resource_name(rest)
+        && !(name_length == 1 && rest.starts_with(['/', '\\']))
     {
         (item.field, *input) = (Some(&input[..name_length]), rest);
     }
@@ -51,7 +65,7 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
         item.has_wildcard = input.starts_with('*');
         item.is_unfinished = quotation.is_none() && !rest.ends_with(char::is_whitespace);
     } else {
-        let length = input.find(|next: char| next.is_whitespace() || QUOTES.contains(&next)).unwrap_or(input.len());
+        let length = get_first_word(input).len();
         (item.text, *input) = input.split_at(find_number_end(analyzer, input).unwrap_or(length));
         item.text_with_field = item.field.map(|_| &operand[..operand.len() - input.len()]);
         item.has_wildcard = item.text.ends_with('*');
@@ -60,11 +74,19 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     item
 }
 
+fn get_first_word(input: &str) -> &str {
+    input.split(|next: char| next.is_whitespace() || QUOTES.contains(&next)).next().unwrap_or_default()
+}
+
+/// Returns whether `input` has a term before its first space, unlike the rest of `thanks:)`.
+fn has_word(analyzer: Analyzer, input: &str) -> bool {
+    input.starts_with(char::is_alphanumeric) || !analyzer.analyze_query(get_first_word(input)).is_empty()
+}
+
 /// Returns whether `rest`, which follows `name:`, makes that the start of an ARN or an IPv6 address, as in
 /// `arn:aws:s3:::bucket`. No term covers such a text, so it could not match as both a field's word and a whole.
 fn continues_resource_name(rest: &str) -> bool {
-    let word = rest.split(|next: char| next.is_whitespace() || QUOTES.contains(&next)).next().unwrap_or_default();
-    word.split_once("::").is_some_and(|(start, _)| start.contains(':'))
+    get_first_word(rest).split_once("::").is_some_and(|(start, _)| start.contains(':'))
 }
 
 /// Returns the end of a phone or card number with spaces at the start of `input`.
@@ -80,7 +102,8 @@ fn find_number_end(analyzer: Analyzer, input: &str) -> Option<usize> {
     is_one_number.then_some(number.len())
 }
 
-/// Returns whether `input` starts with something that `-` or `field:` can apply to, unlike `--help` or `http://`.
+/// Returns whether `input` starts with something that `-` or `field:` can apply to, unlike `--help`, `->`, `http://` or
+/// `std::vec`.
 fn starts_operand(input: &str) -> bool {
-    input.starts_with(|first: char| first.is_alphanumeric() || QUOTES.contains(&first))
+    input.starts_with(|first: char| !first.is_whitespace() && !"->:".contains(first)) && !input.starts_with("//")
 }

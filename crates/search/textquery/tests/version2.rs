@@ -5,8 +5,8 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_model::{FieldWeights, Fuzziness, HighlightOptions, Operator, Syntax, Text, TextOptions};
-use raftsearch_textquery::{Highlighter, SelectionVerifier, TermMatcher, TextQuery};
+use raftsearch_model::{Content, FieldWeights, Fuzziness, HighlightOptions, Operator, Syntax, Text, TextOptions};
+use raftsearch_textquery::{Highlighter, TermMatcher, TextQuery, TextSelection};
 use unicode_segmentation::UnicodeSegmentation;
 
 const TICKET_TEXT: &str = "The installation isn't working; we'll be happily relying on O'Brien's e-mails. \
@@ -106,10 +106,16 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
         ("not received", "received? Not yet", true),
     ] {
         for syntax in [Syntax::Plain, Syntax::Simple] {
-            let (analyzer, options) =
-                (Analyzer::new("english", 1).unwrap(), TextOptions { syntax, ..TextOptions::default() });
-            let verifier = SelectionVerifier::new(analyzer, query, &options, &FieldWeights::new()).unwrap();
-            assert_eq!(verifier.matches(Some(&Text::Plain(text.into()))), expected, "{query} in {text}");
+            let (analyzer, options) = (
+                Analyzer::new("english", 1).unwrap(),
+                TextOptions { syntax, operator: Operator::And, ..TextOptions::default() },
+            );
+            let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), false).unwrap();
+            assert_eq!(
+                verifier.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() }),
+                expected,
+                "{query} in {text}"
+            );
         }
     }
 }
@@ -149,11 +155,12 @@ fn a_whole_selection_needs_identifiers_as_written() {
     let simple_cases = [&common_cases[..], &simple_cases].concat();
     for (syntax, cases) in [(Syntax::Plain, &common_cases[..]), (Syntax::Simple, &simple_cases)] {
         for (name, version) in [("standard", 1), ("standard", 2), ("english", 2)] {
-            let options = TextOptions { syntax, ..TextOptions::default() };
+            let options = TextOptions { syntax, operator: Operator::And, ..TextOptions::default() };
             for &(query, text, expected) in cases {
                 let analyzer = Analyzer::new(name, version).unwrap();
-                let verifier = SelectionVerifier::new(analyzer, query, &options, &FieldWeights::new()).unwrap();
-                let is_match = verifier.matches(Some(&Text::Plain(text.into())));
+                let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), false).unwrap();
+                let is_match =
+                    verifier.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() });
                 assert_eq!(is_match, expected, "{query} in {text}: {analyzer:?}, {syntax:?}");
             }
         }

@@ -53,23 +53,29 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Deletion> {
         let version = self.get_cluster_version();
+        let text = text::parse_selection(&SearchResources::new(self, routes, selection, deadline), routes).await?;
         let mut request = SearchRequest {
             filter: selection.filter.as_ref().map(|filter| self.resolve_filter(filter, version)).transpose()?,
             limit: MAX_RESULT_WINDOW,
             sort: Some(Vec::new()),
             consistency: Consistency::Linearizable,
             include_positions: true,
-            include_fields: Some(Vec::new()),
+            include_fields: Some(if text.is_some() {
+                vec!["text".into(), "metadata.language".into()]
+            } else {
+                Vec::new()
+            }),
+            text: None,
             ..selection.clone()
         };
-        let verifier = text::prepare_text(self, routes, &mut request, deadline).await?;
         let mut probes = request.filter.as_ref().map_or(Ok(Vec::new()), Filter::plan_negation_probes)?;
         let mut preview = is_dry_run.then(DeletionPreview::default);
         if progress.has_written.load(Ordering::Relaxed) {
             probes.clear();
         }
         loop {
-            let response = self.coordinate_search(routes, &request, None, deadline).await;
+            let query = text.as_ref().and_then(|text| text.candidate_query.clone());
+            let response = self.find_candidates(routes, &request, query, deadline).await;
             if request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 request.limit = request.limit.div_ceil(8);
                 continue;
@@ -80,9 +86,9 @@ impl Coordinator {
                 let tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
                 return Ok(Deletion { deleted_count: progress.deleted_count.load(Ordering::Relaxed), preview, tokens });
             };
-            if let Some(verifier) = &verifier {
+            if let Some(text) = &text {
                 let resources = SearchResources::new(self, routes, &request, deadline);
-                response.hits = verifier.retain_matches(&resources, response.hits).await?;
+                response.hits = text::retain_matches(&resources, text.clone(), response.hits).await?;
             }
             if response.hits.is_empty() {
                 request.search_after = last_cursor;

@@ -31,11 +31,12 @@ use raftsearch_model::{
     ShardId, get_epoch,
 };
 use raftsearch_runtime::{Instant, Pool};
+use raftsearch_textquery::TextQuery;
 use smallvec::SmallVec;
 
 use self::evaluation::{Evaluation, evaluate_parts};
 use self::paging::Pager;
-use self::query::{QueryBuilder, parse_text, select_analyzer};
+use self::query::{ParsedText, QueryBuilder, parse_text, select_analyzer};
 pub(crate) use self::resources::SearchResources;
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
@@ -157,14 +158,26 @@ impl Coordinator {
             search.page_grouping = Box::pin(self.fetch_page_grouping(routes, hash, deadline)).await;
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
-        let mut response = search.find_hits().await.map_err(|error| search.attribute_to_overload(error))?;
+        let response = search.build_response().await?;
         self.health.record_search();
         if let Some(hash) = search_hash {
             let assignments = search.parts.iter().map(|part| (part.node, &part.shards));
             self.page_groupings.record_grouping(hash, assignments, self.runtime.now());
         }
-        response.hits = search.present_hits(response.hits).await?;
-        Ok(search.describe_coverage(response))
+        Ok(response)
+    }
+
+    /// Runs a sorted search whose text is already parsed.
+    pub(crate) async fn find_candidates(
+        &self,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        text: Option<TextQuery>,
+        deadline: Instant,
+    ) -> Result<SearchResponse> {
+        let request = &*routes.translate_search(request)?;
+        let queries = QueryBuilder::new(self, routes, request, ParsedText::from_query(text), None)?;
+        self.begin_search(routes, request, queries, deadline)?.build_response().await
     }
 
     async fn get_vector(&self, routes: &CollectionRoutes, key: &DocumentKey, deadline: Instant) -> Result<Vec<f32>> {
@@ -218,6 +231,12 @@ fn collect_minimum_indexes(
 }
 
 impl Search<'_> {
+    async fn build_response(&mut self) -> Result<SearchResponse> {
+        let mut response = self.find_hits().await.map_err(|error| self.attribute_to_overload(error))?;
+        response.hits = self.present_hits(response.hits).await?;
+        Ok(self.describe_coverage(response))
+    }
+
     /// Returns the hits, the total and the facets, which all come from the final parts.
     async fn find_hits(&mut self) -> Result<SearchResponse> {
         if self.request.consistency == Consistency::Linearizable {

@@ -19,7 +19,7 @@ use raftsearch_runtime::should_stop;
 use crate::language::Language;
 use crate::{Token, ascii};
 pub(crate) use spans::is_specific_identifier;
-pub use spelling::normalize_spelling;
+pub use spelling::{CharacterClass, Spelling};
 use terms::{TermBuffers, TokenWriter};
 
 const BLOCK_BYTES: usize = 64;

@@ -1,16 +1,75 @@
 //! The form in which two spellings of an identifier are compared. No index stores it.
 
+use raftsearch_runtime::should_stop;
 use unicode_normalization::UnicodeNormalization;
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 use super::html;
 use super::spans::HYPHENS;
-use crate::folding::is_invisible;
+use super::words::{TRADEMARK_SIGNS, is_emoji};
+use crate::folding::fold_case;
+use crate::unicode::{RunKind, classify_character, is_letter_or_number, is_mark};
 
-/// Returns the visible text of a token's `source` in NFKC and lowercase, with its accents and punctuation.
-pub fn normalize_spelling(source: &str) -> String {
-    // A token's source can have a start tag without its end tag, which alone does not show that the text is HTML.
-    let visible_text = html::extract_text(&format!("{source}</b>"));
-    let text = visible_text.as_ref().map_or(source, |visible_text| &visible_text.text);
-    let text: String = text.nfkc().filter(|&character| !is_invisible(character)).collect();
-    text.to_lowercase().replace(HYPHENS, "-").replace(['‘', '’'], "'")
+/// The visible text of a source in NFKC, with its accents and punctuation.
+#[derive(Default)]
+pub struct Spelling {
+    /// The case-folded text.
+    pub text: String,
+    /// For each byte of `text`, whether its source is an uppercase letter.
+    pub is_uppercase: Vec<bool>,
+}
+
+impl Spelling {
+    /// Returns the spelling of `source`.
+    pub fn new(source: &str) -> Self {
+        let visible_text = html::extract_text(source);
+        let text = visible_text.as_ref().map_or(source, |visible_text| &visible_text.text);
+        let is_space = |character| character == '\u{200b}' || TRADEMARK_SIGNS.contains(&character);
+        let characters = text.chars().map(|character| if is_space(character) { ' ' } else { character });
+        let mut spelling = Self::default();
+        for character in characters.take_while(|_| !should_stop(30)).nfkc() {
+            let character = if HYPHENS.contains(&character) { '-' } else { character };
+            fold_case(character.encode_utf8(&mut [0; 4]), &mut spelling.text);
+            spelling.is_uppercase.resize(spelling.text.len(), character.is_uppercase());
+        }
+        spelling
+    }
+}
+
+/// What a character is to a word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CharacterClass {
+    /// A digit, a combining mark, or a letter of a script with spaces.
+    Alphanumeric,
+    /// A letter of a script without spaces.
+    Unspaced,
+    /// A character that changes the meaning of a word, but is in no term, as in `C#`, `$100` and `@sam`.
+    Symbol,
+    /// Whitespace or an emoji.
+    Separator,
+    /// Any other character.
+    Punctuation,
+}
+
+impl CharacterClass {
+    /// Classifies `character`.
+    pub fn new(character: char) -> Self {
+        if classify_character(character) != RunKind::Spaced {
+            Self::Unspaced
+        } else if is_letter_or_number(character) || is_mark(character) {
+            Self::Alphanumeric
+        } else if character.is_whitespace() || is_emoji(character) {
+            Self::Separator
+        } else if "#%&+=@\\^_~§°".contains(character) || character.general_category() == GeneralCategory::CurrencySymbol
+        {
+            Self::Symbol
+        } else {
+            Self::Punctuation
+        }
+    }
+
+    /// Returns whether such characters form words.
+    pub fn is_word(self) -> bool {
+        matches!(self, Self::Alphanumeric | Self::Unspaced)
+    }
 }

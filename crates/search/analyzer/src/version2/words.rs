@@ -16,7 +16,7 @@ use crate::{Token, TokenKind};
 /// A longer sequence of connected words is cut, which bounds the memory and the work per word.
 const MAX_GROUP_WORDS: usize = 128;
 /// NFKC would append these to the preceding word as letters.
-const TRADEMARK_SIGNS: [char; 2] = ['™', '℠'];
+pub(super) const TRADEMARK_SIGNS: [char; 2] = ['™', '℠'];
 
 /// Buffers that [`write_chunk`] reuses.
 #[derive(Debug, Default)]
@@ -125,7 +125,7 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
 }
 
 /// Digits, `#`, `*`, `©` and `®` have the emoji property too, but are ordinary characters in most texts.
-fn is_emoji(character: char) -> bool {
+pub(super) fn is_emoji(character: char) -> bool {
     character >= '\u{2190}' && character.is_emoji_char()
 }
 

@@ -22,8 +22,9 @@ fn a_deletion_needs_every_word_and_whole_identifiers_in_both_versions() {
             "Order ORD-1234-B",
         ];
         collection.load((1..).zip(texts).map(|(id, text)| json!({"id": id.to_string(), "text": text})));
-        let any_part = json!({"text": "john.smith@gmail.com", "operator": "or"});
-        collection.post("/delete_by_query", any_part).expect_invalid("identifier");
+        for text in ["john.smith@gmail.com", "proj-12 proj-14", "john.Smith", "C#"] {
+            collection.post("/delete_by_query", json!({"text": text, "operator": "or"})).expect_invalid("identifier");
+        }
         for (body, remaining_ids) in [
             (json!({"text": "john.smith@gmail.com"}), "2 3 4 5 6 7 8"),
             (json!({"text": "parcel order"}), "2 3 4 5 6 7 8"),

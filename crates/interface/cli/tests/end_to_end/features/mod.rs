@@ -2,6 +2,7 @@
 
 mod brute_force;
 mod data;
+mod deletion_text;
 mod deletions;
 mod examples;
 mod filters;

@@ -1,0 +1,129 @@
+//! The text of a deletion selects the same documents under every analyzer version.
+
+use serde_json::{Value, json};
+
+use crate::harness::TestCluster;
+
+/// A deletion's text, the documents that it selects, and those that it spares.
+type Case = (&'static str, &'static [&'static str], &'static [&'static str]);
+
+fn check_cases(analyzers: &[&str], options: &Value, cases: &[Case]) {
+    let mut failures = Vec::new();
+    for version in 1..=3 {
+        let arguments = vec![format!("--hold-cluster-version={version}")];
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        for analyzer in analyzers.iter().filter(|&&analyzer| analyzer != "multilingual" || version > 1) {
+            let settings = json!({"dimensions": 1, "shards": 1, "analyzer": analyzer, "multi_tenant": true});
+            let collection = cluster.create_collection(settings).remove(0);
+            for (index, &(text, selected, spared)) in cases.iter().enumerate() {
+                let (tenant, texts) = (index.to_string(), [selected, spared].concat());
+                let create_line =
+                    |text| json!({"tenant": tenant, "id": text, "text": text, "metadata": {"language": "en"}});
+                collection.load(texts.iter().map(create_line));
+                let mut body = options.clone();
+                (body["tenant"], body["text"], body["dry_run"]) = (json!(tenant), json!(text), json!(true));
+                let actual = collection.post("/delete_by_query", body).expect_success()["sample_ids"].take();
+                if actual != json!(std::collections::BTreeSet::from_iter(selected)) {
+                    failures.push(format!("{analyzer} {version}: {text} selects {actual}"));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn an_identifier_matches_only_whole_and_wherever_it_is_whole() {
+    let cases: &[Case] = &[
+        (
+            "ORD48213",
+            &["(ord48213)", "ORD48213's", "订单ORD48213已", "id:ORD48213"],
+            &["ORD48213-2", "EU-ORD48213", "ORD48213_2"],
+        ),
+        (
+            "ORD-48213",
+            &["ORD-48213,2,19.99", "ORD-48213.Please", "sent.ORD-48213", "_ORD-48213_"],
+            &["ORD-48213_2", "EU_ORD-48213"],
+        ),
+        (
+            "48213",
+            &["#48213", "No.48213", "48212,48213", "48213 48214", "May 15 48213"],
+            &["48213-2", "48213/2", "48213.50", "030 48213"],
+        ),
+        ("1.2.3", &["in 1.2.3.", "1.2.2,1.2.3"], &["1.2.3-beta", "1.2.3.RC1", "0.1.2.3"]),
+        ("10.1.11.12", &["10.1.11.12:8080", "10.1.11.12,10.1.11.13"], &["10.11.1.12", "10.1.11.123"]),
+        (
+            "https://x.example/a",
+            &["Link:https://x.example/a", "<a href='https://x.example/a'>b</a>"],
+            &["https://x.example/a?id=2", "https://x.example/a/b"],
+        ),
+        (
+            "jo@x.at",
+            &["jo@x.at's", "mailto:jo@x.at", "?to=jo@x.at&a=1", "'jo@x.at'"],
+            &["mary--jo@x.at", "_jo@x.at", "a&jo@x.at", "o'jo@x.at"],
+        ),
+        ("müller@x.de", &["<p>m&uuml;ller&#64;x.de</p>"], &["muller@x.de"]),
+        ("田中@x.example", &["to 田中@x.example"], &["山田中@x.example", "田中 to ann@x.example"]),
+        ("john.Smith", &["John.Smith"], &["John Smith", "john.smith.jr", "john.smith@x.example"]),
+        ("C#", &["the c# SDK", "C#/.NET"], &["USB-C", "C++"]),
+        ("$100", &["$100."], &["€100", "100%", "$100,000", "$1000"]),
+        ("@sam", &["hi @Sam!"], &["sam", "jo@sam", "@sam_b"]),
+    ];
+    for syntax in ["plain", "simple"] {
+        check_cases(&["english", "multilingual"], &json!({"syntax": syntax}), cases);
+    }
+}
+
+#[test]
+fn a_number_matches_only_with_all_of_its_groups() {
+    let cases: &[Case] = &[
+        (
+            "202-555-0143",
+            &["(202) 555.0143", "2025550143", "202-555-0143X12", "202 555 0143 24 hours"],
+            &["+44 20 2555 0143", "+49 202 5550143"],
+        ),
+        (
+            "(202) 555-0143",
+            &["(303) 555-0188 (202) 555-0143 (404) 555-0199", "303-555-0188,202-555-0143,404-555-0199"],
+            &[],
+        ),
+        ("555-0143", &["555 0143"], &["(303) 555-0143", "303-555-0143", "303 555-0143"]),
+        (
+            "12345678",
+            &["12345678 2 items", "in 2024 12345678"],
+            &["4111 1234 5678 9010", "DE89 3704 1234 5678 0130 00", "123456.78"],
+        ),
+        ("20240315", &["order 20240315"], &["2024-03-15"]),
+        ("4111 1111 1111", &["4111-1111-1111"], &["4111 1111 1111 2222"]),
+        ("4111 1111 1111 1111", &["2024-03-15 4111 1111 1111 1111 12/27"], &["4111 1111 1111 1112"]),
+        (
+            "01 23 45 67 89",
+            &["Tel. 01 23 45 67 89 / 06 12 34 56 78", "06 12 34 56 78 01 23 45 67 89", "01.23.45.67.89"],
+            &[],
+        ),
+        ("+49 30 7654321", &["+49 (0)30 7654321", "+49307654321"], &["+49 30 7654321-12"]),
+    ];
+    for syntax in ["plain", "simple"] {
+        check_cases(&["standard"], &json!({"syntax": syntax}), cases);
+    }
+}
+
+#[test]
+fn an_exclusion_spares_its_documents() {
+    let cases: &[Case] = &[
+        ("spam -#keep -@dana -/srv/a.pdf -👍", &["spam"], &["spam #keep", "spam @dana", "spam /srv/a.pdf", "spam 👍"]),
+        ("spam -+49307654321", &["spam"], &["spam +49307654321"]),
+        ("spam -jo@x.example", &["spam"], &["jo@x.example's spam"]),
+        ("resolved -not", &["resolved"], &["NOT resolved", "isn't resolved"]),
+        ("refund -\"not resolved\"", &["refund resolved"], &["refund not resolved"]),
+        ("Order:#48213", &["Order:#48213"], &["#48213"]),
+    ];
+    check_cases(&["english"], &json!({"syntax": "simple"}), cases);
+    check_cases(&["english"], &json!({"syntax": "simple", "operator": "or"}), &cases[..5]);
+    check_cases(&["english"], &json!({}), &[("spam -keep", &[], &["keep spam"])]);
+}
+
+#[test]
+fn a_word_does_not_select_its_compounds() {
+    check_cases(&["german", "swedish"], &json!({}), &[("Test", &["ein Test"], &["Testkonto"])]);
+}

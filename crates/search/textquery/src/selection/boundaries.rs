@@ -1,0 +1,143 @@
+//! Decides whether a range of a text is a whole identifier, or a part of a longer one.
+
+use std::ops::Range;
+
+use raftsearch_analyzer::{CharacterClass, Spelling};
+
+use super::numbers::{
+    Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, list_numbers, starts_extension,
+};
+
+/// The most characters on one side of a range that decide.
+const CONTEXT_LENGTH: usize = 64;
+
+/// One field of a document.
+pub(super) struct FieldText {
+    pub spelling: Spelling,
+    numbers: Vec<Number>,
+}
+
+/// What is on one side of a range, in order of distance from it.
+struct Side {
+    /// The punctuation and symbols.
+    gap: String,
+    /// The word beyond them. It is empty at whitespace.
+    word: String,
+    /// The rest, up to whitespace.
+    rest: String,
+}
+
+impl Side {
+    fn new(characters: impl Iterator<Item = char>) -> Self {
+        let is_separator = |character| CharacterClass::new(character) == CharacterClass::Separator;
+        let mut gap: String = characters.take(CONTEXT_LENGTH).take_while(|&next| !is_separator(next)).collect();
+        let mut word = gap.split_off(gap.find(is_word_character).unwrap_or(gap.len()));
+        let rest = word.split_off(word.find(|next| !is_word_character(next)).unwrap_or(word.len()));
+        Self { gap, word, rest }
+    }
+
+    /// Returns whether the side continues an identifier whose nearest character is `edge`, by a rule of both sides.
+    fn continues(&self, edge: char) -> bool {
+        let Some(neighbor) = self.word.chars().next() else {
+            return !is_word_character(edge) && self.gap.starts_with(edge);
+        };
+        match self.gap.as_str() {
+            "" => {
+                !is_word_character(edge) && CharacterClass::new(neighbor) == CharacterClass::Alphanumeric
+                    || CharacterClass::new(edge) == CharacterClass::new(neighbor)
+            }
+            "-" | "." | "+" | "%" | "::" => true,
+            // `48213/2` is one number, and `48213/48214` a list.
+            "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => true,
+            gap => gap.contains(['_', '@']) && gap.chars().all(|next| "-.+_@".contains(next)),
+        }
+    }
+}
+
+pub(super) fn is_word_character(character: char) -> bool {
+    CharacterClass::new(character).is_word()
+}
+
+impl FieldText {
+    pub fn new(source: &str) -> Self {
+        let spelling = Spelling::new(source);
+        Self { numbers: list_numbers(&spelling.text), spelling }
+    }
+
+    /// Returns whether the identifier in the non-empty `range` is no part of a longer one, or with `is_prefix`, begins one.
+    pub fn is_whole(&self, range: Range<usize>, is_prefix: bool) -> bool {
+        let text = &self.spelling.text;
+        let (before, after) = (Side::new(text[..range.start].chars().rev()), Side::new(text[range.end..].chars()));
+        let is_long = count_digits(&text[range.clone()]) >= *PHONE_DIGITS.start();
+        let divides_number =
+            |offset| find_enclosing_number(&self.numbers, offset).is_some_and(|number| is_long || number.has_prefix);
+        // Underscores on both sides are emphasis.
+        let underscores = [&before, &after].map(|side| side.gap.starts_with('_'));
+        let starts_inside = underscores == [true, false]
+            || divides_number(range.start)
+            || self.continues_before(range.clone(), &before);
+        let ends_inside =
+            underscores == [false, true] || divides_number(range.end) || self.continues_after(range, &after);
+        !starts_inside && (is_prefix || !ends_inside)
+    }
+
+    fn continues_before(&self, range: Range<usize>, side: &Side) -> bool {
+        let (identifier, is_uppercase) = (&self.spelling.text[range.clone()], &self.spelling.is_uppercase);
+        let edge = identifier.chars().next().unwrap_or_default();
+        let is_path = identifier.contains(['/', '\\']) && identifier.contains(char::is_alphabetic);
+        let is_address = identifier.contains('@') && is_word_character(edge);
+        match side.gap.as_str() {
+            _ if side.word.is_empty() => side.continues(edge),
+            // `order#48213`
+            "" if edge == '#' => false,
+            // `No.48213`, and `arrived.ORD-48213`
+            "." if !side.word.contains(is_digit) && !identifier.contains(char::is_alphabetic) => side.word.len() > 3,
+            "." if !side.word.contains(is_digit) && !identifier.contains('.') => {
+                is_uppercase[range.start - 2] || !is_uppercase[range.start]
+            }
+            // The local part of an address may have these, but in a URL a slash ends a segment.
+            "/" if is_address => !side.rest.contains('/'),
+            gap if is_address && !gap.is_empty() => {
+                !gap.contains("..") && gap.chars().all(|next| "!#$%&'*+-.?^_`{}~".contains(next))
+            }
+            "/" | "\\" if is_path => true,
+            // A hardware or IPv6 address, unlike a label.
+            ":" => identifier.contains(':') && !is_path && side.word.chars().all(|next| next.is_ascii_hexdigit()),
+            _ => side.continues(edge),
+        }
+    }
+
+    fn continues_after(&self, range: Range<usize>, side: &Side) -> bool {
+        let identifier = &self.spelling.text[range.clone()];
+        let edge = identifier.chars().next_back().unwrap_or_default();
+        let has_letter = identifier.contains(char::is_alphabetic);
+        let is_capitalized = |offset: usize| {
+            matches!(self.spelling.is_uppercase[offset..], [true, false, ..])
+                && self.spelling.text.as_bytes()[offset + 1].is_ascii_alphabetic()
+        };
+        match side.gap.as_str() {
+            _ if side.word.is_empty() => side.continues(edge),
+            "" if !has_letter && PHONE_DIGITS.contains(&count_digits(identifier)) && starts_extension(&side.word) => {
+                false
+            }
+            // A sentence begins in `ORD-48213.Please`, but not in `John.Smith.Jr` or `x.com.Au`.
+            "." if side.word.len() > 3 && is_capitalized(range.end + 1) && !side.rest.contains('@') => {
+                is_capitalized(range.start + identifier.trim_end_matches(is_word_character).len())
+            }
+            // `$100,000` and `48213,50` are amounts, unlike the cells of `48213,2,19.99`.
+            "," if !has_letter && side.word.chars().all(is_digit) => match side.word.len() {
+                1 | 2 => !side.rest.contains(is_word_character),
+                length => {
+                    length == 3
+                        && identifier.chars().rev().take_while(char::is_ascii_digit).count() <= 3
+                        && !identifier.contains(['.', '-', ' '])
+                }
+            },
+            ":" if identifier.contains(':') => true,
+            gap if has_letter && identifier.contains(['/', '\\']) && !gap.is_empty() && gap != "..." => {
+                gap.chars().all(|next| "/\\?#&=:~$%+-._@".contains(next))
+            }
+            _ => side.continues(edge),
+        }
+    }
+}

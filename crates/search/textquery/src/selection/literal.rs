@@ -1,0 +1,123 @@
+//! The parts of a deletion's text that a document must have as they are written: identifiers, and words with symbols.
+
+use std::ops::Range;
+
+use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch};
+use raftsearch_runtime::should_stop;
+
+use super::boundaries::{FieldText, is_word_character};
+use super::numbers::{
+    PHONE_DIGITS, collect_digits, find_enclosing_number, is_digit, is_group_separator, is_grouped_number, list_numbers,
+};
+use crate::tokens::TokenList;
+
+/// More than a phone number has, with its punctuation.
+const MAX_PHONE_BYTES: usize = 48;
+
+/// A case-folded text that matches only whole.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Literal {
+    pub text: String,
+    /// The digits of a phone number, which match with any punctuation.
+    pub digits: Option<String>,
+    /// Whether anything may follow it.
+    pub is_prefix: bool,
+}
+
+impl Literal {
+    pub fn new(text: &str, is_prefix: bool) -> Self {
+        let digits = is_grouped_number(text).then(|| collect_digits(text));
+        Self { text: text.into(), digits: digits.filter(|digits| PHONE_DIGITS.contains(&digits.len())), is_prefix }
+    }
+
+    pub fn occurs_in(&self, field: &FieldText) -> bool {
+        let text = field.spelling.text.as_str();
+        let first = self.digits.as_ref().map_or(self.text.as_str(), |digits| &digits[..1]);
+        let starts = text.match_indices(first).take_while(|_| !should_stop(500)).map(|(start, _)| start);
+        let mut ranges = starts.filter_map(|start| match &self.digits {
+            Some(digits) => find_digits(text, start, digits),
+            None => Some(start..start + self.text.len()),
+        });
+        !should_stop(text.len()) && ranges.any(|range| field.is_whole(range, self.is_prefix))
+    }
+}
+
+/// Returns the range from `start` in which `text` has `digits`, in any groups.
+fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
+    if text[..start].ends_with(is_digit) {
+        return None;
+    }
+    let (mut rest, mut expected) = (&text[start..], digits);
+    while let Some(digit) = expected.chars().next() {
+        let gap_length = rest.chars().take(MAX_PHONE_BYTES).take_while(|&next| is_group_separator(next)).count();
+        let (gap, group) = rest.split_at(gap_length);
+        match group.strip_prefix("0)").filter(|_| gap.ends_with('(')) {
+            Some(group) => rest = group,
+            None => (rest, expected) = (group.strip_prefix(digit)?, &expected[1..]),
+        }
+    }
+    let end = text.len() - rest.len();
+    is_grouped_number(&text[start - usize::from(text[..start].ends_with('+'))..end]).then_some(start..end)
+}
+
+/// Returns the ranges of the literals in the case-folded query `text`, in order.
+pub(super) fn find_literals(analyzer: Analyzer, text: &str) -> Vec<Range<usize>> {
+    let (numbers, mut scratch) = (list_numbers(text), Scratch::default());
+    let is_in_number = |offset| find_enclosing_number(&numbers, offset).is_some();
+    let mut ranges = Vec::new();
+    let is_space = |offset, next| CharacterClass::new(next) == CharacterClass::Separator && !is_in_number(offset);
+    for chunk in split_range(text, 0..text.len(), is_space) {
+        let (is_url, is_address) =
+            (text[chunk.clone()].contains("://"), text[chunk.clone()].contains(['@', '/', '\\']));
+        let is_delimiter = |offset, next| match CharacterClass::new(next) {
+            CharacterClass::Unspaced => !is_address,
+            CharacterClass::Punctuation if next == ',' => !is_url && !is_in_amount(text, offset),
+            CharacterClass::Punctuation if next.is_ascii() && is_url => "<>\"".contains(next),
+            CharacterClass::Punctuation => !"-./:'?!*".contains(next) && !is_in_number(offset),
+            _ => false,
+        };
+        let words = split_range(text, chunk, is_delimiter).map(|range| trim_punctuation(text, range));
+        ranges.extend(
+            words.filter(|range| !should_stop(1000) && is_literal(analyzer, &text[range.clone()], &mut scratch)),
+        );
+    }
+    ranges
+}
+
+/// Returns whether the comma at `offset` is that of an amount such as `$1,250`, and not that of a list.
+fn is_in_amount(text: &str, offset: usize) -> bool {
+    let rest = text[offset + 1..].trim_start_matches(is_digit);
+    let digit_count = text[..offset].chars().rev().take(4).take_while(char::is_ascii_digit).count();
+    (1..=3).contains(&digit_count) && (1..=3).contains(&(text.len() - rest.len() - offset - 1))
+}
+
+/// Splits `range` of `text` at each character for which `is_delimiter(offset, character)`.
+fn split_range(
+    text: &str,
+    range: Range<usize>,
+    is_delimiter: impl Fn(usize, char) -> bool,
+) -> impl Iterator<Item = Range<usize>> {
+    let characters = text[range.clone()].char_indices().map(move |(offset, next)| (range.start + offset, next));
+    let delimiters = characters.filter(move |&(offset, next)| is_delimiter(offset, next));
+    let delimiters =
+        delimiters.map(|(offset, next)| offset..offset + next.len_utf8()).chain(Some(range.end..range.end));
+    delimiters.scan(range.start, |start, delimiter| Some(std::mem::replace(start, delimiter.end)..delimiter.start))
+}
+
+/// Returns `range` without the punctuation of its sentence and a possessive ending.
+fn trim_punctuation(text: &str, range: Range<usize>) -> Range<usize> {
+    let is_punctuation = |next| CharacterClass::new(next) == CharacterClass::Punctuation;
+    let word = text[range.clone()]
+        .trim_start_matches("...")
+        .trim_start_matches(|next| is_punctuation(next) && !"-./".contains(next));
+    let start = range.end - word.len();
+    start..start + word.trim_end_matches(is_punctuation).trim_end_matches("'s").len()
+}
+
+fn is_literal(analyzer: Analyzer, word: &str, scratch: &mut Scratch) -> bool {
+    let tokens = TokenList::new(analyzer.to_standard(), word, scratch).tokens;
+    word.contains(|next| CharacterClass::new(next) == CharacterClass::Symbol)
+        || word.starts_with(|next| !is_word_character(next))
+        || tokens.iter().any(|token| token.is_identifier)
+        || (word.contains(is_digit) && tokens.iter().any(|token| token.position > 0))
+}

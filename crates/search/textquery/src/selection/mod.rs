@@ -1,0 +1,199 @@
+//! The text of a deletion.
+//!
+//! An analyzer's terms are generous on purpose, and differ between its versions. So the index only supplies candidates,
+//! and the stored text decides: words by the current analyzer, and literals by their spelling and their boundaries.
+
+mod boundaries;
+mod candidates;
+mod literal;
+mod numbers;
+
+use std::collections::BTreeSet;
+
+use raftsearch_analyzer::{Analyzer, Spelling};
+use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
+use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
+
+use self::boundaries::FieldText;
+use self::candidates::list_necessary_patterns;
+use self::literal::{Literal, find_literals};
+use crate::matcher::{FieldMatcher, list_fields};
+use crate::syntax::{Item, iterate_items};
+use crate::{Clause, Role, TextQuery, is_same_field};
+
+/// A literal that a document must have, or must not have.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Condition {
+    literal: Literal,
+    field: Option<String>,
+    /// All of an unquoted `name:word`, such as `urn:isbn:0451450523`, which matches in any field.
+    literal_with_field: Option<Literal>,
+    is_excluded: bool,
+}
+
+impl Condition {
+    fn occurs_in(&self, name: &str, text: &FieldText) -> bool {
+        (self.field.as_ref().is_none_or(|field| is_same_field(field, name)) && self.literal.occurs_in(text))
+            || self.literal_with_field.as_ref().is_some_and(|literal| literal.occurs_in(text))
+    }
+}
+
+/// The documents that the text of a deletion selects.
+pub struct TextSelection {
+    analyzer: Analyzer,
+    words: TextQuery,
+    conditions: BTreeSet<Condition>,
+    /// Every selected document matches it in the index. Without one, any document may be selected.
+    pub candidate_query: Option<TextQuery>,
+}
+
+impl TextSelection {
+    /// Parses `text` for a collection with `index_analyzer` and `default_weights`. Fails if it is likely to select more
+    /// than was meant.
+    pub fn new(
+        index_analyzer: Analyzer,
+        text: &str,
+        options: &TextOptions,
+        default_weights: &FieldWeights,
+        has_filter: bool,
+    ) -> Result<Self> {
+        let refuse = |reason| Err(Error::invalid_request(format!("`text` is \"{text:.64}\", which {reason}")));
+        let analyzer = index_analyzer.to_current_version();
+        let operator = if options.operator == Operator::Or { Operator::Or } else { Operator::Whole };
+        let options = &TextOptions { operator, ..options.clone() };
+        let parse = |analyzer, items: &[Item<'_>]| {
+            TextQuery::from_items(analyzer, items.iter().copied(), options, default_weights)
+        };
+        let query = TextQuery::parse(analyzer, text, options, default_weights)?;
+        if query.clauses.is_empty() {
+            return refuse("has no searchable word");
+        } else if !has_filter && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
+            return refuse("only excludes words; to delete all other documents, add the `filter` {}");
+        }
+
+        let items = iterate_items(analyzer, text, options.syntax).take(MAX_QUERY_TERMS + 1);
+        let items: Vec<_> = items.map(|item| (item, Spelling::new(item.text).text)).collect();
+        check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
+        let (mut word_items, mut candidate_items, mut conditions) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (item, spelling) in &items {
+            let (pieces, literals) = split_literals(analyzer, *item, spelling, options);
+            if item.is_excluded && pieces.is_empty() && literals.is_empty() {
+                return refuse("has an exclusion without a searchable word");
+            } else if operator == Operator::Or && !item.is_excluded && !literals.is_empty() {
+                return refuse(
+                    "has an identifier or a symbol, whose parts would each match under the `operator` \"or\"; send one deletion for each",
+                );
+            }
+            let is_one_literal = pieces.is_empty() && literals.len() == 1;
+            if literals.is_empty() || item.is_excluded || (item.is_quoted && !is_one_literal) {
+                word_items.push(*item);
+            } else {
+                word_items.extend(&pieces);
+            }
+            if !item.is_excluded {
+                candidate_items.extend(if literals.is_empty() { vec![*item] } else { pieces });
+            }
+            if !item.is_excluded || is_one_literal {
+                conditions.extend(literals);
+            }
+        }
+
+        let mut candidates = parse(index_analyzer, &candidate_items)?;
+        let words = parse(analyzer, &word_items)?;
+        if index_analyzer.get_version() > 1 {
+            let required = conditions.iter().filter(|condition| !condition.is_excluded);
+            required.for_each(|condition| require_terms(&mut candidates, index_analyzer, &condition.literal));
+            candidates.match_every_language(index_analyzer);
+        }
+        // Version 1 has no term for a stop word or an emoji, which may be the only alternative that a document has.
+        let is_complete = index_analyzer.get_version() > 1 || operator != Operator::Or;
+        let candidate_query = (is_complete && !candidates.clauses.is_empty()).then_some(candidates);
+        Ok(Self { analyzer, words, conditions, candidate_query })
+    }
+
+    /// Returns whether the document with `content` is selected. It reads the text and the language.
+    pub fn matches(&self, content: &Content) -> bool {
+        let analyzer =
+            self.analyzer.find_document_language(&content.metadata).map_or(self.analyzer, |found| found.analyzer);
+        let mut matcher = FieldMatcher::new(analyzer, &self.words);
+        let (exclusions, mut missing_clauses): (Vec<_>, Vec<_>) =
+            self.words.clauses.iter().partition(|clause| clause.role == Role::Excluded);
+        let positive_count = missing_clauses.len();
+        let (excluded_literals, mut missing_literals): (Vec<_>, Vec<_>) =
+            self.conditions.iter().partition(|condition| condition.is_excluded);
+        let fields = content.text.iter().flat_map(list_fields);
+        for (name, text) in fields.filter(|(name, _)| self.words.field_weights.get(*name) != Some(&0.0)) {
+            if !exclusions.is_empty() {
+                let matches = matcher.match_field(name, text);
+                if exclusions.iter().any(|clause| matches.find_ranges(clause).next().is_some()) {
+                    return false;
+                }
+            }
+            if !missing_clauses.is_empty() {
+                let matches = matcher.match_whole_words(name, text);
+                missing_clauses.retain(|clause| matches.find_ranges(clause).next().is_none());
+            }
+            if !self.conditions.is_empty() {
+                let text = FieldText::new(text);
+                if excluded_literals.iter().any(|condition| condition.occurs_in(name, &text)) {
+                    return false;
+                }
+                missing_literals.retain(|condition| !condition.occurs_in(name, &text));
+            }
+        }
+        missing_literals.is_empty()
+            && missing_clauses.iter().all(|clause| clause.role == Role::Optional)
+            && (positive_count == 0 || missing_clauses.len() < positive_count)
+    }
+}
+
+/// Splits `item`, whose case-folded text is `spelling`, into its literals and the pieces with words between them.
+fn split_literals<'a>(
+    analyzer: Analyzer,
+    item: Item<'a>,
+    spelling: &'a str,
+    options: &TextOptions,
+) -> (Vec<Item<'a>>, Vec<Condition>) {
+    let has_words = |text| !analyzer.analyze_query(text).is_empty();
+    let has_prefix = item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded);
+    let (mut pieces, mut conditions, mut start) = (Vec::new(), Vec::new(), 0);
+    let mut ranges = find_literals(analyzer, spelling).into_iter().peekable();
+    while let Some(range) = ranges.next() {
+        let text = &spelling[start..range.start];
+        pieces.push(Item { text, text_with_field: None, has_wildcard: false, is_unfinished: false, ..item });
+        let is_prefix = has_prefix && ranges.peek().is_none() && !has_words(&spelling[range.end..]);
+        let label = item.field.filter(|_| item.text_with_field.is_some() && start == 0);
+        let add_label =
+            |label| Literal::new(&format!("{}:{}", Spelling::new(label).text, &spelling[..range.end]), is_prefix);
+        conditions.push(Condition {
+            literal: Literal::new(&spelling[range.clone()], is_prefix),
+            field: item.field.map(Into::into),
+            literal_with_field: label.map(add_label),
+            is_excluded: item.is_excluded,
+        });
+        start = range.end;
+    }
+    pieces.push(Item { text: &spelling[start..], text_with_field: None, ..item });
+    pieces.retain(|piece| has_words(piece.text));
+    (pieces, conditions)
+}
+
+/// Adds the clauses that `literal` implies to `query`, as far as its size allows.
+fn require_terms(query: &mut TextQuery, analyzer: Analyzer, literal: &Literal) {
+    const MAX_PATTERNS: usize = 256;
+    for patterns in list_necessary_patterns(analyzer, literal) {
+        if query.patterns.len() >= MAX_PATTERNS {
+            return;
+        }
+        let mut indexes = patterns.into_iter().map(|pattern| {
+            query
+                .patterns
+                .iter()
+                .position(|other| *other == pattern)
+                .unwrap_or_else(|| query.push_pattern(pattern, false))
+        });
+        let words = Vec::from_iter(indexes.next().map(|index| (index, 0)));
+        let alternatives = indexes.collect();
+        query.clauses.push(Clause { role: Role::Required, words, alternatives });
+    }
+}
