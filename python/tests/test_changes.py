@@ -85,3 +85,28 @@ def test_reembedding_example_runs(cluster: LocalCluster) -> None:
     command = [sys.executable, str(REPOSITORY / "python/examples/reembed.py")]
     output = subprocess.check_output(command, env=os.environ | {"RAFTSEARCH_URL": cluster.urls[0]}, text=True)
     assert "the collections are equal: True" in output
+
+
+@pytest.mark.parametrize("failing_page", [1, 2])
+def test_resumed_copy_deletes_the_documents_of_an_unsaved_page(client: Client, name: str, failing_page: int) -> None:
+    client.create_collection(name, 1, shards=4)
+    client.create_collection(f"{name}-new", 1, shards=1)
+    source, target = client.open_collection(name), client.open_collection(f"{name}-new")
+    source.write_bulk({"id": index} for index in range(100))
+    pages: list[list[Document]] = []
+    cursors: list[str | None] = [None]
+
+    def embed(documents: list[Document]) -> list[None]:
+        pages.append(documents)
+        return [None] * len(documents)
+
+    def save_cursor(cursor: str) -> None:
+        if len(pages) == failing_page:
+            raise InterruptedError
+        cursors.append(cursor)
+
+    with pytest.raises(InterruptedError):
+        reembed_documents(source, target, embed, page_size=8, save_cursor=save_cursor)
+    source.write_bulk({"op": "delete", "id": document.id} for document in pages[-1])
+    reembed_documents(source, target, embed, cursor=cursors[-1])
+    assert target.count() == source.count() == 92

@@ -140,7 +140,8 @@ async def test_many_concurrent_searches_share_few_connections(cluster: LocalClus
         await client.create_collection(name, 2, shards=1)
         session = client.open_collection(name).start_session()
         await session.put("1", text="ticket")
-        client._http.event_hooks = {"request": [record_event], "response": [record_event]}
+        await client.aclose()
+        client._pool._options["event_hooks"] = {"request": [record_event], "response": [record_event]}
         results = await asyncio.gather(*(session.search("ticket", timeout_ms=60_000) for _ in range(500)))
     assert ([len(result.hits) for result in results], max(in_progress_counts)) == ([1] * 500, 16)
 

@@ -1,6 +1,7 @@
 """The JSON of requests and responses."""
 
 import json
+from datetime import datetime
 from typing import Any
 
 import numpy as np
@@ -41,3 +42,21 @@ def test_numpy_times_are_encoded_as_timestamps() -> None:
 @pytest.mark.parametrize("number", [89014103211118510721, -(2**63) - 1, 2**64 - 1])
 def test_large_integers_keep_their_digits(number: int) -> None:
     assert decode_json(encode_json({"a": [number]})) == {"a": [number]}
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (np.datetime64("2024-03"), "2024-03"),
+        (np.datetime64("2024"), "2024"),
+        (datetime.fromisoformat("1900-01-01T00:09:21+00:09:21"), "1900-01-01T00:00:00+00:00"),
+    ],
+)
+def test_time_keeps_its_meaning(value: object, expected: str) -> None:
+    assert encode_json({"time": value}) == b'{"time":"%s"}' % expected.encode()
+
+
+@pytest.mark.parametrize("value", [np.timedelta64("NaT"), np.timedelta64(5, "ns"), np.array([5], "timedelta64[Y]")])
+def test_duration_is_refused(value: object) -> None:
+    with pytest.raises(TypeError, match="cannot be encoded"):
+        encode_json({"wait": value})

@@ -53,3 +53,12 @@ def test_get_by_ids_skips_any_number_of_absent_ids(client: Client, name: str) ->
     store.add_texts(["refund"], ids=["10000"])
     documents = store.get_by_ids(["", "a" * 2000, *map(str, range(10_001))])
     assert [document.id for document in documents] == ["10000"]
+
+
+def test_string_is_no_list_of_ids(client: Client, name: str) -> None:
+    store = RaftsearchVectorStore(client, name, VectorStoreIntegrationTests.get_embeddings())
+    store.add_texts(["a", "b"], ids=["1", "12"])
+    for call in (store.delete, store.get_by_ids, store.add_texts, lambda ids: store.add_texts(["a", "b"], ids=ids)):
+        with pytest.raises(ValueError, match="must be a list"):
+            call("12")
+    assert len(store.get_by_ids(["1", "12"])) == 2

@@ -1,6 +1,7 @@
 """Retries against scripted responses."""
 
 import base64
+import enum
 import json
 import time
 from email.utils import formatdate
@@ -9,7 +10,17 @@ from typing import Any
 import httpx
 import pytest
 
-from raftsearch import ApiError, Client, Collection, OutcomeUnknownError, ProxyError, UnavailableError
+from raftsearch import (
+    ApiError,
+    BulkInterruptedError,
+    Client,
+    Collection,
+    OutcomeUnknownError,
+    ProxyError,
+    RaftsearchError,
+    UnavailableError,
+)
+from raftsearch._pools import Pool
 
 COMMITTED = {"token": "t", "shard": 0, "version": 5, "result": "deleted"}
 REFUSED = {"error": {"code": "no_quorum", "message": "scripted"}}
@@ -30,7 +41,7 @@ def open_collection(
         return httpx.Response(503 if "error" in step else 200, json=step)
 
     client = Client(["first.invalid", "second.invalid"], retry_timeout=retry_timeout)
-    client._http = httpx.Client(transport=httpx.MockTransport(respond))
+    client._pool = Pool(1, transport=httpx.MockTransport(respond))
     return client.open_collection("tickets"), requests
 
 
@@ -98,3 +109,100 @@ def test_retry_after_sets_the_delay(monkeypatch: pytest.MonkeyPatch) -> None:
     with pytest.raises(ApiError, match="overloaded"):
         open_collection(script, 60)[0].delete("1")
     assert [int(delay) for delay in delays] == [3, 7, 0]
+
+
+MUTATIONS = [
+    lambda collection: collection.delete_tenant("acme"),
+    lambda collection: collection.delete_by_query("refund"),
+    lambda collection: collection.set_synonyms([]),
+    lambda collection: get_client(collection).drop_collection("tickets"),
+    lambda collection: get_client(collection).set_alias("current", "tickets"),
+    lambda collection: get_client(collection).cancel_reindex("tickets"),
+]
+
+
+def get_client(collection: Collection) -> Client:
+    client = Client()
+    client._pool, client._cluster = collection._pool, collection._cluster
+    return client
+
+
+@pytest.mark.parametrize("mutate", MUTATIONS)
+@pytest.mark.parametrize("last_step", [httpx.ConnectError("scripted"), {"error": {"code": "not_found", "message": ""}}])
+def test_mutation_is_refused_only_if_no_attempt_can_have_applied(mutate: Any, last_step: Any) -> None:
+    with pytest.raises(OutcomeUnknownError):
+        mutate(open_collection([httpx.ReadTimeout("scripted"), last_step], 0)[0])
+    with pytest.raises(RaftsearchError) as raised:
+        mutate(open_collection([httpx.ConnectError("scripted"), last_step], 0)[0])
+    assert raised.type is not OutcomeUnknownError
+
+
+@pytest.mark.parametrize("code", [504, "GatewayTimeout"])
+def test_json_error_of_a_gateway_is_no_refusal(code: object) -> None:
+    timeout = httpx.Response(504, json={"error": {"code": code, "message": "scripted"}})
+    assert open_collection([timeout, COMMITTED], 60)[0].delete("1").version == 5
+
+
+LARGE_TEXT = "x" * (3 << 20)
+UNKNOWN = {"error": {"code": "outcome_unknown", "message": "scripted"}}
+
+
+@pytest.mark.parametrize("failure", [REFUSED, UNKNOWN])
+def test_bulk_line_does_not_overtake_an_unsettled_line_of_its_document(failure: Any) -> None:
+    collection, requests = open_collection([{"items": [failure]}, {"items": [COMMITTED]}], 0)
+    lines = [{"id": 1, "text": LARGE_TEXT}, {"id": "2", "text": LARGE_TEXT}, {"op": "delete", "id": "1"}]
+    errors = collection.write_bulk(lines, raise_on_error=False).errors
+    assert {index: error.code for index, error in errors.items()} == {0: failure["error"]["code"], 2: "not_sent"}
+    assert b"delete" not in requests[1].content
+
+
+@pytest.mark.parametrize("last_value", [1, float("nan")])
+def test_interrupted_bulk_reports_the_lines_that_were_sent(last_value: float) -> None:
+    collection, _ = open_collection([{"items": [COMMITTED, REFUSED]}, *[httpx.ConnectError("scripted")] * 2], 0)
+    lines = [{"id": 0}, {"id": 1, "text": LARGE_TEXT}, {"id": 2, "text": LARGE_TEXT}]
+    with pytest.raises(BulkInterruptedError, match="from index 2") as raised:
+        collection.write_bulk([*lines, {"id": 3, "metadata": {"rating": last_value}}])
+    assert (len(raised.value.result.items), list(raised.value.result.errors)) == (2, [1])
+
+
+@pytest.mark.parametrize("id", ["4#1", "4?", "4;1", "4 ", "4\n"])
+def test_id_with_a_delimiter_is_sent_in_a_body(id: str) -> None:
+    collection, requests = open_collection([{"items": [COMMITTED]}], 0)
+    collection.delete(id)
+    assert json.loads(requests[0].content)["id"] == id
+
+
+def test_string_enumeration_stands_for_its_value() -> None:
+    collection, requests = open_collection([COMMITTED], 0)
+    collection.delete("1", tenant=enum.Enum("Tenant", {"ACME": "acme"}, type=str).ACME)
+    assert requests[0].url.params["tenant"] == "acme"
+
+
+def test_partial_count_names_the_unreachable_shards() -> None:
+    with pytest.raises(ApiError) as raised:
+        open_collection([{"count": 1, "unreachable_shards": [3]}], 0)[0].count(allow_partial=True)
+    assert raised.value.unreachable_shards == [3]
+
+
+def test_reindex_that_another_replaced_is_reported_as_cancelled() -> None:
+    settings = {"name": "tickets", "dimensions": 2, "metric": "dot", "replicas": 1, "multi_tenant": False}
+    settings |= {"shards": 1, "analyzer": "standard", "field_weights": {}}
+    status = {"phase": "copying", "analyzer": "standard", "copied_documents": 0, "total_documents": 0}
+    status |= {"aborted_switches": 0, "max_documents_per_second": None}
+    script = [*(settings | {"reindex": status | {"shards": shards}} for shards in (8, 2)), settings | {"shards": 2}]
+    with pytest.raises(RaftsearchError, match="was cancelled"):
+        get_client(open_collection(script, 0)[0]).reindex("tickets", shards=8)
+
+
+def test_repeated_search_sends_only_resolved_tokens() -> None:
+    def respond(request: httpx.Request) -> httpx.Response:
+        if request.url.path.endswith("resolve_tokens"):
+            session._session.add_tokens([encode_token(0, 6)])
+            return httpx.Response(200, json={"tokens": []})
+        if json.loads(request.content)["tokens"]:
+            return httpx.Response(400, json={"error": {"code": "invalid_token", "message": "scripted"}})
+        return httpx.Response(200, json={"count": 1})
+
+    session = open_collection([], 0)[0].start_session([encode_token(0, 5)])
+    session._pool = Pool(1, transport=httpx.MockTransport(respond))
+    assert session.count() == 1

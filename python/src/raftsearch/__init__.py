@@ -14,6 +14,7 @@ from ._errors import (
 from ._reembedding import reembed_documents
 from ._types import (
     BulkError,
+    BulkInterruptedError,
     BulkLine,
     BulkResult,
     ChangesPage,
@@ -41,6 +42,7 @@ __all__ = [
     "AsyncClient",
     "AsyncCollection",
     "BulkError",
+    "BulkInterruptedError",
     "BulkLine",
     "BulkResult",
     "CertificateError",

@@ -3,16 +3,18 @@
 import copy
 import hashlib
 import uuid
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, Literal, Self, Unpack
 
-from ._encoding import encode_json, format_identifier
-from ._errors import ApiError, ProxyError, RaftsearchError, parse_error
+from ._bulk import write_lines
+from ._encoding import check_list, encode_json, format_identifier
+from ._errors import ApiError, RaftsearchError, check_coverage, parse_error
 from ._paths import escape_segment, is_path_safe
 from ._retries import Call, Cluster, Outcome, Request
 from ._session import SessionTokens
 from ._types import (
     BulkError,
+    BulkInterruptedError,
     BulkLine,
     BulkResult,
     ChangesPage,
@@ -78,10 +80,11 @@ class ClusterCalls:
     _cluster: Cluster
 
     def _send(self, method: str, path: str, body: bytes = b"", **parameters: object) -> Call[Json]:
-        return self._cluster.send_idempotent(Request(method, path, _ADMINISTRATION_TIMEOUT, body, parameters))
+        send = self._cluster.send_idempotent if method == "GET" else self._cluster.send_mutation
+        return send(Request(method, path, _ADMINISTRATION_TIMEOUT, body, parameters))
 
     def _delete_resource(self, resource: str, path: str) -> Call[Json]:
-        return self._cluster.send_idempotent(Request("DELETE", path, _ADMINISTRATION_TIMEOUT, resource=resource))
+        return self._cluster.send_mutation(Request("DELETE", path, _ADMINISTRATION_TIMEOUT, resource=resource))
 
     def _create_collection(
         self,
@@ -128,9 +131,12 @@ class ClusterCalls:
         info = _parse_collection((yield from self._send("POST", f"{_format_collection_path(name)}/reindex", body)))
         while wait and (status := info.reindex):
             yield _REINDEX_POLL_INTERVAL
-            info = yield from self._get_collection(name)
-            if not info.reindex and (info.shards, info.analyzer) != (status.shards, status.analyzer):
+            info, expected = (yield from self._get_collection(name)), (status.shards, status.analyzer)
+            if info.reindex and (info.reindex.shards, info.reindex.analyzer) == expected:
+                continue
+            if (info.shards, info.analyzer) != expected:
                 raise RaftsearchError(f"the reindex of collection {name!r} was cancelled")
+            break
         return info
 
     def _cancel_reindex(self, name: str) -> Call[None]:
@@ -258,28 +264,26 @@ class CollectionCalls:
         """Apply each of `lines` at most once, in requests of about 4 MiB that are sent one after another.
 
         If a proxy refuses the size of a request, smaller ones are sent. With `allow_dot_segments`, a put may have an
-        id or a tenant with the path segment `.` or `..`.
+        id or a tenant with the path segment `.` or `..`. Once a line has a transient error or an unknown outcome, the
+        lines of its document in later requests fail with the code `not_sent`, so that they cannot overtake it.
 
         Raises:
             BulkError: If a line failed and `raise_on_error` is true. The other lines were applied.
-            UnavailableError: If no node could be reached. The lines of earlier requests were applied.
+            BulkInterruptedError: If no node could be reached, or a line could not be read or encoded, after the first
+                request. Before it, that error itself is raised.
         """
         result = BulkResult([])
-        max_bytes = _BULK_REQUEST_BYTES
-        for pending_lines in _split_batches(map(encode_json, lines), _BULK_REQUEST_BYTES):
-            while batch := next(_split_batches(pending_lines, max_bytes), None):
-                outcomes = yield from self._send_bulk(batch, timeout_ms, uuid.uuid4().hex, allow_dot_segments)
-                if len(batch) > 1 and all(
-                    isinstance(item, ProxyError) and item.code == "too_large" for item in outcomes
-                ):
-                    max_bytes = sum(map(len, batch)) // 2
-                    continue
-                del pending_lines[: len(batch)]
-                for outcome in outcomes:
-                    if not isinstance(outcome, WriteResult | ApiError):
-                        raise type(outcome)(f"the lines from index {len(result.items)} were not sent: {outcome}")
-                    self._record_outcome(outcome)
-                    result.items.append(outcome)
+        try:
+            yield from write_lines(
+                lines, lambda batch: self._send_bulk(batch, timeout_ms, uuid.uuid4().hex, allow_dot_segments), result
+            )
+        except Exception as cause:
+            if not result.items:
+                raise
+            message = f"the lines from index {len(result.items)} were not sent, and {len(result.errors)} before failed"
+            error = BulkInterruptedError("outcome_unknown", f"{message}: {cause!r}")
+            error.result = result
+            raise error from cause
         if raise_on_error and result.errors:
             raise BulkError(result)
         return result
@@ -293,8 +297,7 @@ class CollectionCalls:
 
     def _get_many(self, ids: Iterable[Identifier], *, tenant: Identifier | None = None) -> Call[list[Document | None]]:
         """Return the document of each of `ids`, in order, or None where it does not exist."""
-        if isinstance(ids, str):
-            raise ValueError(f"`ids` is {ids!r:.64}, but it must be a list of ids")
+        check_list("ids", ids)
         all_ids, documents = [format_identifier("id", id) for id in ids], []
         for start in range(0, len(all_ids), _MAX_IDS_PER_REQUEST):
             body = encode_json({"tenant": tenant, "ids": all_ids[start : start + _MAX_IDS_PER_REQUEST]})
@@ -303,11 +306,14 @@ class CollectionCalls:
 
     def _count(self, text: str | None = None, **selection: Unpack[CountOptions]) -> Call[int]:
         """Count the documents that match `text` and the filter."""
-        return int((yield from self._query("count", {"text": text, **selection}, _DEFAULT_TIMEOUT_MS))["count"])
+        body = yield from self._query("count", {"text": text, **selection}, _DEFAULT_TIMEOUT_MS)
+        check_coverage(body.get("unreachable_shards", ()))
+        return int(body["count"])
 
     def _scroll(self, text: str | None = None, **options: Unpack[ScrollOptions]) -> Call[ScrollPage]:
         """Return one page of the documents that match `text` and the filter."""
         body = yield from self._query("scroll", {"text": text, **options}, _DEFAULT_TIMEOUT_MS)
+        check_coverage(body.get("unreachable_shards", ()))
         return ScrollPage([parse_result(Document, document) for document in body["documents"]], body["cursor"])
 
     def _read_changes(
@@ -342,7 +348,7 @@ class CollectionCalls:
         if dry_run:
             response = yield from self._query("delete_by_query", body | {"dry_run": True}, _DELETION_TIMEOUT_MS)
             return int(response["matched"])
-        return (yield from self._record_deletion(self._query("delete_by_query", body, _DELETION_TIMEOUT_MS)))
+        return (yield from self._record_deletion(self._query("delete_by_query", body, _DELETION_TIMEOUT_MS, True)))
 
     def _delete_tenant(self, tenant: Identifier) -> Call[int]:
         """Delete all documents of `tenant`, and return how many the last attempt deleted."""
@@ -351,7 +357,7 @@ class CollectionCalls:
             return self._delete_by_query(tenant=tenant, filter={})
         path = f"{self._path}/tenants/{escape_segment('tenant', tenant)}"
         request = Request("DELETE", path, _DELETION_TIMEOUT_MS / 1000, resource="tenant")
-        return self._record_deletion(self._cluster.send_idempotent(request))
+        return self._record_deletion(self._cluster.send_mutation(request))
 
     def _list_tenants(self) -> Call[dict[str, int]]:
         """Return the document count of each tenant that has documents."""
@@ -370,7 +376,9 @@ class CollectionCalls:
     def _set_synonyms(self, rules: Iterable[SynonymRule], *, tenant: Identifier | None = None) -> Call[None]:
         """Replace the synonym rules of `tenant`."""
         body = encode_json({"rules": list(rules)})
-        yield from self._send("PUT", "synonyms", _DELETION_TIMEOUT_MS, body, tenant=_format_tenant(tenant))
+        yield from self._send(
+            "PUT", "synonyms", _DELETION_TIMEOUT_MS, body, is_mutation=True, tenant=_format_tenant(tenant)
+        )
 
     def _purge(self, *, timeout_ms: int = _DELETION_TIMEOUT_MS) -> Call[None]:
         """Remove deleted and replaced documents from the disks of all nodes."""
@@ -382,19 +390,32 @@ class CollectionCalls:
             self._session.add_tokens(body["tokens"])
         return int(body["deleted"])
 
-    def _send(self, method: str, route: str, timeout_ms: int, body: bytes = b"", /, **parameters: object) -> Call[Json]:
-        return self._cluster.send_idempotent(
-            Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters)
-        )
+    def _send(
+        self,
+        method: str,
+        route: str,
+        timeout_ms: int,
+        body: bytes = b"",
+        /,
+        *,
+        is_mutation: bool = False,
+        **parameters: object,
+    ) -> Call[Json]:
+        send = self._cluster.send_mutation if is_mutation else self._cluster.send_idempotent
+        return send(Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters))
 
-    def _query(self, route: str, body: Json, default_timeout_ms: int) -> Call[Json]:
+    def _query(self, route: str, body: Json, default_timeout_ms: int, is_mutation: bool = False) -> Call[Json]:
         """Send a selection with the session's tokens. If an alias has moved, forget those of its earlier collection."""
         own_tokens, tokens = list(body.get("tokens", ())), self.tokens
-        timeout_ms = body.get("timeout_ms", default_timeout_ms)
-        try:
-            return (
-                yield from self._send("POST", route, timeout_ms, encode_json(body | {"tokens": own_tokens + tokens}))
+
+        def send_query(session_tokens: list[str]) -> Call[Json]:
+            content = encode_json(body | {"tokens": own_tokens + session_tokens})
+            return self._send(
+                "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation
             )
+
+        try:
+            return (yield from send_query(tokens))
         except ApiError as error:
             if not (self._session and tokens and (error.code == "invalid_token" or len(tokens) > _MAX_TOKENS)):
                 raise
@@ -405,9 +426,8 @@ class CollectionCalls:
             except ApiError:
                 raise error from None
             self._session.replace_tokens(tokens, resolved["tokens"])
-        return (
-            yield from self._send("POST", route, timeout_ms, encode_json(body | {"tokens": own_tokens + self.tokens}))
-        )
+        # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
+        return (yield from send_query(resolved["tokens"]))
 
     def _send_bulk(
         self, lines: list[bytes], timeout_ms: int, key: str, allow_dot_segments: bool = False
@@ -417,7 +437,10 @@ class CollectionCalls:
             {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None},
         )
         request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, key)
-        return self._cluster.send_write(request, len(lines), _parse_bulk_items)
+        outcomes = yield from self._cluster.send_write(request, len(lines), _parse_bulk_items)
+        for outcome in outcomes:
+            self._record_outcome(outcome)
+        return outcomes
 
     def _write(self, method: str, id: Identifier, content: Json, options: WriteOptions) -> Call[WriteResult]:
         id, tenant = _require_identifier("id", id), _format_tenant(options.get("tenant"))
@@ -445,20 +468,6 @@ class CollectionCalls:
 
     def _format_path(self, id: str) -> str:
         return f"{self._path}/documents/{escape_segment('id', id)}"
-
-
-def _split_batches(lines: Iterable[bytes], max_bytes: int) -> Iterator[list[bytes]]:
-    """Group `lines` into batches of up to `max_bytes`, or of one longer line."""
-    batch: list[bytes] = []
-    byte_count = 0
-    for line in lines:
-        if batch and byte_count + len(line) > max_bytes:
-            yield batch
-            batch, byte_count = [], 0
-        batch.append(line)
-        byte_count += len(line) + 1
-    if batch:
-        yield batch
 
 
 def _parse_bulk_items(body: Json) -> list[Outcome]:

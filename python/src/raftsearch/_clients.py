@@ -4,7 +4,6 @@ import asyncio
 import functools
 import os
 import ssl
-import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, ParamSpec, Self
@@ -12,6 +11,7 @@ from typing import Any, Concatenate, ParamSpec, Self
 import httpx
 
 from ._calls import ClusterCalls, CollectionCalls
+from ._pools import AsyncPool, Pool
 from ._retries import Attempt, Call, Cluster, Reply, T
 
 _DEFAULT_URL = "http://127.0.0.1:7701"
@@ -20,7 +20,7 @@ P = ParamSpec("P")
 
 
 def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callable[Concatenate[Any, P], T]:
-    """Turn a call into a method of a class with an `httpx.Client` in `_http` and a semaphore in `_permits`."""
+    """Turn a call into a method of a class with a `Pool` in `_pool`."""
 
     @functools.wraps(start_call)
     def run_call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -35,11 +35,7 @@ def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callab
             if not isinstance(step, Attempt):
                 time.sleep(step)
                 continue
-            try:
-                with self._permits:
-                    reply = self._http.send(step.build_request(self._http))
-            except httpx.RequestError as error:
-                reply = error
+            reply = self._pool.send_attempt(step)
 
     return run_call
 
@@ -47,7 +43,7 @@ def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callab
 def _make_async(
     start_call: Callable[Concatenate[Any, P], Call[T]],
 ) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
-    """Turn a call into a method of a class with an `httpx.AsyncClient` in `_http` and a semaphore in `_permits`."""
+    """Turn a call into a method of a class with an `AsyncPool` in `_pool`."""
 
     @functools.wraps(start_call)
     async def run_call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -62,11 +58,7 @@ def _make_async(
             if not isinstance(step, Attempt):
                 await asyncio.sleep(step)
                 continue
-            try:
-                async with self._permits:
-                    reply = await self._http.send(step.build_request(self._http))
-            except httpx.RequestError as error:
-                reply = error
+            reply = await self._pool.send_attempt(step)
 
     return run_call
 
@@ -99,10 +91,8 @@ class _ClientBase(ClusterCalls):
         headers = {"Content-Type": "application/json"}
         if api_key:
             headers["Authorization"] = f"Bearer {api_key.strip()}"
-        verify = ssl.create_default_context(cafile=ca_file) if ca_file else True
-        # Calls wait for a semaphore, because the CPU time of httpx's own queue is quadratic in its length.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=2 * max_concurrency)
-        self._open_pool(max_concurrency, headers=headers, verify=verify, limits=limits)
+        verify = ssl.create_default_context(cafile=ca_file) if ca_file else httpx.create_ssl_context()
+        self._open_pool(max_concurrency, headers=headers, verify=verify)
 
     def _open_pool(self, max_concurrency: int, **options: Any) -> None:
         raise NotImplementedError
@@ -111,10 +101,9 @@ class _ClientBase(ClusterCalls):
 class Collection(CollectionCalls):
     """A handle for the documents of a collection. It may be shared by threads."""
 
-    def __init__(self, http: httpx.Client, permits: threading.Semaphore, cluster: Cluster, name: str) -> None:
+    def __init__(self, pool: Pool, cluster: Cluster, name: str) -> None:
         super().__init__(cluster, name)
-        self._http = http
-        self._permits = permits
+        self._pool = pool
 
     put = _make_blocking(CollectionCalls._put)
     patch = _make_blocking(CollectionCalls._patch)
@@ -138,12 +127,11 @@ class Client(_ClientBase):
     """A connection pool to a cluster. It fails over between nodes, and retries writes under idempotency keys."""
 
     def _open_pool(self, max_concurrency: int, **options: Any) -> None:
-        self._http = httpx.Client(**options)
-        self._permits = threading.Semaphore(max_concurrency)
+        self._pool = Pool(max_concurrency, **options)
 
     def open_collection(self, name: str) -> Collection:
         """Return a handle for the collection `name`, without checking that it exists."""
-        return Collection(self._http, self._permits, self._cluster, name)
+        return Collection(self._pool, self._cluster, name)
 
     create_collection = _make_blocking(ClusterCalls._create_collection)
     get_collection = _make_blocking(ClusterCalls._get_collection)
@@ -160,7 +148,7 @@ class Client(_ClientBase):
 
     def close(self) -> None:
         """Close all connections."""
-        self._http.close()
+        self._pool.close()
 
     def __enter__(self) -> Self:
         return self
@@ -172,10 +160,9 @@ class Client(_ClientBase):
 class AsyncCollection(CollectionCalls):
     """The asynchronous form of `Collection`."""
 
-    def __init__(self, http: httpx.AsyncClient, permits: asyncio.Semaphore, cluster: Cluster, name: str) -> None:
+    def __init__(self, pool: AsyncPool, cluster: Cluster, name: str) -> None:
         super().__init__(cluster, name)
-        self._http = http
-        self._permits = permits
+        self._pool = pool
 
     put = _make_async(CollectionCalls._put)
     patch = _make_async(CollectionCalls._patch)
@@ -199,12 +186,11 @@ class AsyncClient(_ClientBase):
     """The asynchronous form of `Client`, for `asyncio`."""
 
     def _open_pool(self, max_concurrency: int, **options: Any) -> None:
-        self._http = httpx.AsyncClient(**options)
-        self._permits = asyncio.Semaphore(max_concurrency)
+        self._pool = AsyncPool(max_concurrency, **options)
 
     def open_collection(self, name: str) -> AsyncCollection:
         """Return a handle for the collection `name`, without checking that it exists."""
-        return AsyncCollection(self._http, self._permits, self._cluster, name)
+        return AsyncCollection(self._pool, self._cluster, name)
 
     create_collection = _make_async(ClusterCalls._create_collection)
     get_collection = _make_async(ClusterCalls._get_collection)
@@ -221,7 +207,7 @@ class AsyncClient(_ClientBase):
 
     async def aclose(self) -> None:
         """Close all connections."""
-        await self._http.aclose()
+        await self._pool.close()
 
     async def __aenter__(self) -> Self:
         return self

@@ -3,7 +3,7 @@
 import json
 import operator
 from collections.abc import Mapping
-from datetime import date
+from datetime import UTC, date, datetime, timedelta
 from typing import Any
 from uuid import UUID
 
@@ -20,12 +20,19 @@ _LONG_INTEGER_SHAPE = b":" + b"0" * 19
 def format_identifier(parameter: str, value: Identifier) -> str:
     """Return the id or tenant `value`, the argument `parameter`, as a string."""
     if isinstance(value, str):
-        return value
+        # `str()` of a subclass, such as an enumeration, need not be its characters.
+        return str.__str__(value)
     if isinstance(value, UUID):
         return str(value)
     if isinstance(value, bool) or not hasattr(value, "__index__"):
         raise ValueError(f"`{parameter}` is {value!r:.64}, but it must be a string, an integer or a UUID")
     return str(operator.index(value))
+
+
+def check_list(parameter: str, values: object) -> None:
+    """Refuse a string as the list argument `parameter`, since each of its characters would count as an element."""
+    if isinstance(values, str | bytes):
+        raise ValueError(f"`{parameter}` is {values!r:.64}, but it must be a list")
 
 
 def format_identifiers(fields: Mapping[str, Any]) -> dict[str, Any]:
@@ -38,18 +45,25 @@ def format_identifiers(fields: Mapping[str, Any]) -> dict[str, Any]:
     return result
 
 
+def _convert_time(value: Any) -> object:
+    if value != value:
+        raise ValueError("NaT cannot be encoded as JSON; use None for a missing time")
+    if isinstance(value, datetime) and (offset := value.utcoffset()) and offset % timedelta(minutes=1):
+        value = value.astimezone(UTC)  # An offset in RFC 3339 has no seconds.
+    if isinstance(value, date):
+        return value.isoformat()
+    # `item` gives the first day of a month or a year, and an integer for a time with nanoseconds.
+    is_period = value.dtype.name.endswith(("[M]", "[Y]"))
+    return value.item() if isinstance(value.item(), date) and not is_period else str(value)
+
+
 def _convert_value(value: Any) -> object:
-    is_numpy_time = getattr(getattr(value, "dtype", None), "kind", None) == "M"
-    if is_numpy_time and value.ndim:
+    numpy_kind = getattr(getattr(value, "dtype", None), "kind", None)
+    if numpy_kind == "M" and value.ndim:
         return list(value)
-    if is_numpy_time or isinstance(value, date):
-        if value != value:
-            raise ValueError("NaT cannot be encoded as JSON; use None for a missing time")
-        if not is_numpy_time:
-            return value.isoformat()
-        # `tolist` gives an integer for a time with nanoseconds.
-        return value.item() if isinstance(value.item(), date) else str(value)
-    if hasattr(value, "tolist"):
+    if numpy_kind == "M" or isinstance(value, date):
+        return _convert_time(value)
+    if hasattr(value, "tolist") and numpy_kind != "m":
         return value.tolist()
     if isinstance(value, UUID):
         return str(value)

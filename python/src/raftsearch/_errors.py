@@ -4,7 +4,12 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 _TRANSIENT_CODES = frozenset(
-    {"overloaded", "no_quorum", "shards_unreachable", "token_not_reached", "outcome_unknown", "disk_full"}
+    {"overloaded", "no_quorum", "shards_unreachable", "token_not_reached", "outcome_unknown", "disk_full", "not_sent"}
+)
+REJECTION_CODES = frozenset({"invalid_request", "not_found", "version_conflict", "idempotency_conflict", "too_large"})
+ERROR_CODES = _TRANSIENT_CODES.union(
+    REJECTION_CODES,
+    {"invalid_token", "unauthenticated", "forbidden", "collection_not_found", "already_exists", "cursor_expired"},
 )
 
 
@@ -87,3 +92,10 @@ def parse_error(error: Mapping[str, Any]) -> ApiError:
         "cursor_expired": CursorExpiredError,
     }
     return classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
+
+
+def check_coverage(unreachable_shards: Sequence[int]) -> None:
+    """Raise `shards_unreachable` for a partial result whose type cannot name the shards that it lacks."""
+    if unreachable_shards:
+        message = f"the result lacks the shards {list(unreachable_shards)}; only `search` can return a partial result"
+        raise ApiError("shards_unreachable", message, unreachable_shards)

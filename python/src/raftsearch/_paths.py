@@ -3,8 +3,8 @@
 import re
 from urllib.parse import quote
 
-# A proxy may decode a path, even twice, and then merge its slashes and remove its dot segments.
-_PATH_SAFE = re.compile(r"[^./\\%][^/\\%]*")
+# A proxy may decode a path, even twice, and then merge its slashes, remove its dot segments, or end it at a delimiter.
+_PATH_SAFE = re.compile(r"(?!\.)[^/\\%#?;\x00-\x20\x7f]+")
 
 
 def is_path_safe(value: str) -> bool:
@@ -16,6 +16,6 @@ def escape_segment(parameter: str, value: str) -> str:
     """Percent-encode `value`, the argument `parameter`, and refuse one that could select another route."""
     if not is_path_safe(value):
         raise ValueError(
-            f"`{parameter}` is {value!r:.64}, but it must not be empty, start with . or contain /, \\ or %"
+            f"`{parameter}` is {value!r:.64}, but it must not be empty, start with . or contain spaces or /\\%#?;"
         )
     return quote(value, safe="")

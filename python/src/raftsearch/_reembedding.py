@@ -1,10 +1,12 @@
 """Copies a collection into one with another embedding model, while edits continue."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from ._clients import Collection
 from ._errors import VersionConflictError
-from ._types import BulkLine, Document, Identifier, Vector
+from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
+
+_START_PREFIX = "start:"
 
 
 def reembed_documents(
@@ -30,7 +32,7 @@ def reembed_documents(
             are copied.
         tenant: Copy only this tenant.
         page_size: The most documents of one call of `embed`.
-        save_cursor: Called after each page is written.
+        save_cursor: Called before the first write, and after each page is written.
 
     Returns:
         The `cursor` of the next call. `target` has every write that was acknowledged before this call.
@@ -39,8 +41,8 @@ def reembed_documents(
         CursorExpiredError: If deletions were missed. Start again with an empty `target`.
         ApiError: If `target` refused a document.
     """
-    while True:
-        page = source.read_changes(cursor, tenant=tenant, limit=page_size)
+
+    def apply_page(page: ChangesPage) -> None:
         documents: list[Document] = [change for change in page.changes if change.op == "put"]
         vectors = list(embed(documents)) if documents else []
         if len(vectors) != len(documents):
@@ -54,8 +56,25 @@ def reembed_documents(
         for error in target.write_bulk(lines, raise_on_error=False, allow_dot_segments=True).errors.values():
             if not isinstance(error, VersionConflictError):
                 raise error
-        cursor = page.cursor
+
+    def read_pages(cursor: str | None) -> Iterator[ChangesPage]:
+        while True:
+            yield (page := source.read_changes(cursor, tenant=tenant, limit=page_size))
+            if not page.has_more:
+                return
+            cursor = page.cursor
+
+    # A feed from the beginning has no deletion of a document that an interrupted call wrote from its own first page.
+    # So a position is saved before the first write, and a resumed call also applies the changes since then.
+    missed_pages: Iterator[ChangesPage] = iter(())
+    if cursor is None and save_cursor:
+        save_cursor(_START_PREFIX + source.read_changes("now", tenant=tenant).cursor)
+    elif cursor and cursor.startswith(_START_PREFIX):
+        missed_pages, cursor = read_pages(cursor.removeprefix(_START_PREFIX)), None
+    for page in read_pages(cursor):
+        apply_page(page)
+        for missed_page in missed_pages:
+            apply_page(missed_page)
         if save_cursor:
-            save_cursor(cursor)
-        if not page.has_more:
-            return cursor
+            save_cursor(page.cursor)
+    return page.cursor

@@ -4,6 +4,7 @@ A `Call` is a generator that yields an `Attempt` or a delay in seconds. The sync
 perform these steps, so they share all other logic.
 """
 
+import contextlib
 import email.utils
 import itertools
 import random
@@ -17,6 +18,8 @@ import httpx
 
 from ._encoding import decode_json
 from ._errors import (
+    ERROR_CODES,
+    REJECTION_CODES,
     ApiError,
     CertificateError,
     OutcomeUnknownError,
@@ -33,7 +36,6 @@ _NODE_COOLDOWN = 5.0
 _INITIAL_DELAY = 0.02
 _MAX_DELAY = 1.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-_REJECTION_CODES = frozenset({"invalid_request", "not_found", "version_conflict", "idempotency_conflict", "too_large"})
 _PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
 
@@ -53,12 +55,18 @@ class Request:
     resource: str | None = None
 
 
-@dataclass(frozen=True)
+@dataclass
 class Attempt:
-    """A request for the node at `url`."""
+    """A request for one node, which is selected only once a connection is free."""
 
-    url: str
     request: Request
+    select_url: Callable[[], str]
+    _url: str = ""
+
+    def get_url(self) -> str:
+        """Return the node's URL."""
+        self._url = self._url or self.select_url()
+        return self._url
 
     def build_request(self, http: httpx.Client | httpx.AsyncClient) -> httpx.Request:
         """Return the HTTP request."""
@@ -66,7 +74,7 @@ class Attempt:
         headers = {"Idempotency-Key": request.idempotency_key, "Raftsearch-Resource": request.resource}
         return http.build_request(
             request.method,
-            self.url + request.path,
+            self.get_url() + request.path,
             params={name: value for name, value in request.parameters.items() if value is not None} or None,
             content=request.body,
             headers={name: value for name, value in headers.items() if value is not None},
@@ -75,7 +83,7 @@ class Attempt:
 
 
 T = TypeVar("T")
-Reply: TypeAlias = httpx.Response | httpx.RequestError | None
+Reply: TypeAlias = httpx.Response | Exception | None
 Call: TypeAlias = Generator[Attempt | float, Reply, T]
 Outcome: TypeAlias = WriteResult | RaftsearchError
 
@@ -118,11 +126,26 @@ class Cluster:
 
     def send_idempotent(self, request: Request) -> Call[Json]:
         """Send a request that is safe to repeat."""
+        return self._send_with_retries(request, [])
+
+    def send_mutation(self, request: Request) -> Call[Json]:
+        """Send a change of the metadata or a mass deletion. It is refused only if no attempt can have applied."""
+        errors: list[RaftsearchError] = []
+        try:
+            return (yield from self._send_with_retries(request, errors))
+        except RaftsearchError as error:
+            was_unknown = any(isinstance(_mark_outcome_unknown(earlier), OutcomeUnknownError) for earlier in errors)
+            if was_unknown and not isinstance(error, OutcomeUnknownError):
+                raise _create_unknown_error(error) from error
+            raise
+
+    def _send_with_retries(self, request: Request, errors: list[RaftsearchError]) -> Call[Json]:
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         while True:
             reply = yield from self._send_once(request, backoff)
             if not isinstance(reply, RaftsearchError):
                 return reply
+            errors.append(reply)
             if (delay := backoff.compute_delay(reply)) is None:
                 raise reply
             yield delay
@@ -142,10 +165,14 @@ class Cluster:
                 return known
             yield delay
 
-    def _send_once(self, request: Request, backoff: _Backoff) -> Call[Json | RaftsearchError]:
+    def _select_url(self) -> str:
         start, now = next(self._counter) % len(self._urls), time.monotonic()
-        url = min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
-        response = yield Attempt(url, request)
+        return min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
+
+    def _send_once(self, request: Request, backoff: _Backoff) -> Call[Json | RaftsearchError]:
+        attempt = Attempt(request, self._select_url)
+        response = yield attempt
+        url = attempt.get_url()
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
         return reply
@@ -156,14 +183,17 @@ def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
         if _is_certificate_error(reply):
             return CertificateError(f"the certificate of {url} is not trusted; check the URL and `ca_file`: {reply}")
         return UnavailableError(f"no response from {url}: {reply!r}", not isinstance(reply, _NOT_SENT_ERRORS))
-    try:
+    with contextlib.suppress(ValueError, KeyError, TypeError):
         body: Json = decode_json(reply.content)
-        return body if reply.is_success else parse_error(body["error"])
-    except (ValueError, KeyError, TypeError):
-        message = f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}"
-        if 300 <= reply.status_code < 500 and reply.status_code != httpx.codes.REQUEST_TIMEOUT:
-            return ProxyError(_PROXY_CODES.get(reply.status_code, "invalid_request"), message)
-        return UnavailableError(message, True)
+        if reply.is_success:
+            return body
+        # Gateways use this layout too, with codes of their own.
+        if body["error"]["code"] in ERROR_CODES:
+            return parse_error(body["error"])
+    message = f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}"
+    if 300 <= reply.status_code < 500 and reply.status_code != httpx.codes.REQUEST_TIMEOUT:
+        return ProxyError(_PROXY_CODES.get(reply.status_code, "invalid_request"), message)
+    return UnavailableError(message, True)
 
 
 def _is_certificate_error(error: BaseException | None) -> bool:
@@ -183,9 +213,11 @@ def _parse_retry_after(reply: Reply) -> float:
 
 
 def _mark_outcome_unknown(error: RaftsearchError) -> Outcome:
-    if isinstance(error, UnavailableError) and error.was_sent:
-        return OutcomeUnknownError("outcome_unknown", f"the write may have been applied: {error}")
-    return error
+    return _create_unknown_error(error) if isinstance(error, UnavailableError) and error.was_sent else error
+
+
+def _create_unknown_error(cause: RaftsearchError) -> OutcomeUnknownError:
+    return OutcomeUnknownError("outcome_unknown", f"the write may have been applied: {cause}")
 
 
 def _rank_outcome(outcome: Outcome) -> int:
@@ -195,5 +227,5 @@ def _rank_outcome(outcome: Outcome) -> int:
     if isinstance(outcome, ProxyError):
         return 1
     if isinstance(outcome, ApiError):
-        return 3 if outcome.code in _REJECTION_CODES else 2 if outcome.code == "outcome_unknown" else 1
+        return 3 if outcome.code in REJECTION_CODES else 2 if outcome.code == "outcome_unknown" else 1
     return 0

@@ -1,10 +1,15 @@
 """The tokens of a session."""
 
 import base64
+import os
 import threading
 from collections.abc import Iterable
 
 _TOKEN_CHECKSUM_BYTES = 4
+_LOCK = threading.RLock()
+if hasattr(os, "register_at_fork"):
+    # A child would otherwise inherit the lock from a thread that it does not have.
+    os.register_at_fork(before=_LOCK.acquire, after_in_parent=_LOCK.release, after_in_child=_LOCK.release)
 
 
 def _parse_token(token: str) -> tuple[int, int, int]:
@@ -23,21 +28,20 @@ class SessionTokens:
     """The newest token of each shard. A reindex and the move of an alias give a name the shards of another id."""
 
     def __init__(self) -> None:
-        self._lock = threading.RLock()
         self._newest: dict[tuple[int, int], tuple[int, str]] = {}
 
     def add_tokens(self, tokens: Iterable[str]) -> None:
         for token in tokens:
             collection, shard, index = _parse_token(token)
-            with self._lock:
+            with _LOCK:
                 self._newest[collection, shard] = max(self._newest.get((collection, shard), (0, "")), (index, token))
 
     def replace_tokens(self, old_tokens: Iterable[str], new_tokens: Iterable[str]) -> None:
         removed = set(old_tokens)
-        with self._lock:
+        with _LOCK:
             self._newest = {key: value for key, value in self._newest.items() if value[1] not in removed}
             self.add_tokens(new_tokens)
 
     def list_tokens(self) -> list[str]:
-        with self._lock:
+        with _LOCK:
             return [token for _, token in self._newest.values()]

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal, Protocol, Required, SupportsIndex, TypeAlias, TypedDict, TypeVar
 from uuid import UUID
 
-from ._errors import ApiError, RaftsearchError
+from ._errors import ApiError, OutcomeUnknownError, RaftsearchError
 
 
 class Array(Protocol):
@@ -176,6 +176,12 @@ class BulkError(RaftsearchError):
     def __str__(self) -> str:
         index, error = next(iter(self.result.errors.items()))
         return f"{len(self.result.errors)} of {len(self.result.items)} lines failed, first at index {index}: {error}"
+
+
+class BulkInterruptedError(OutcomeUnknownError):
+    """A bulk write ended early. `result` has the outcomes of its first lines, and the later ones were not sent."""
+
+    result: BulkResult
 
 
 @dataclass(frozen=True, kw_only=True)

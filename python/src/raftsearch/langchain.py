@@ -10,8 +10,9 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
-from . import BulkLine, Client, Hit, Identifier, _types
-from ._encoding import format_identifier
+from . import ApiError, BulkLine, Client, Hit, Identifier, _types
+from ._encoding import check_list, format_identifier
+from ._errors import check_coverage
 
 _MAX_ID_BYTES = 1024
 # Keeps a response with large vectors below the size limit.
@@ -43,7 +44,7 @@ class RaftsearchVectorStore(VectorStore):
             tenant: The default tenant of documents and searches. Required exactly in a multi-tenant collection.
             hybrid: Whether a search by text fuses a BM25 ranking with the vector ranking.
         """
-        if collection not in client.list_collections() and collection not in client.list_aliases():
+        if _is_name_unused(client, collection):
             dimensions = len(embedding.embed_query("dimensions"))
             client.create_collection(collection, dimensions, multi_tenant=tenant is not None)
         self._client = client
@@ -81,6 +82,8 @@ class RaftsearchVectorStore(VectorStore):
         **kwargs: Any,
     ) -> list[str]:
         """Embed and store `texts`, replacing documents with the same ids, and return the ids."""
+        check_list("texts", texts)
+        check_list("ids", ids)
         tenant, texts = self._select_tenant(**kwargs), list(texts)
         stored_ids = [
             format_identifier("id", uuid.uuid4() if id is None or id == "" else id) for id in ids or [None] * len(texts)
@@ -147,7 +150,9 @@ class RaftsearchVectorStore(VectorStore):
 
     def _search(self, text: str | None, vector: list[float], limit: int, options: dict[str, Any]) -> list[Hit]:
         options = options | {"tenant": self._select_tenant(options.get("tenant"))}
-        return self._session.search(text, vector=vector, limit=limit, **options).hits
+        result = self._session.search(text, vector=vector, limit=limit, **options)
+        check_coverage(result.unreachable_shards)
+        return result.hits
 
     def _select_tenant(self, tenant: Identifier | None = None, **kwargs: Any) -> Identifier | None:
         """Return the tenant of a call, and refuse its other arguments, except the hint of LangChain's indexing API."""
@@ -156,8 +161,21 @@ class RaftsearchVectorStore(VectorStore):
         return self._tenant if tenant is None else tenant
 
 
+def _is_name_unused(client: Client, name: str) -> bool:
+    """Return whether `name` is neither a collection nor an alias. A limited key may not list the aliases."""
+    if name not in client.list_collections():
+        try:
+            client.get_collection(name)
+        except ApiError as error:
+            if error.code not in ("collection_not_found", "forbidden", "shards_unreachable"):
+                raise
+            return error.code == "collection_not_found"
+    return False
+
+
 def _filter_valid_ids(ids: Iterable[str]) -> list[str]:
     """Return the distinct `ids` that a document can have."""
+    check_list("ids", ids)
     return [id for id in dict.fromkeys(ids) if 0 < len(str(id).encode(errors="replace")) <= _MAX_ID_BYTES]
 
 

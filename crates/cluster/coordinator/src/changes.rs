@@ -35,8 +35,13 @@ impl Coordinator {
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
         let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
-        if request.start == FeedStart::Now {
-            cursor.positions = read_indexes.iter().copied().map(FeedPosition::after_version).collect();
+        for (position, &read_index) in cursor.positions.iter_mut().zip(&read_indexes) {
+            if request.start == FeedStart::Now {
+                *position = FeedPosition::after_version(read_index);
+            } else if *position == FeedPosition::default() {
+                // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
+                position.start = read_index;
+            }
         }
         let is_behind = |position: &FeedPosition, shard: ShardId| {
             position.get_order() < FeedPosition::after_version(read_indexes[shard as usize]).get_order()

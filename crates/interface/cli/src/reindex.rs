@@ -72,7 +72,8 @@ async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -
         });
         tokio::time::sleep(POLL_INTERVAL).await;
         let collection = client.get_collection(name).await?;
-        let Some(next_status) = collection.reindex else {
+        let is_same = |next: &ReindexStatus| (next.shards, &next.analyzer) == (status.shards, &status.analyzer);
+        let Some(next_status) = collection.reindex.filter(is_same) else {
             progress_bar.finish_and_clear();
             let settings = collection.settings;
             ensure!(

@@ -16,7 +16,7 @@ use raftsearch_model::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::retry::send_idempotent;
+use crate::retry::{send_idempotent, send_mutation};
 use crate::transport::{Request, Transport};
 use crate::{Collection, Result};
 
@@ -170,7 +170,10 @@ impl Client {
 
     async fn call<T: DeserializeOwned>(&self, method: Method, target: String, body: Vec<u8>) -> Result<T> {
         let request = Request::new(method, target, body, ADMINISTRATION_TIMEOUT);
-        send_idempotent(&self.transport, &request, |body| json::decode(body)).await
+        match request.method {
+            Method::GET => send_idempotent(&self.transport, &request, |body| json::decode(body)).await,
+            _ => send_mutation(&self.transport, &request, |body| json::decode(body)).await,
+        }
     }
 }
 

@@ -49,9 +49,31 @@ pub(crate) async fn send_idempotent<T>(
     request: &Request,
     decode_body: DecodeBody<T>,
 ) -> Result<T> {
+    send_with_retries(transport, request, decode_body, |_| {}).await
+}
+
+/// Sends a change of the metadata or a mass deletion. It is refused only if no attempt can have applied.
+pub(crate) async fn send_mutation<T>(
+    transport: &Transport,
+    request: &Request,
+    decode_body: DecodeBody<T>,
+) -> Result<T> {
+    let is_unknown = |error: &ClientError| error.get_code() == Some(ErrorCode::OutcomeUnknown);
+    let mut was_unknown = false;
+    let inspect_error = |error: &ClientError| was_unknown |= is_unknown(&mark_outcome_unknown(error.clone()));
+    let result = send_with_retries(transport, request, decode_body, inspect_error).await;
+    result.map_err(|error| if was_unknown && !is_unknown(&error) { create_unknown_error(&error) } else { error })
+}
+
+async fn send_with_retries<T>(
+    transport: &Transport,
+    request: &Request,
+    decode_body: DecodeBody<T>,
+    mut inspect_error: impl FnMut(&ClientError),
+) -> Result<T> {
     let mut backoff = Backoff::new(transport);
     loop {
-        match transport.send(request, decode_body).await {
+        match transport.send(request, decode_body).await.inspect_err(|failure| inspect_error(&failure.error)) {
             Err(failure) if backoff.wait(&failure).await => {}
             result => return result.map_err(|failure| failure.error),
         }
@@ -94,12 +116,11 @@ pub(crate) async fn send_write(
 }
 
 fn mark_outcome_unknown(error: ClientError) -> ClientError {
-    match error {
-        ClientError::Response { .. } => {
-            ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, format!("the write may have been applied: {error}")))
-        }
-        error => error,
-    }
+    if matches!(error, ClientError::Response { .. }) { create_unknown_error(&error) } else { error }
+}
+
+fn create_unknown_error(cause: &ClientError) -> ClientError {
+    ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, format!("the write may have been applied: {cause}")))
 }
 
 /// Combines two attempts. A refusal speaks of its own attempt alone, so it never hides an earlier result.

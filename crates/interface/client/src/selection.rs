@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use crate::client::escape;
 use crate::path::is_path_safe;
-use crate::retry::send_idempotent;
+use crate::retry::{send_idempotent, send_mutation};
 use crate::transport::{DecodeBody, Request};
 use crate::{Collection, Result};
 
@@ -135,6 +135,7 @@ impl Collection {
         fields: &[(&str, Value)],
         decode_body: DecodeBody<T>,
     ) -> Result<T> {
+        let is_mutation = route == "delete_by_query" && fields.iter().all(|(name, _)| *name != "dry_run");
         let timeout = selection.timeout.max(default_timeout);
         selection.timeout = timeout;
         let send = |selection: &SearchRequest| {
@@ -148,7 +149,9 @@ impl Collection {
                         .iter()
                         .map(|(name, value)| (name.to_string(), to_raw_value(value).expect("a value serializes"))),
                 );
-                self.call(Method::POST, route, json::encode(&body), timeout, decode_body).await
+                let request =
+                    Request::new(Method::POST, format!("{}/{route}", self.path), json::encode(&body), timeout);
+                self.send_request(&request, is_mutation, decode_body).await
             }
         };
         self.send_with_tokens(selection, send).await
@@ -163,7 +166,14 @@ impl Collection {
         decode_body: DecodeBody<T>,
     ) -> Result<T> {
         let request = Request::new(method, format!("{}/{route}", self.path), body, timeout);
-        send_idempotent(&self.transport, &request, decode_body).await
+        self.send_request(&request, matches!(request.method, Method::PUT | Method::DELETE), decode_body).await
+    }
+
+    async fn send_request<T>(&self, request: &Request, is_mutation: bool, decode_body: DecodeBody<T>) -> Result<T> {
+        match is_mutation {
+            true => send_mutation(&self.transport, request, decode_body).await,
+            false => send_idempotent(&self.transport, request, decode_body).await,
+        }
     }
 }
 

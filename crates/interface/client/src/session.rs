@@ -38,15 +38,17 @@ impl Collection {
         let result = send(&request).await;
         let is_refused =
             |error: &crate::ClientError| error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS;
-        if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) || self.resolve_tokens(&tokens).await.is_err() {
+        if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) {
             return result;
         }
-        request.tokens.splice(own_count.., self.get_tokens());
+        let Ok(resolved) = self.resolve_tokens(&tokens).await else { return result };
+        // A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
+        request.tokens.splice(own_count.., resolved);
         send(&request).await
     }
 
-    /// Replaces `tokens` of the session by those of the current shards.
-    async fn resolve_tokens(&self, tokens: &[Token]) -> Result<()> {
+    /// Replaces `tokens` of the session by those of the current shards, and returns those.
+    async fn resolve_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
         let (target, body) = (format!("{}/resolve_tokens", self.path), json::encode(&TokenListJson::new(tokens)));
         let request = Request::new(Method::POST, target, body, DEFAULT_SCAN_TIMEOUT);
         let resolved = send_idempotent(&self.transport, &request, json::decode_tokens).await?;
@@ -54,9 +56,9 @@ impl Collection {
             // `tokens` has the order of the map.
             let get_rank = |token: &Token| (token.collection, token.shard, token.index);
             session_tokens.retain(|_, token| tokens.binary_search_by_key(&get_rank(token), get_rank).is_err());
-            resolved.into_iter().for_each(|token| insert_token(&mut session_tokens, token));
+            resolved.iter().for_each(|&token| insert_token(&mut session_tokens, token));
         }
-        Ok(())
+        Ok(resolved)
     }
 }
 

@@ -140,7 +140,7 @@ async fn no_path_holds_a_value_that_a_proxy_would_normalize() {
     let node = start_mock_node(vec![create_failure(ErrorCode::Forbidden)]).await;
     let client = Client::new([&node.url]).unwrap();
     let collection = client.open_collection("tickets");
-    for value in ["..", ".", "../../other", "a/", "%2E%2E", "a\\.."] {
+    for value in ["..", ".", "../../other", "a/", "%2E%2E", "a\\..", "4#1", "4?", "4;1", "4 "] {
         collection.delete(DocumentKey::new("", value)).await.unwrap_err();
         collection.get(&DocumentKey::new("", value)).await.unwrap_err();
         collection.delete_tenant(value).await.unwrap_err();
@@ -151,4 +151,19 @@ async fn no_path_holds_a_value_that_a_proxy_would_normalize() {
     }
     collection.delete_tenant("").await.unwrap_err();
     assert!(node.paths.lock().is_empty());
+}
+
+#[tokio::test]
+async fn mutation_is_refused_only_if_no_attempt_can_have_applied() {
+    let responses = [(StatusCode::BAD_GATEWAY, Vec::new()), create_failure(ErrorCode::CollectionNotFound)];
+    let node = start_mock_node(responses.iter().cycle().take(6).cloned().collect()).await;
+    let client = Client::new([&node.url]).unwrap();
+    let collection = client.open_collection("tickets");
+    let errors = [
+        client.drop_collection("tickets").await.unwrap_err(),
+        collection.delete_tenant("acme").await.unwrap_err(),
+        collection.delete_by_query(SearchRequest::default()).await.unwrap_err(),
+    ];
+    assert_eq!(errors.map(|error| error.get_code()), [Some(ErrorCode::OutcomeUnknown); 3]);
+    assert_eq!(client.drop_collection("tickets").await.unwrap_err().get_code(), Some(ErrorCode::CollectionNotFound));
 }

@@ -222,8 +222,9 @@ impl FromRequest<Arc<ServerState>> for RequestBody {
     }
 }
 
+/// The network can cause this, so it is a refusal that clients retry, which says nothing of an earlier attempt.
 fn describe_incomplete_body(length: usize, reason: impl std::fmt::Display) -> Error {
-    Error::invalid_request(format!("the request body is incomplete after {length} bytes: {reason}"))
+    Error::new(ErrorCode::Overloaded, format!("the request body is incomplete after {length} bytes: {reason}"))
 }
 
 #[cfg(test)]
