@@ -74,6 +74,17 @@ impl Coordinator {
         action: LeaderAction,
         deadline: Instant,
     ) -> Result<LeaderReply, LeaderFailure> {
+        self.call_leader_with_retry_check(route, action, deadline, || true).await
+    }
+
+    /// Like [`Coordinator::call_leader`], but asks `may_retry` after each attempt whose outcome is unknown.
+    pub async fn call_leader_with_retry_check(
+        &self,
+        route: &GroupRoute,
+        action: LeaderAction,
+        deadline: Instant,
+        mut may_retry: impl FnMut() -> bool,
+    ) -> Result<LeaderReply, LeaderFailure> {
         let is_proposal = matches!(action, LeaderAction::Propose(_));
         let mut is_unresolved = false;
         let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
@@ -113,6 +124,7 @@ impl Coordinator {
                 Refusal::Overloaded if !is_unresolved => break LeaderFailure::Overloaded,
                 Refusal::DiskFull if !is_unresolved => break LeaderFailure::DiskFull,
                 Refusal::NoQuorum | Refusal::Overloaded | Refusal::DiskFull => {}
+                Refusal::Unknown if !may_retry() => break LeaderFailure::Unknown,
                 Refusal::Unknown => {
                     is_unresolved |= is_proposal;
                     may_have_leader = true;

@@ -10,12 +10,13 @@ use raftsearch_multiraft::DiskId;
 use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
 
 impl ClusterState {
-    /// Applies the entry at `index`. An error leaves the state unchanged.
+    /// Applies the entry at `index`. An error changes nothing but the record of its request.
     pub fn apply_command(&mut self, index: LogIndex, command: Command) -> Result<Outcome> {
         match command {
             Command::RegisterNode { node, address, zone, disk } => {
                 return Ok(self.register_node(node, address, zone, disk));
             }
+            Command::Request(request) => return self.apply_request(index, *request),
             Command::DrainNode(node) => self.drain_node(node)?,
             Command::RemoveNode(node) => self.remove_node(node),
             Command::CreateCollection { collection, base_index } => {

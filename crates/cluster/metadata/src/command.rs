@@ -126,6 +126,8 @@ pub enum Command {
         /// The index of the state that was planned on. A late duplicate must not undo a later change.
         base_index: LogIndex,
     },
+    /// Finishes a client's request, unless another attempt has. It needs version 3.
+    Request(Box<crate::RequestCommand>),
 }
 
 /// The output of a command that was not an error.
@@ -133,7 +135,7 @@ pub enum Command {
 pub enum Outcome {
     /// The state now reflects the command.
     Done,
-    /// The state has changed since the command was planned. The proposer plans again.
+    /// The state has changed since the command was planned, perhaps by an earlier proposal of the same command.
     Outdated,
     /// The node that tried to register has left the cluster.
     NodeRemoved,
@@ -149,12 +151,18 @@ impl Command {
         }
     }
 
+    /// Returns whether a duplicate of the entry can undo no later change.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(self, Self::Reindex(ReindexCommand::SetRate(..)))
+    }
+
     /// Returns the log entry. It begins with the cluster version that the command needs.
     pub fn encode(&self) -> Bytes {
         let version = match self {
             Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
                 FormatVersion::V2
             }
+            Self::Request(_) => FormatVersion::V3,
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

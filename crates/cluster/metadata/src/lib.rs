@@ -5,7 +5,8 @@
 //!
 //! Invariants:
 //! - Group ids are never reused, and a collection's shards have consecutive ones.
-//! - Applying a command twice has no further effect, so a proposer may always retry.
+//! - A client's request applies once, and its duplicates return its result. The nodes' own commands name the state that
+//!   they were planned on, so a late duplicate undoes nothing.
 //! - An entry that the cluster version lacks is refused on every replica, and changes nothing.
 //! - A target's nodes are distinct. Their number is the collection's replica count, or approaches it after a change.
 
@@ -17,6 +18,7 @@ mod keys;
 mod placement;
 mod rebalance;
 mod reindex;
+mod requests;
 mod settings;
 mod state;
 mod state_machine;
@@ -30,6 +32,7 @@ pub use rebalance::{Liveness, plan_moves};
 pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,
 };
+pub use requests::{RequestCommand, RequestId, RequestRecords};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement, StateExtension};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use raftsearch_model::{
-    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FeedPosition, LogIndex, MAX_FIRST_EPOCH, NodeId,
-    ReindexPhase, ReindexRequest, ReindexStatus, ReplacedGeneration, Result, ShardId, get_epoch,
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FeedPosition, FormatVersion, LogIndex, MAX_FIRST_EPOCH,
+    NodeId, ReindexPhase, ReindexRequest, ReindexStatus, ReplacedGeneration, Result, ShardId, get_epoch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -207,6 +207,16 @@ impl ClusterState {
     }
 
     pub(crate) fn apply_reindex_command(&mut self, index: LogIndex, command: ReindexCommand) -> Outcome {
+        if self.version >= FormatVersion::V3
+            && let ReindexCommand::SetRate(target, _) | ReindexCommand::Cancel(target) = command
+        {
+            let is_cancellation = matches!(command, ReindexCommand::Cancel(_));
+            if self.find_reindex(target).is_none_or(|reindex| is_cancellation && reindex.phase == Phase::Retiring) {
+                return Outcome::Outdated;
+            }
+            // A restart that was planned earlier would undo the command.
+            self.extension.last_settings_index = index;
+        }
         match command {
             ReindexCommand::Begin { source, target, max_documents_per_second, base_index } => {
                 return self.begin_reindex(source, target, max_documents_per_second, base_index, index);
@@ -244,14 +254,18 @@ impl ClusterState {
         Outcome::Done
     }
 
-    /// Marks every generation of the collection that has or had the generation `id` as dropping.
-    pub(crate) fn begin_drop(&mut self, id: CollectionId) {
-        let has_id = |collection: &&Arc<Collection>| {
+    /// Returns the current generation of the collection that has or had the generation `id`, unless it is being dropped.
+    pub fn find_successor(&self, id: CollectionId) -> Option<&Collection> {
+        let has_id = |collection: &&Collection| {
             let lineage = self.extension.lineages.get(&collection.name);
             collection.id == id || lineage.is_some_and(|it| it.ancestors.iter().any(|ancestor| ancestor.id == id))
         };
-        let mut visible = self.collections.iter().filter(|(key, found)| **key == found.name).map(|(_, found)| found);
-        let Some(name) = visible.find(has_id).map(|collection| collection.name.clone()) else { return };
+        self.collections.keys().filter_map(|key| self.find_live_collection(key)).find(has_id)
+    }
+
+    /// Marks every generation of the collection that has or had the generation `id` as dropping.
+    pub(crate) fn begin_drop(&mut self, id: CollectionId) {
+        let Some(name) = self.find_successor(id).map(|collection| collection.name.clone()) else { return };
         self.aliases.retain(|_, target| *target != name);
         self.extension.synonyms.remove_collection(&name);
         self.extension.lineages.remove(&name);

@@ -145,7 +145,8 @@ pub struct StateExtension {
     pub lineages: BTreeMap<String, Arc<Lineage>>,
     /// The first settings of the generations whose settings have changed in place.
     pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
-    /// The log index at which settings last changed in place, or a reindex last began.
+    /// The log index at which settings last changed in place, or a reindex last began. From version 3 on,
+    /// also that of the last cancellation or change of a rate.
     pub last_settings_index: LogIndex,
 }
 
@@ -154,6 +155,8 @@ pub struct StateExtension {
 pub struct StateExtension3 {
     /// The groups from this one on were created at version 3.
     pub first_version_3_group: u64,
+    /// The results of the latest client requests.
+    pub requests: crate::RequestRecords,
 }
 
 impl ClusterState {

@@ -117,3 +117,21 @@ fn a_forced_recovery_of_either_generation_restarts_the_reindex_in_a_later_epoch(
         assert_eq!(state.find_generation(3).unwrap().first_epoch, expected_epoch);
     }
 }
+
+#[test]
+fn a_restart_that_was_planned_before_a_cancellation_or_a_new_rate_is_outdated() {
+    for command in [ReindexCommand::Cancel(2), ReindexCommand::SetRate(2, Some(1))] {
+        let (mut state, _) = begin_reindex();
+        state.version = FormatVersion::V3;
+        let expiry = ProgressReport { target: 2, shard: 0, progress: None, import_indexes: Vec::new() };
+        apply(&mut state, Command::Reindex(ReindexCommand::Report(vec![expiry])));
+        let commands = [plan_begin(&state, 3), Command::Reindex(command)];
+        for order in [[0, 1], [1, 0]] {
+            let mut state = state.clone();
+            assert_eq!(
+                order.map(|index| apply(&mut state, commands[index].clone())),
+                [Outcome::Done, Outcome::Outdated]
+            );
+        }
+    }
+}

@@ -25,10 +25,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use raftsearch_admission::Access;
 pub use raftsearch_coordinator::SlotMode;
+pub use raftsearch_metadata::RequestId;
 use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, RecoveryConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
+pub use crate::api::RequestScope;
 pub use crate::config::{NodeConfig, Tuning};
 use crate::factory::Factory;
 use crate::member::Member;
@@ -47,7 +49,7 @@ pub enum StopReason {
 
 /// A running node. Cloning is cheap.
 #[derive(Clone)]
-pub struct Node(Arc<Lifecycle>);
+pub struct Node(Arc<Lifecycle>, RequestScope);
 
 struct Lifecycle {
     runtime: Runtime,
@@ -87,7 +89,7 @@ impl Node {
             has_shut_down: SetOnce::new(),
         });
         runtime.spawn(lifecycle.clone().run(startup, config));
-        Ok(Self(lifecycle))
+        Ok(Self(lifecycle, RequestScope::default()))
     }
 
     /// Returns whether the node has joined its cluster and can coordinate requests.

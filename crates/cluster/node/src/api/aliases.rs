@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use raftsearch_metadata::{Command, Outcome};
+use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Error, ErrorCode, Result, check_collection_name};
 
-use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
+use super::{ADMINISTRATION_TIMEOUT, Access, create_not_found_error};
 use crate::Node;
 
 impl Node {
@@ -31,16 +31,14 @@ impl Node {
     }
 
     async fn change_alias(&self, alias: &str, target: Option<&str>) -> Result<()> {
-        let context @ Context { member, deadline, .. } =
-            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        context.sync_catalog().await?;
-        if target.is_none() && !member.catalog.get_state().aliases.contains_key(alias) {
-            return Err(Error::new(ErrorCode::NotFound, format!("alias \"{alias:.128}\" does not exist")));
-        }
-        loop {
-            let state = member.catalog.get_state();
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let mut has_proposed = false;
+        let plan = |state: &ClusterState| {
+            if target.is_none() && !has_proposed && !state.aliases.contains_key(alias) {
+                return Err(Error::new(ErrorCode::NotFound, format!("alias \"{alias:.128}\" does not exist")));
+            }
             if state.aliases.get(alias).map(String::as_str) == target {
-                return Ok(());
+                return Ok(None);
             }
             if state.collections.contains_key(alias) {
                 return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{alias}\" is the name of a collection")));
@@ -49,10 +47,9 @@ impl Node {
                 state.find_live_collection(name).map(|found| found.id).ok_or_else(|| create_not_found_error(name))
             };
             let collection = target.map(find_id).transpose()?;
-            let command = Command::SetAlias { alias: alias.to_owned(), collection, base_index: state.index };
-            if member.propose_command(command, deadline).await? == Outcome::Done {
-                return Ok(());
-            }
-        }
+            has_proposed = true;
+            Ok(Some(Command::SetAlias { alias: alias.to_owned(), collection, base_index: state.index }))
+        };
+        context.commit_request(plan).await
     }
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_metadata::{Command, Outcome, check_equal_settings, plan_collection};
+use raftsearch_metadata::{ClusterState, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
     ShardStatus, check_collection_name,
 };
 
+use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
 use crate::catalog::CollectionEntry;
@@ -27,10 +28,15 @@ impl Node {
         request.check()?;
         Analyzer::new(&request.analyzer, Analyzer::CURRENT_VERSION)?;
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        context.commit_creation(name, request).await?;
-        let entry = context.member.catalog.find_by_name(name).ok_or_else(|| create_not_found_error(name))?;
-        context.wait_for_leaders(&entry).await?;
-        Ok(entry.routes.settings.clone())
+        let planned_settings = context.commit_creation(name, request).await?;
+        let wait_for_leaders = |entry: Arc<CollectionEntry>| async move {
+            context.wait_for_leaders(&entry).await.map(|()| entry.routes.settings.clone())
+        };
+        match (context.run_on_collection(name, |_| false, wait_for_leaders).await, planned_settings) {
+            // Another request has dropped the collection since.
+            (Err(error), Some(settings)) if error.code == ErrorCode::CollectionNotFound => Ok(settings),
+            (result, _) => result.map_err(create_committed_error),
+        }
     }
 
     /// Returns a collection's settings and document count.
@@ -64,11 +70,11 @@ impl Node {
     pub async fn drop_collection(&self, name: &str) -> Result<()> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        context.sync_catalog().await?;
-        let id =
-            member.catalog.get_state().collections.get(name).filter(|found| found.name == name).map(|found| found.id);
-        let id = id.ok_or_else(|| create_not_found_error(name))?;
-        member.propose_command(Command::BeginDrop(id), deadline).await?;
+        let plan = |state: &ClusterState| match state.collections.get(name).filter(|found| found.name == name) {
+            Some(found) => Ok(Some(Command::BeginDrop(found.id))),
+            None => Err(create_not_found_error(name)),
+        };
+        context.commit_request(plan).await?;
         member.finish_drops(name, deadline).await.map_err(|error| Error {
             code: ErrorCode::OutcomeUnknown,
             message: format!(
@@ -93,15 +99,21 @@ impl Node {
 }
 
 impl Context<'_> {
-    async fn commit_creation(&self, name: &str, request: CollectionRequest) -> Result<()> {
+    /// Returns the collection's settings, unless another attempt of the request had finished.
+    async fn commit_creation(&self, name: &str, request: CollectionRequest) -> Result<Option<CollectionSettings>> {
         let Self { member, deadline, .. } = *self;
         let id = member.runtime.random.generate_u64();
-        self.sync_catalog().await?;
         loop {
-            let state = member.catalog.get_state();
-            match state.collections.get(name) {
-                Some(old) if old.is_dropping => member.finish_drops(name, deadline).await?,
-                Some(existing) => return check_equal_settings(existing, &request),
+            let (mut settings, mut is_dropping) = (None, false);
+            let plan = |state: &ClusterState| match state.collections.get(name) {
+                Some(old) if old.is_dropping => {
+                    is_dropping = true;
+                    Err(Error::new(ErrorCode::NoQuorum, format!("collection \"{name}\" is being dropped")))
+                }
+                Some(existing) => {
+                    settings = Some(existing.settings.clone());
+                    check_equal_settings(existing, &request).map(|()| None)
+                }
                 None => {
                     let is_alive = |node| member.multiraft.is_node_alive(node);
                     let analyzer_version = match state.version {
@@ -109,13 +121,17 @@ impl Context<'_> {
                         FormatVersion::V2 | FormatVersion::V3 => Analyzer::CURRENT_VERSION,
                     };
                     Analyzer::new(&request.analyzer, analyzer_version)?;
-                    let collection = plan_collection(&state, id, name, request.clone(), analyzer_version, is_alive)?;
-                    super::capacity::check_replica_memory(&member.runtime.memory, &state, &collection)?;
-                    let command = Command::CreateCollection { collection, base_index: state.index };
-                    if member.propose_command(command, deadline).await? == Outcome::Done {
-                        return Ok(());
-                    }
+                    let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
+                    super::capacity::check_replica_memory(&member.runtime.memory, state, &collection)?;
+                    settings = Some(collection.settings.clone());
+                    Ok(Some(Command::CreateCollection { collection, base_index: state.index }))
                 }
+            };
+            match self.commit_request(plan).await {
+                Err(error) if is_dropping && error.code == ErrorCode::NoQuorum => {
+                    member.finish_drops(name, deadline).await?
+                }
+                result => return result.map(|()| settings),
             }
         }
     }
@@ -135,7 +151,7 @@ impl Context<'_> {
                 }
             } else if now + POLL_INTERVAL >= deadline {
                 let name = &entry.routes.name;
-                let message = format!("collection \"{name}\" exists, but {leaderless_count} shards have no leader yet");
+                let message = format!("{leaderless_count} shards of collection \"{name}\" have no leader yet");
                 return Err(Error::new(ErrorCode::OutcomeUnknown, message));
             }
             member.runtime.sleep(POLL_INTERVAL).await;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_columns::DocumentFilter;
-use raftsearch_metadata::{Command, Outcome};
-use raftsearch_model::{Action, ApiKey, Filter, FormatVersion, Result};
+use raftsearch_metadata::{ClusterState, Command};
+use raftsearch_model::{Action, ApiKey, Error, ErrorCode, Filter, FormatVersion, Result};
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
@@ -31,13 +31,10 @@ impl Node {
             coordinator.get_cluster_version().check_feature(FormatVersion::V2, field)?;
         }
         super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
-        loop {
-            let base_index = context.member.catalog.get_state().index;
-            let command = Command::create_key(key, base_index);
-            if context.member.propose_command(command, context.deadline).await? == Outcome::Done {
-                return Ok(());
-            }
-        }
+        let plan = |state: &ClusterState| {
+            Ok((!state.api_keys.contains_key(&key.id)).then(|| Command::create_key(key, state.index)))
+        };
+        context.commit_request(plan).await
     }
 
     /// Returns the key `id` from the local metadata. Only an unknown id is checked against the metadata group, so that
@@ -75,9 +72,12 @@ impl Node {
     /// Deletes the key `id`. Returns once no node accepts it, which takes seconds if a node is unreachable.
     pub async fn revoke_key(&self, id: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        context.sync_catalog().await?;
-        context.member.catalog.get_state().check_key_exists(id)?;
-        context.member.propose_command(Command::RevokeKey(id.to_owned()), context.deadline).await?;
+        let plan = |state: &ClusterState| state.check_key_exists(id).map(|()| Some(Command::RevokeKey(id.to_owned())));
+        context.commit_request(plan).await?;
         context.member.wait_until_revocations_hold(context.deadline).await
     }
+}
+
+pub(super) fn create_revocation_error() -> Error {
+    Error::new(ErrorCode::Unauthenticated, "the API key was revoked while the request was in progress")
 }

@@ -8,6 +8,7 @@ mod data;
 mod documents;
 mod keys;
 mod reindex;
+mod requests;
 mod synonyms;
 mod upgrade;
 
@@ -21,6 +22,7 @@ use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{CollectionId, Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
+pub use self::requests::RequestScope;
 use crate::Node;
 use crate::catalog::CollectionEntry;
 use crate::member::Member;
@@ -44,6 +46,7 @@ fn create_unavailable_error(access: Access, cause: &str) -> Error {
 #[derive(Clone, Copy)]
 struct Context<'a> {
     member: &'a Member,
+    scope: &'a RequestScope,
     access: Access,
     deadline: Instant,
 }
@@ -55,7 +58,7 @@ impl Node {
         let runtime = &self.0.runtime;
         let deadline = runtime.now() + (timeout - (timeout / 10).min(MAX_RESPONSE_MARGIN));
         match runtime.timeout_at(deadline, self.0.member.wait()).await {
-            Ok(member) => Ok(Context { member, access, deadline }),
+            Ok(member) => Ok(Context { member, scope: &self.1, access, deadline }),
             Err(_) => Err(create_unavailable_error(access, "the node has not joined its cluster yet")),
         }
     }

@@ -2,13 +2,15 @@
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_metadata::{
-    ClusterState, Collection, Command, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
+    ClusterState, Collection, Command, Outcome, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
 use raftsearch_model::{
-    CollectionSettings, Error, ErrorCode, FormatVersion, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
+    CollectionId, CollectionSettings, Error, ErrorCode, FormatVersion, ReindexRequest, ReindexStatus, Result,
+    SettingsUpdate, Token,
 };
 
 use super::capacity::check_replica_memory;
+use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
 
@@ -63,23 +65,18 @@ impl Node {
     pub async fn cancel_reindex(&self, name: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let mut source = None;
-        let plan = |state: &ClusterState, current: &Collection| match state
-            .extension
-            .reindexes
-            .get(&current.name)
-            .filter(|reindex| reindex.phase != Phase::Retiring)
-        {
-            Some(reindex) => {
-                source = Some(current.id);
-                Ok(Some(Command::Reindex(ReindexCommand::Cancel(reindex.target))))
-            }
-            None if source == Some(current.id) => Ok(None),
-            None => Err(Error::new(
-                ErrorCode::NotFound,
-                format!("collection \"{name}\" has no reindex that has not switched yet"),
-            )),
+        let plan = |state: &ClusterState| {
+            let current = find_changeable_collection(state, name, "a reindex")?;
+            let reindex = state.extension.reindexes.get(&current.name).filter(|it| it.phase != Phase::Retiring);
+            let target = reindex.ok_or_else(|| create_no_reindex_error(name))?.target;
+            source = (state.version < FormatVersion::V3).then_some(current.id);
+            Ok(Some(Command::Reindex(ReindexCommand::Cancel(target))))
         };
-        context.change_collection(name, "a reindex", plan).await.map(drop)
+        context.commit_request(plan).await?;
+        match source {
+            Some(source) => context.confirm_version_2_cancellation(name, source).await,
+            None => Ok(()),
+        }
     }
 
     /// Changes the replica count or the default field weights. Replicas are added and removed in the background.
@@ -116,24 +113,60 @@ impl Node {
     }
 }
 
+/// Returns the collection that has the name or alias `name`, if the cluster version has `feature`.
+fn find_changeable_collection<'a>(state: &'a ClusterState, name: &str, feature: &str) -> Result<&'a Collection> {
+    let current = state.find_live_collection(state.aliases.get(name).map_or(name, String::as_str));
+    let current = current.ok_or_else(|| create_not_found_error(name))?;
+    state.version.check_feature(FormatVersion::V2, feature).map(|()| current)
+}
+
+fn create_no_reindex_error(name: &str) -> Error {
+    Error::new(ErrorCode::NotFound, format!("collection \"{name}\" has no reindex that has not switched yet"))
+}
+
 impl Context<'_> {
-    /// Commits what `plan` returns for the collection or alias `name`, until it returns `None`.
+    /// Commits what `plan` returns for the collection or alias `name`, and returns the collection's state afterwards.
     async fn change_collection(
         &self,
         name: &str,
         feature: &str,
-        mut plan: impl FnMut(&ClusterState, &Collection) -> Result<Option<Command>>,
+        plan: impl Fn(&ClusterState, &Collection) -> Result<Option<Command>>,
     ) -> Result<(CollectionSettings, Option<ReindexStatus>)> {
-        self.sync_catalog().await?;
+        let mut resolved_name = name.to_owned();
+        let plan_command = |state: &ClusterState| {
+            let current = find_changeable_collection(state, name, feature)?;
+            resolved_name.clone_from(&current.name);
+            plan(state, current)
+        };
+        self.commit_request(plan_command).await?;
+        let state = self.member.catalog.get_state();
+        let current = find_changeable_collection(&state, &resolved_name, feature).map_err(create_committed_error)?;
+        Ok((current.settings.clone(), state.get_reindex_status(&current.name)))
+    }
+
+    /// At version 2, a cancellation reports success even after a switch or a restart, and a restart that was planned
+    /// before it still applies. An empty change of the settings makes that restart outdated.
+    async fn confirm_version_2_cancellation(&self, name: &str, source: CollectionId) -> Result<()> {
         loop {
             let state = self.member.catalog.get_state();
-            let current = state.find_live_collection(state.aliases.get(name).map_or(name, String::as_str));
-            let current = current.ok_or_else(|| create_not_found_error(name))?;
-            state.version.check_feature(FormatVersion::V2, feature)?;
-            match plan(&state, current)? {
-                Some(command) => self.member.propose_command(command, self.deadline).await?,
-                None => return Ok((current.settings.clone(), state.get_reindex_status(&current.name))),
+            let Some(current) = state.find_successor(source) else { return Ok(()) };
+            if current.id != source {
+                return Err(create_no_reindex_error(name));
+            }
+            if state.extension.reindexes.contains_key(&current.name) {
+                let message =
+                    format!("a reindex of collection \"{name}\" has restarted or begun during the cancellation");
+                return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+            }
+            let command = Command::UpdateSettings {
+                collection: source,
+                update: SettingsUpdate::default(),
+                base_index: state.index,
             };
+            let outcome = self.member.propose_command(command, self.deadline).await;
+            if outcome.map_err(create_committed_error)? == Outcome::Done {
+                return Ok(());
+            }
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use raftsearch_metadata::{Command, Outcome, SynonymChange};
-use raftsearch_model::{FormatVersion, Result, SynonymPage, SynonymSet};
+use raftsearch_metadata::{ClusterState, Command, SynonymChange};
+use raftsearch_model::{CollectionId, FormatVersion, Result, SynonymPage, SynonymSet};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -44,36 +44,43 @@ impl Node {
     /// Replaces the synonyms of `tenant`. Each other node uses them once it has applied the metadata entry.
     pub async fn set_synonyms(&self, collection: &str, tenant: &str, set: SynonymSet) -> Result<()> {
         set.check()?;
-        let context @ Context { member, deadline, .. } =
-            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let context @ Context { member, .. } = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let (_permit, set) = (context.admit_request(collection, tenant).await?, Arc::new(set));
         context.sync_catalog().await?;
-        let entry = context.find_tenant_collection(collection, tenant)?;
-        member.catalog.get_cluster_version().check_feature(FormatVersion::V2, "storing synonyms")?;
-        member.coordinator.check_synonyms(&entry.routes, set.clone()).await?;
-        loop {
-            let base_index = member.catalog.get_state().index;
-            let collection = context.find_tenant_collection(collection, tenant)?.routes.id;
-            let change = SynonymChange { collection, tenant: tenant.to_owned(), set: set.clone(), base_index };
-            if member.propose_command(Command::SetSynonyms(change), deadline).await? == Outcome::Done {
-                return Ok(());
-            }
-        }
+        let check_request = async {
+            let entry = context.find_tenant_collection(collection, tenant)?;
+            member.catalog.get_cluster_version().check_feature(FormatVersion::V2, "storing synonyms")?;
+            member.coordinator.check_synonyms(&entry.routes, set.clone()).await.map(|()| entry.routes.id)
+        };
+        let id = check_request.await;
+        context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await
     }
 
-    /// Removes the synonyms of `tenant`. Unless this node knows of any, it does not need the metadata group.
+    /// Removes the synonyms of `tenant`.
     pub(super) async fn remove_synonyms(&self, collection: &str, tenant: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.try_sync_catalog().await;
         let entry = context.find_tenant_collection(collection, tenant)?;
-        if context.member.catalog.get_state().extension.synonyms.find_set(&entry.routes.name, tenant).is_none() {
-            return Ok(());
-        }
-        self.set_synonyms(collection, tenant, SynonymSet::default()).await
+        context.remove_synonyms(entry.routes.id, tenant).await
     }
 }
 
+/// Returns the command that gives `tenant` the synonyms `set` in the collection that has or had the generation `id`,
+/// unless it has them or was dropped.
+fn plan_synonyms(state: &ClusterState, id: CollectionId, tenant: &str, set: &Arc<SynonymSet>) -> Option<Command> {
+    let current = state.find_successor(id)?;
+    let old_set = state.extension.synonyms.find_set(&current.name, tenant).cloned().unwrap_or_default();
+    let change =
+        SynonymChange { collection: current.id, tenant: tenant.to_owned(), set: set.clone(), base_index: state.index };
+    (old_set != *set).then_some(Command::SetSynonyms(change))
+}
+
 impl Context<'_> {
+    /// Removes the synonyms of `tenant` from the collection that has or had the generation `id`.
+    pub(super) async fn remove_synonyms(&self, id: CollectionId, tenant: &str) -> Result<()> {
+        self.commit_request(|state| Ok(plan_synonyms(state, id, tenant, &Arc::default()))).await
+    }
+
     fn find_tenant_collection(&self, name: &str, tenant: &str) -> Result<Arc<CollectionEntry>> {
         let catalog = &self.member.catalog;
         let is_live =

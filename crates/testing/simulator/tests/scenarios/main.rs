@@ -12,6 +12,7 @@ mod health;
 mod loading;
 mod membership;
 mod memory;
+mod metadata_requests;
 mod purge;
 mod ranking;
 mod readiness;

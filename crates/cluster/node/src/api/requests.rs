@@ -1,0 +1,108 @@
+//! Commits a client's change of the metadata at most once.
+
+use raftsearch_metadata::{ClusterState, Command, Outcome, RequestId};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, Result};
+
+use super::Context;
+use crate::Node;
+
+/// What decides whether a request may still take effect.
+#[derive(Clone, Debug, Default)]
+pub struct RequestScope {
+    /// Equal in all attempts of a request. Once one of them has finished, the others return its result.
+    pub request_id: Option<RequestId>,
+    /// The stored API key that authorized the request. Its revocation ends the request.
+    pub api_key_id: Option<String>,
+}
+
+impl Node {
+    /// Returns a handle for one change of the metadata, or one deletion of many documents.
+    pub fn with_scope(&self, scope: RequestScope) -> Self {
+        Self(self.0.clone(), scope)
+    }
+
+    /// Returns whether request `id` has finished, so that no attempt of it can take effect any more.
+    pub fn is_request_recorded(&self, id: &RequestId) -> bool {
+        self.0.member.get().is_some_and(|member| member.catalog.get_state().find_request_result(id).is_some())
+    }
+}
+
+impl Context<'_> {
+    /// Commits the command that `plan` returns for the current metadata, if any. It plans again only if the command was
+    /// certainly not applied. A request calls it once.
+    pub(super) async fn commit_request(
+        &self,
+        plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
+    ) -> Result<()> {
+        self.finish_request(0, plan).await.map(drop)
+    }
+
+    /// Like [`Context::commit_request`]. Returns the `deleted_count` of the attempt that finished first.
+    pub(super) async fn finish_request(
+        &self,
+        deleted_count: u64,
+        mut plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
+    ) -> Result<u64> {
+        let Self { member, deadline, scope, .. } = *self;
+        let generate_bits = || u128::from(member.runtime.random.generate_u64());
+        let id = scope.request_id.unwrap_or_else(|| (generate_bits() << 64 | generate_bits()).to_le_bytes());
+        self.sync_catalog().await?;
+        // Whether a proposal may have been applied without a reply, or may still be.
+        let mut is_unresolved = false;
+        let has_records = member.catalog.get_state().version >= FormatVersion::V3;
+        loop {
+            let state = member.catalog.get_state();
+            if let Some(result) = state.find_request_result(&id) {
+                return result;
+            }
+            let planned = self.check_api_key(&state).and_then(|()| plan(&state));
+            let refusal = planned.as_ref().err().cloned();
+            // An attempt that changes nothing is recorded too, because another one may arrive when it would.
+            let needs_record = is_unresolved || scope.request_id.is_some() && refusal.as_ref().is_none_or(is_final);
+            let command = match planned {
+                _ if has_records && (needs_record || matches!(planned, Ok(Some(_)))) => {
+                    state.create_request_command(id, planned.map_err(|error| error.code), deleted_count)
+                }
+                Ok(None) => return Ok(deleted_count),
+                _ if is_unresolved => return Err(create_unresolved_error("cluster version 3 would record its result")),
+                Ok(Some(command)) => command,
+                Err(error) => return Err(error),
+            };
+            match member.propose_tracked_command(command, &mut is_unresolved, deadline).await {
+                Ok(Ok(Outcome::Done)) => {
+                    return member.catalog.get_state().find_request_result(&id).unwrap_or(Ok(deleted_count));
+                }
+                Ok(Err(error)) if has_records || !is_unresolved => {
+                    return Err(refusal.filter(|refusal| refusal.code == error.code).unwrap_or(error));
+                }
+                Ok(_) => {}
+                Err(error) if is_unresolved && error.code != ErrorCode::OutcomeUnknown => {
+                    return Err(create_unresolved_error(&format!("the next one failed with `{}`", error.code)));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn check_api_key(&self, state: &ClusterState) -> Result<()> {
+        let is_valid = self.scope.api_key_id.as_ref().is_none_or(|id| state.api_keys.contains_key(id));
+        is_valid.then_some(()).ok_or_else(super::keys::create_revocation_error)
+    }
+}
+
+/// Returns whether a client takes `error` for the result of its request, instead of retrying later or with another key.
+fn is_final(error: &Error) -> bool {
+    error.code.get_http_status() < 500 && !matches!(error.code, ErrorCode::Overloaded | ErrorCode::Unauthenticated)
+}
+
+fn create_unresolved_error(detail: &str) -> Error {
+    let message =
+        format!("the metadata group did not answer a proposal of the change, and may have applied it; {detail}");
+    Error::new(ErrorCode::OutcomeUnknown, message)
+}
+
+/// Returns the error of a request that fails with `cause` after its commit. Any other code would deny its effect.
+pub(super) fn create_committed_error(cause: Error) -> Error {
+    let reason = cause.message.trim_end_matches("; the write was not applied");
+    Error::new(ErrorCode::OutcomeUnknown, format!("the change was committed, but {reason}"))
+}

@@ -1,0 +1,135 @@
+//! Changes of the metadata whose proposals or attempts are repeated.
+
+use std::time::Duration;
+
+use raftsearch_model::{Action, ApiKey, CollectionRequest, ErrorCode, FormatVersion, Grant, ReindexRequest, Result};
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::{Node, RequestScope, Tuning};
+use raftsearch_simulator::{Cluster, Member};
+use serde_json::json;
+
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A part of the metadata that requests turn on and off.
+#[derive(Clone, Copy, Debug)]
+enum Setting {
+    Key,
+    Alias,
+    Synonyms,
+    Collection,
+    FieldWeights,
+    Reindex,
+}
+
+const SETTINGS: [Setting; 6] =
+    [Setting::Key, Setting::Alias, Setting::Synonyms, Setting::Collection, Setting::FieldWeights, Setting::Reindex];
+
+impl Setting {
+    async fn write_value(self, node: Node, is_on: bool) -> Result<()> {
+        match (self, is_on) {
+            (Self::Key, true) => {
+                let grant = Grant { actions: vec![Action::Search], ..Grant::default() };
+                node.create_key(&ApiKey { id: "a".to_owned(), secret_hash: [0; 32], grant }).await
+            }
+            (Self::Key, false) => node.revoke_key("a").await,
+            (Self::Alias, true) => node.set_alias("alias", "main").await,
+            (Self::Alias, false) => node.remove_alias("alias").await,
+            (Self::Synonyms, _) => {
+                let rules = Vec::from_iter(is_on.then(|| json!({"terms": ["bill", "invoice"]})));
+                node.set_synonyms("main", "", serde_json::from_value(json!({"rules": rules})).unwrap()).await
+            }
+            (Self::Collection, true) => node.create_collection("other", CollectionRequest::new(2)).await.map(drop),
+            (Self::Collection, false) => node.drop_collection("other").await,
+            (Self::FieldWeights, _) => {
+                let weights = if is_on { json!({"subject": 2}) } else { json!({}) };
+                let update = serde_json::from_value(json!({"field_weights": weights})).unwrap();
+                node.update_settings("main", update).await.map(drop)
+            }
+            (Self::Reindex, true) => {
+                let request = ReindexRequest { shards: Some(2), analyzer: None, max_documents_per_second: Some(1) };
+                node.begin_reindex("main", request).await.map(drop)
+            }
+            (Self::Reindex, false) => node.cancel_reindex("main").await,
+        }
+    }
+
+    async fn set_value(self, member: &Member, is_on: bool, scope: RequestScope) -> Result<(), ErrorCode> {
+        let result = member.call(TIMEOUT, |node| self.write_value(node.with_scope(scope), is_on)).await;
+        result.unwrap().map_err(|error| error.code)
+    }
+
+    async fn is_on(self, member: &Member) -> bool {
+        let read_value = |node: Node| async move {
+            match self {
+                Self::Key => !node.list_keys().await.unwrap().is_empty(),
+                Self::Alias => !node.list_aliases().await.unwrap().is_empty(),
+                Self::Synonyms => !node.get_synonyms("main", "").await.unwrap().rules.is_empty(),
+                Self::Collection => node.list_collections().await.unwrap().len() == 2,
+                Self::FieldWeights => {
+                    node.get_collection("main").await.unwrap().settings.field_weights != Default::default()
+                }
+                Self::Reindex => node.get_collection("main").await.unwrap().reindex.is_some(),
+            }
+        };
+        member.call(TIMEOUT, read_value).await.unwrap()
+    }
+}
+
+pub fn create_scope(number: u8) -> RequestScope {
+    RequestScope { request_id: Some([number; 16]), api_key_id: None }
+}
+
+#[test]
+fn proposal_without_a_reply_does_not_revert_a_later_change() {
+    for (version, expected) in [(FormatVersion::V3, Ok(())), (FormatVersion::V2, Err(ErrorCode::OutcomeUnknown))] {
+        let create_cluster =
+            |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(version));
+        for setting in SETTINGS {
+            run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
+                let get_handle = |member: &Member| {
+                    member.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId::METADATA).unwrap()
+                };
+                let mut members = harness.cluster.list_members();
+                members.sort_by_key(|member| get_handle(member).is_leader());
+                let (follower, leader) = (&members[0], &members[2]);
+                harness.commit(leader, (0..100).map(|id| create_put(id, "open"))).await;
+                let last_entry = get_handle(leader).get_last_term_and_index();
+                let revert_in_partition = async {
+                    while get_handle(leader).get_last_term_and_index() == last_entry {
+                        harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+                    }
+                    harness.cluster.isolate_member(follower);
+                    harness.sleep_millis(3000).await;
+                    assert!(setting.is_on(leader).await, "{setting:?}");
+                    setting.set_value(leader, false, RequestScope::default()).await.unwrap();
+                    harness.cluster.simulation.get_network().heal();
+                };
+                let (result, ()) =
+                    futures::join!(setting.set_value(follower, true, RequestScope::default()), revert_in_partition);
+                assert_eq!((setting.is_on(leader).await, result), (false, expected), "{setting:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn delayed_attempt_returns_the_first_result_without_effect() {
+    for setting in SETTINGS {
+        run_scenario(0..1, (1, 3), async |harness| {
+            let [first, second, _] = harness.list_roles().await;
+            harness.commit(&first, (0..100).map(|id| create_put(id, "open"))).await;
+            // It finds nothing to turn off, which is an error for most settings.
+            let first_result = setting.set_value(&first, false, create_scope(1)).await;
+            setting.set_value(&first, true, create_scope(2)).await.unwrap();
+            assert_eq!(setting.set_value(&second, false, create_scope(1)).await, first_result, "{setting:?}");
+            assert!(setting.is_on(&first).await, "{setting:?}");
+
+            setting.set_value(&first, false, create_scope(3)).await.unwrap();
+            assert_eq!(setting.set_value(&second, false, create_scope(3)).await, Ok(()), "{setting:?}");
+            setting.set_value(&second, true, create_scope(2)).await.ok();
+            assert!(!setting.is_on(&first).await, "{setting:?}");
+        });
+    }
+}
