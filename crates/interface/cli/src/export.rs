@@ -70,7 +70,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     } else {
         // The file appears only when it is complete, so a failed export neither passes for one nor destroys an older one.
         let directory = std::path::absolute(path)?.with_file_name("");
-        let mut file = tempfile::Builder::new().prefix(".partial-export-").tempfile_in(directory)?;
+        let mut file = tempfile::Builder::new().prefix(".partial-export-").tempfile_in(&directory)?;
         if path.extension().is_some_and(|extension| extension == "gz") {
             let mut encoder = GzEncoder::new(&mut file, Compression::fast());
             export.write_documents(&mut encoder).await?;
@@ -80,6 +80,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         file.as_file().sync_all()?;
         file.persist(path).with_context(|| format!("cannot create {}", path.display()))?;
+        std::fs::File::open(directory)?.sync_all()?;
     }
     export.progress_bar.finish_and_clear();
     eprintln!("{} documents exported in {:.1?}", export.progress_bar.position(), export.progress_bar.elapsed());

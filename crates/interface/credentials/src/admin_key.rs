@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use raftsearch_runtime::system::create_crypto_provider;
 
-use crate::create::{SECRET_MODE, write_file};
+use crate::create::{SECRET_MODE, rename_durably, write_file};
 use crate::{ADMIN_KEY_FILE, Credentials, NEXT_ADMIN_KEY_FILE};
 
 pub(crate) fn write_random_key(path: &Path) -> Result<()> {
@@ -36,7 +36,7 @@ impl Credentials {
             "{} does not exist, so no rotation has begun",
             next_path.display()
         );
-        std::fs::rename(&next_path, &path).with_context(|| format!("cannot replace {}", path.display()))?;
+        rename_durably(&next_path, &path).with_context(|| format!("cannot replace {}", path.display()))?;
         Ok(path)
     }
 }

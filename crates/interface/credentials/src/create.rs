@@ -109,7 +109,13 @@ pub(crate) fn write_file(path: &Path, content: &str, mode: u32) -> Result<()> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&temporary_path)?;
         file.write_all(content.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&temporary_path, path)
+        rename_durably(&temporary_path, path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Renames `source` to `target` within one directory, and syncs that.
+pub(crate) fn rename_durably(source: &Path, target: &Path) -> std::io::Result<()> {
+    fs::rename(source, target)?;
+    fs::File::open(target.with_file_name("."))?.sync_all()
 }

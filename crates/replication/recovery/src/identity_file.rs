@@ -53,8 +53,6 @@ impl IdentityFiles {
         let (mut newest, mut unreadable_indexes) = (None, Vec::new());
         for (index, path) in paths.iter().enumerate() {
             let file = &files.files[index];
-            // A killed process may have left the newest generation in the page cache alone.
-            file.sync()?;
             let mut content = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
             if !file.read_unless_damaged(&mut content, 0)? {
                 tracing::error!(path = %path.display(), "the disk cannot read a block of an identity file");
@@ -65,6 +63,9 @@ impl IdentityFiles {
             let known_version = u8::try_from(version).ok().and_then(|number| FormatVersion::try_from(number).ok());
             let version =
                 known_version.ok_or_else(|| RecoveryError::UnsupportedVersion { path: path.clone(), version })?;
+            // It may be in the page cache alone, and after a failed sync in pages that count as clean.
+            file.write_all_at(&content, 0)?;
+            file.sync()?;
             if generation > files.generation {
                 newest = Some(Identity::decode(version, value).map_err(io::Error::other)?);
                 (files.generation, files.next_index) = (generation, 1 - index);
@@ -114,4 +115,31 @@ fn verify_content(content: &[u8]) -> Option<(u32, u64, &[u8])> {
     let value = content[HEADER_BYTES..].get(..length as usize)?;
     let body = &content[body_offset..HEADER_BYTES + value.len()];
     (crc32fast::hash(body) == checksum).then_some((version, generation, value))
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_simulation::{DiskOperation, Exit, Simulation};
+
+    use super::*;
+
+    #[test]
+    fn identity_survives_a_failed_sync_and_a_power_loss_during_the_next_save() {
+        for seed in 0..200 {
+            let host = Simulation::new(seed).add_host("node1");
+            let open_files = || IdentityFiles::open(&host.start(), Path::new("/")).unwrap();
+            let (mut files, _) = open_files();
+            let identity = Identity::new(&files.runtime, 1, files.file_identity);
+            files.save(&identity).unwrap();
+            host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
+            // It spans several sectors, so that a write can be torn.
+            let large_identity = Identity { addresses: [(2, "a".repeat(2000))].into(), ..identity };
+            files.save(&large_identity).unwrap_err();
+            host.get_disk().set_failing_operation(None);
+            let (mut files, _) = open_files();
+            host.get_disk().schedule_crash(1, "", Exit::PowerLoss);
+            files.save(&large_identity).unwrap_err();
+            assert!(open_files().1.is_some(), "seed {seed}");
+        }
+    }
 }

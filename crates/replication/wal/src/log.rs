@@ -55,8 +55,7 @@ impl Wal {
         let (end_offset, next_sequence) = match replayed.last() {
             Some(last) => {
                 last.check_tail()?;
-                // The last batch may be complete in the page cache alone.
-                last.segment.file.sync()?;
+                last.sync_last_batch()?;
                 (last.end_offset, last.next_sequence)
             }
             None => (SECTOR_BYTES as u64, 1),

@@ -1,5 +1,6 @@
 //! Reading the segments when the log is opened.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -20,6 +21,8 @@ pub(crate) struct ReplayedSegment {
     pub end_offset: u64,
     pub next_sequence: Sequence,
     file_length: u64,
+    /// The offset and the bytes of the last valid batch.
+    last_batch: (u64, Bytes),
 }
 
 impl ReplayedSegment {
@@ -55,6 +58,7 @@ impl ReplayedSegment {
             end_offset: SECTOR_BYTES as u64,
             next_sequence: header.first_sequence,
             file_length,
+            last_batch: Default::default(),
         };
         while replayed.read_batch(records)? {}
         Ok(replayed)
@@ -75,6 +79,13 @@ impl ReplayedSegment {
         Ok(())
     }
 
+    /// Makes the last batch durable, which may be complete in the page cache alone. It is written again, because a failed
+    /// sync of the previous process may have marked its pages as clean.
+    pub fn sync_last_batch(&self) -> io::Result<()> {
+        self.segment.file.write_all_at(&self.last_batch.1, self.last_batch.0)?;
+        self.segment.file.sync()
+    }
+
     /// Reads the batch at `end_offset`, and returns whether it is valid.
     fn read_batch(&mut self, records: &mut Vec<Record>) -> Result<bool, WalError> {
         let body_offset = self.end_offset + BATCH_HEADER_BYTES as u64;
@@ -86,9 +97,14 @@ impl ReplayedSegment {
         else {
             return Ok(false);
         };
-        let mut body = vec![0; header.body_length as usize];
-        read_bytes(&*self.segment.file, &self.segment.path, &mut body, body_offset)?;
-        let Some(batch) = self.decode_body(&header, body.into(), body_offset) else { return Ok(false) };
+        let mut bytes = vec![0; BATCH_HEADER_BYTES + header.body_length as usize];
+        bytes[..BATCH_HEADER_BYTES].copy_from_slice(&encoded_header);
+        read_bytes(&*self.segment.file, &self.segment.path, &mut bytes[BATCH_HEADER_BYTES..], body_offset)?;
+        let bytes = Bytes::from(bytes);
+        let Some(batch) = self.decode_body(&header, bytes.slice(BATCH_HEADER_BYTES..), body_offset) else {
+            return Ok(false);
+        };
+        self.last_batch = (self.end_offset, bytes);
         self.next_sequence += batch.len() as u64;
         self.end_offset = (body_offset + header.body_length).next_multiple_of(SECTOR_BYTES as u64);
         records.extend(batch);

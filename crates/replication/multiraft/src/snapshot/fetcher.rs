@@ -194,7 +194,9 @@ impl Fetcher {
         let disk = self.shared.runtime.disk.clone();
         let (path, final_path) = (directory.join(format!("{name}{PARTIAL_SUFFIX}")), directory.join(name));
         let (opening_disk, opened_path) = (disk.clone(), path.clone());
-        let (file, mut offset) = self.run_on_disk(move || open_partial_file(&*opening_disk, &opened_path)).await?;
+        let unsynced_bytes = SYNC_INTERVAL_BYTES + u64::from(self.shared.tuning.snapshot_chunk_bytes);
+        let (file, mut offset) =
+            self.run_on_disk(move || open_partial_file(&*opening_disk, &opened_path, unsynced_bytes)).await?;
         let file: Arc<dyn File> = file.into();
         let read_chunk = |offset| self.call::<Chunk>(fetch, source, Operation::Read { file: name.to_owned(), offset });
         let mut chunk = read_chunk(offset).await?;
@@ -212,7 +214,9 @@ impl Fetcher {
                 if is_last { Ok(None) } else { read_chunk(end_offset).await.map(Some) }
             };
             let (written, next_chunk) = futures::join!(self.run_on_disk(write), read_next_chunk);
-            written?;
+            written.inspect_err(
+                |error| tracing::warn!(group = %fetch.group, name, "cannot store a received file: {error}"),
+            )?;
             self.received_bytes.increment(byte_count as u64);
             let Some(next_chunk) = next_chunk? else { break };
             (chunk, offset) = (next_chunk, end_offset);

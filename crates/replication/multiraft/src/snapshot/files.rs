@@ -46,13 +46,20 @@ pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files:
     Ok(needed)
 }
 
-/// Opens or creates a partly received file, and returns it with its length.
-pub(super) fn open_partial_file(disk: &dyn Disk, path: &Path) -> io::Result<(Box<dyn File>, u64)> {
+/// Opens or creates a partly received file, and returns it with its length. Its last `unsynced_bytes` are written again,
+/// because a failed sync leaves pages readable that no later sync would store.
+pub(super) fn open_partial_file(disk: &dyn Disk, path: &Path, unsynced_bytes: u64) -> io::Result<(Box<dyn File>, u64)> {
     let file = match disk.open_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(path)?,
         result => result?,
     };
     let length = file.get_length()?;
+    let offset = length.saturating_sub(unsynced_bytes);
+    let mut data = vec![0; (length - offset) as usize];
+    if !file.read_unless_damaged(&mut data, offset)? {
+        return Ok((disk.create_file(path)?, 0));
+    }
+    file.write_all_at(&data, offset)?;
     Ok((file, length))
 }
 
@@ -73,11 +80,12 @@ pub(crate) fn move_received_files(shared: &Shared, group: GroupId, files: &[Stri
     }
     let disk = &*shared.runtime.disk;
     let (source, target) = (shared.get_incoming_directory(group), shared.get_group_directory(group));
-    let mut received = list_directory_if_present(disk, &source)?;
+    // If none is left, an earlier attempt may still have ended before its syncs.
+    let mut received = match disk.list_directory(&source) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
     received.retain(|name| files.contains(name));
-    if received.is_empty() {
-        return Ok(());
-    }
     disk.sync_directory(&shared.directory.join(GROUPS_DIRECTORY))?;
     received.iter().try_for_each(|name| disk.rename(&source.join(name), &target.join(name)))?;
     disk.sync_directory(&target)?;

@@ -1,0 +1,25 @@
+"""The files that a command has written when it exits with 0 survive a power loss."""
+
+import re
+
+import pytest
+
+from support.cluster import Cluster
+from support.system import require_programs, run_checked_command
+
+
+@pytest.mark.parametrize("command", ["export", "create-credentials"])
+def test_directory_is_synced_after_the_last_rename(command, tmp_path):
+    require_programs("strace")
+    trace_path = tmp_path / "trace"
+    with Cluster(1) as cluster:
+        cluster.write_bulk(cluster.create_collection(), [{"id": "1", "text": "refund"}])
+        arguments = {
+            "export": ["tickets", tmp_path / "tickets.jsonl", "--url", cluster.get_url()],
+            "create-credentials": [tmp_path, "--host", "127.0.0.1"],
+        }
+        prefix = ["strace", "-fy", "-o", trace_path, "-e", "trace=/^rename,fsync"]
+        run_checked_command(command, *arguments[command], prefix=prefix)
+    *_, rename, sync = re.findall(r"\w+\(.*", trace_path.read_text())
+    assert sync.startswith("fsync")
+    assert re.findall(r'"([^"]*)/[^/"]*"', rename)[-1] == re.findall("<(.*?)>", sync)[0]
