@@ -10,6 +10,12 @@ use crate::filter_resolution::resolve_time;
 use crate::limits::{MAX_FACET_RANGES, check_limit};
 use crate::{Error, JsonTree, Result, Scalar};
 
+/// The calendar repeats after this many years, with its weekdays.
+const CYCLE_YEARS: i16 = 400;
+const CYCLE_MS: i64 = 146_097 * 86_400_000;
+/// In the year 9970. A [`Timestamp`] ends before the last day of 9999, so later times are computed one cycle earlier.
+const LAST_CYCLE_START_MS: i64 = 20 * CYCLE_MS;
+
 /// The buckets that a facet counts instead of distinct values. A document counts once in each that it has a value in.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Buckets {
@@ -154,7 +160,9 @@ impl Calendar {
     /// Fails if `time_zone` is unknown. The zones are compiled in, so that all nodes agree on them.
     pub fn new(interval: Interval, time_zone: Option<&str>) -> Result<Self> {
         let parse_zone = |name: &str| {
-            jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name).map_err(|_| {
+            let zone = jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name).ok();
+            // The parser also accepts POSIX rules, in which `UTC+3` is three hours behind UTC.
+            zone.filter(|zone| zone.iana_name().is_some() || name.starts_with(['+', '-'])).ok_or_else(|| {
                 Error::invalid_request(format!(
                     "`time_zone` of `facets` is \"{name:.64}\", but it must be a name such as Europe/Berlin or an \
                      offset such as +05:30"
@@ -166,6 +174,9 @@ impl Calendar {
 
     /// Returns the start of the interval that contains `time_ms`.
     pub fn find_start(&self, time_ms: i64) -> i64 {
+        if time_ms >= LAST_CYCLE_START_MS {
+            return self.find_start(time_ms - CYCLE_MS) + CYCLE_MS;
+        }
         let time = convert_time(time_ms);
         let offset = self.zone.to_offset(time);
         let round_down = |length_ms: i64| {
@@ -187,6 +198,11 @@ impl Calendar {
 
     /// Returns `time_ms` in RFC 3339, with the offset that the zone has then.
     fn format_time(&self, time_ms: i64) -> String {
+        if time_ms >= LAST_CYCLE_START_MS {
+            let earlier = self.format_time(time_ms - CYCLE_MS);
+            let year = self.zone.to_datetime(convert_time(time_ms - CYCLE_MS)).year() + CYCLE_YEARS;
+            return format!("{}{year}{}", if year > 9999 { "+0" } else { "" }, &earlier[4..]);
+        }
         let time = convert_time(time_ms);
         match self.zone.to_offset(time) {
             Offset::UTC => time.to_string(),
@@ -219,6 +235,22 @@ mod tests {
             let calendar = Calendar::new(interval, Some(zone)).unwrap();
             let start = calendar.find_start(time.parse::<Timestamp>().unwrap().as_millisecond());
             assert_eq!(calendar.format_time(start), expected, "{interval:?} of {time} in {zone}");
+        }
+    }
+
+    #[test]
+    fn the_last_day_of_9999_has_its_own_buckets() {
+        let time_ms = (crate::Timestamp::parse("9999-12-31T23:59:59Z").unwrap().get_instant() / 1_000_000) as i64;
+        for (zone, expected) in [("UTC", "9999-12-31T00:00:00Z"), ("Europe/Berlin", "+010000-01-01T00:00:00+01:00")] {
+            let calendar = Calendar::new(Interval::Day, Some(zone)).unwrap();
+            assert_eq!(calendar.format_time(calendar.find_start(time_ms)), expected);
+        }
+    }
+
+    #[test]
+    fn a_posix_rule_is_no_time_zone() {
+        for zone in ["UTC+3", "GMT+02:00", "Foo5"] {
+            assert!(Calendar::new(Interval::Day, Some(zone)).is_err(), "{zone}");
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Error, Filter, ID_KEY, Predicate, Result, Scalar, SearchRequest, Timestamp, Token};
+use crate::period::has_usual_year;
+use crate::relative_time::is_relative_time;
+use crate::{Error, Filter, ID_KEY, Period, Predicate, Result, Scalar, SearchRequest, Timestamp, Token};
 
 /// A request to delete the documents that match a text and a filter.
 #[derive(Clone, Debug, PartialEq)]
@@ -46,7 +48,7 @@ pub struct NegationProbe {
 type NegatedTypes<'a> = BTreeMap<(&'a str, Vec<&'static str>), Vec<Predicate>>;
 
 impl Filter {
-    /// Checks the filter of a deletion, and returns the probes of its negated conditions. It fails for a condition that
+    /// Checks the unresolved filter of a deletion, and returns the probes of its negated conditions. It fails for one that
     /// is true of every document because an operand is empty, as happens when a program's list or variable is.
     pub fn plan_negation_probes(&self) -> Result<Vec<NegationProbe>> {
         let mut negated_types = NegatedTypes::new();
@@ -97,20 +99,26 @@ impl Filter {
         if key != ID_KEY && matches_missing_key != is_negated {
             let operands = predicate.get_operands();
             let operands = if matches_missing_key || operands.is_empty() { &[Scalar::Null] } else { operands };
-            let (names, predicates) = BTreeMap::from_iter(operands.iter().map(describe_type)).into_iter().unzip();
+            let descriptions = operands.iter().map(|operand| describe_type(predicate, operand));
+            let (names, predicates) = BTreeMap::from_iter(descriptions).into_iter().unzip();
             types.insert((key, names), predicates);
         }
         Ok(())
     }
 }
 
-/// Returns the name of the type of `operand`, and a predicate that all values of the type satisfy.
-fn describe_type(operand: &Scalar) -> (&'static str, Predicate) {
+/// Returns the name of the type that `predicate` compares `operand` with, and a predicate that all values of the type satisfy.
+fn describe_type(predicate: &Predicate, operand: &Scalar) -> (&'static str, Predicate) {
+    let is_bound = !matches!(predicate, Predicate::In(_));
     let (name, minimum) = match operand {
+        _ if matches!(predicate, Predicate::Prefix(_)) => return ("a string", Predicate::Prefix(String::new())),
         Scalar::Null => return ("a value", Predicate::Exists),
         Scalar::Boolean(_) => ("a Boolean", Scalar::Boolean(false)),
         Scalar::Integer(_) | Scalar::Float(_) => ("a number", Scalar::Float(f64::MIN)),
-        Scalar::String(text) if Timestamp::parse(text).is_some() => {
+        Scalar::String(text) if is_bound && has_usual_year(text) && Period::parse(text).is_some() => {
+            ("a timestamp, a month or a year", Scalar::String("1800-01".into()))
+        }
+        Scalar::String(text) if Timestamp::parse(text).is_some() || (is_bound && is_relative_time(text)) => {
             ("a timestamp", Scalar::String("0000-01-01".into()))
         }
         Scalar::String(_) => ("a string other than a timestamp", Scalar::String(String::new())),

@@ -1,12 +1,14 @@
 //! Replaces the relative times, months and years of a filter with timestamps, so that all shards use the same bounds.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
+use crate::period::{USUAL_YEAR_PREFIXES, has_usual_year};
 use crate::relative_time::{is_relative_time, resolve_relative_time};
-use crate::{Error, Filter, Predicate, Result, Scalar, Timestamp};
+use crate::{Error, Filter, Period, Predicate, Result, Scalar, Timestamp};
 
 impl Filter {
     /// Replaces each relative time, month and year with timestamps, as of `unix_time_ms`. A second call changes nothing.
@@ -26,6 +28,27 @@ impl Filter {
         }
         Ok(())
     }
+
+    /// A bound such as "2024" may be a year or a postcode, and compares bytewise with other strings. This makes each one
+    /// of a resolved filter compare only with years and months, from format version 3 on, and adds its key to `keys`.
+    pub fn read_bounds_as_years(&mut self, keys: &mut BTreeSet<String>) {
+        match self {
+            Self::And(filters) | Self::Or(filters) => {
+                filters.iter_mut().for_each(|filter| filter.read_bounds_as_years(keys))
+            }
+            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.read_bounds_as_years(keys),
+            Self::Condition { key, predicate } => {
+                if let Some((bound, uses_period_end)) = get_bound(predicate)
+                    && has_usual_year(bound)
+                    && Period::parse(bound).is_some_and(|period| !period.is_usual_month())
+                {
+                    bound.push_str(if uses_period_end { "-12" } else { "-01" });
+                    keys.insert(key.clone());
+                }
+            }
+            Self::Id(_) => {}
+        }
+    }
 }
 
 /// Returns the string bound of a range, and whether a period stands for its end there.
@@ -42,37 +65,27 @@ fn get_bound(predicate: &mut Predicate) -> Option<(&mut String, bool)> {
 }
 
 /// If the bound of `predicate` is a month or a year, returns its condition on timestamps and that on other strings,
-/// because a stored month or year is a string. A month compares only with strings that begin like one.
+/// because a stored month or year is a string. Before format version 3 a month compares bytewise, so the string must
+/// also begin like one.
 fn expand_period(key: &str, predicate: &Predicate) -> Option<[Filter; 2]> {
     let mut on_timestamps = (!matches!(predicate, Predicate::In(_))).then(|| predicate.clone())?;
     let (bound, uses_period_end) = get_bound(&mut on_timestamps)?;
-    let (period, is_month) = parse_period(bound)?;
-    *bound = format_bound(period, uses_period_end)?;
+    let period = Period::parse(bound)?;
+    *bound = format_bound(period.get_instants(), uses_period_end)?;
     let create_condition = |predicate| Filter::Condition { key: key.to_owned(), predicate };
     let mut on_strings = vec![create_condition(predicate.clone())];
-    if is_month {
-        on_strings
-            .push(Filter::Or(["19", "20"].map(|century| create_condition(Predicate::Prefix(century.into()))).into()));
+    if period.is_usual_month() {
+        on_strings.push(Filter::Or(
+            USUAL_YEAR_PREFIXES.map(|prefix| create_condition(Predicate::Prefix(prefix.into()))).into(),
+        ));
     }
     Some([create_condition(on_timestamps), Filter::And(on_strings)])
-}
-
-/// Returns the first and the last nanosecond of a month or a year, and whether it is a month.
-fn parse_period(bound: &str) -> Option<(RangeInclusive<OffsetDateTime>, bool)> {
-    let (first_day, period, is_month) = match bound.len() {
-        4 => (format!("{bound}-01-01"), "now/y", false),
-        6 | 7 => (format!("{}-01", bound.replace('/', "-")), "now/M", true),
-        _ => return None,
-    };
-    let first_instant = Timestamp::parse(&first_day).filter(|_| has_recent_year(bound))?.get_instant();
-    let period = resolve_relative_time(period, OffsetDateTime::from_unix_timestamp_nanos(first_instant).ok()?)?;
-    Some((period, is_month))
 }
 
 /// Replaces `text`, the value of `field`, with the timestamp of its start if it is a relative time, a month or a year.
 /// Fails unless it is a timestamp then.
 pub(crate) fn resolve_time(field: &str, text: &mut String, unix_time_ms: u64) -> Result<()> {
-    let period = resolve_period(text, unix_time_ms).or_else(|| parse_period(text).map(|(period, _)| period));
+    let period = resolve_period(text, unix_time_ms).or_else(|| Period::parse(text).map(Period::get_instants));
     if let Some(start) = period.and_then(|period| format_bound(period, false)) {
         *text = start;
     }
@@ -125,14 +138,10 @@ fn resolve_period(text: &str, unix_time_ms: u64) -> Option<RangeInclusive<Offset
     resolve_relative_time(text, OffsetDateTime::from_unix_timestamp_nanos(nanoseconds).ok()?)
 }
 
-fn has_recent_year(text: &str) -> bool {
-    text.starts_with("19") || text.starts_with("20")
-}
-
-/// Returns whether `text` is three numbers like those of a date, alone or before `T` or a space.
+/// Returns whether `text` is numbers like those of a month or a date, alone or before `T` or a space.
 fn resembles_timestamp(text: &str) -> bool {
     let numbers: Vec<_> = text.split(['T', ' ']).next().unwrap_or_default().splitn(3, ['-', '/']).collect();
     let has_date_lengths =
-        matches!(numbers.iter().map(|number| number.len()).collect::<Vec<_>>()[..], [4, 1 | 2, 1 | 2]);
-    has_recent_year(text) && has_date_lengths && numbers.concat().bytes().all(|byte| byte.is_ascii_digit())
+        matches!(numbers.iter().map(|number| number.len()).collect::<Vec<_>>()[..], [4, 1 | 2] | [4, 1 | 2, 1 | 2]);
+    has_usual_year(text) && has_date_lengths && numbers.concat().bytes().all(|byte| byte.is_ascii_digit())
 }

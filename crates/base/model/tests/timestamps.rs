@@ -114,7 +114,8 @@ fn relative_times_resolve_to_the_ends_of_their_periods() {
 fn month_resolves_once_to_a_timestamp_and_a_string() {
     let mut filter = decode_filter(r#"{"at": {"$lte": "2024-02"}}"#).unwrap();
     let expected = r#"{"$or": [{"at": {"$lte": "2024-02-29T23:59:59.999999999Z"}},
-        {"$and": [{"at": {"$lte": "2024-02"}}, {"$or": [{"at": {"$prefix": "19"}}, {"at": {"$prefix": "20"}}]}]}]}"#;
+        {"$and": [{"at": {"$lte": "2024-02"}}, {"$or": [{"at": {"$prefix": "18"}}, {"at": {"$prefix": "19"}},
+        {"at": {"$prefix": "20"}}, {"at": {"$prefix": "21"}}, {"at": {"$prefix": "9999"}}]}]}]}"#;
     for _ in 0..2 {
         filter.resolve_times(0).unwrap();
         assert_eq!(filter, decode_filter(expected).unwrap());

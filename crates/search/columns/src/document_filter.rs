@@ -80,7 +80,7 @@ impl DocumentFilter {
             Filter::Condition { key, predicate } => from_node(compile_condition(key, predicate, version)),
             Filter::Id(predicate) => Self::Id(IdFilter::new(predicate)),
             Filter::ElementMatch { key, filter: element_filter } => Self::Element(ElementFilter {
-                necessary_condition: CompiledFilter::new(compile_necessary_condition(filter)),
+                necessary_condition: CompiledFilter::new(compile_necessary_condition(filter, version)),
                 key: key.clone(),
                 filter: Box::new(Self::new(element_filter, version)),
             }),

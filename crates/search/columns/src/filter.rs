@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use raftsearch_model::{Filter, FormatVersion, Predicate, Scalar, Timestamp};
+use raftsearch_model::{Filter, FormatVersion, Period, Predicate, Scalar, Timestamp};
 
 use crate::row::compute_signature;
 use crate::value::{ColumnKey, Tag, encode_instant, encode_scalar, encode_text, encode_to_vec};
@@ -37,6 +37,17 @@ pub(crate) enum Node {
         column: ColumnKey,
         values: ValueSet,
     },
+    /// Some string of `column` is a year or a month that starts on one of the Julian `days`.
+    Periods {
+        column: ColumnKey,
+        days: Range<i32>,
+    },
+}
+
+/// Returns whether the encoded `value` satisfies a [`Node::Periods`].
+pub(crate) fn is_period_within(value: &[u8], days: &Range<i32>) -> bool {
+    let text = value.strip_prefix(&[Tag::String as u8]).and_then(|text| str::from_utf8(text).ok());
+    text.and_then(Period::parse).is_some_and(|period| days.contains(period.get_days().start()))
 }
 
 impl Node {
@@ -147,8 +158,11 @@ pub(crate) fn compile_condition(key: &str, predicate: &Predicate, version: Forma
         Predicate::Greater(operand)
         | Predicate::GreaterOrEqual(operand)
         | Predicate::Less(operand)
-        | Predicate::LessOrEqual(operand) => match version {
-            FormatVersion::V1 => version1::compile_comparison(column, predicate, operand),
+        | Predicate::LessOrEqual(operand) => match operand.as_str().and_then(Period::parse) {
+            _ if version == FormatVersion::V1 => version1::compile_comparison(column, predicate, operand),
+            Some(month) if version >= FormatVersion::V3 && month.is_usual_month() => {
+                compile_month(column, predicate, month)
+            }
             _ => compile_comparison(column, predicate, operand),
         },
     }
@@ -170,6 +184,17 @@ fn compile_equality(column: ColumnKey, operands: &[Scalar]) -> Node {
     Node::Or([condition].into_iter().chain(instants).chain(absence).collect())
 }
 
+fn compile_month(column: ColumnKey, predicate: &Predicate, month: Period) -> Node {
+    let (first_day, last_day) = month.get_days().into_inner();
+    let days = match predicate {
+        Predicate::Greater(_) => last_day + 1..i32::MAX,
+        Predicate::GreaterOrEqual(_) => first_day..i32::MAX,
+        Predicate::LessOrEqual(_) => i32::MIN..last_day + 1,
+        _ => i32::MIN..first_day,
+    };
+    Node::Periods { column, days }
+}
+
 fn compile_comparison(column: ColumnKey, predicate: &Predicate, operand: &Scalar) -> Node {
     let compare = |bound| ValueSet::from_comparison(predicate, bound);
     match (predicate, operand.as_str().map(Timestamp::parse)) {
@@ -188,15 +213,16 @@ fn compile_comparison(column: ColumnKey, predicate: &Predicate, operand: &Scalar
 }
 
 /// Returns a node that a row satisfies if one element of one of its lists satisfies `filter`.
-pub(crate) fn compile_necessary_condition(filter: &Filter) -> Node {
+pub(crate) fn compile_necessary_condition(filter: &Filter, version: FormatVersion) -> Node {
+    let compile = |filter| compile_necessary_condition(filter, version);
     match filter {
-        Filter::And(filters) => Node::And(filters.iter().map(compile_necessary_condition).collect()),
-        Filter::Or(filters) => Node::Or(filters.iter().map(compile_necessary_condition).collect()),
+        Filter::And(filters) => Node::And(filters.iter().map(compile).collect()),
+        Filter::Or(filters) => Node::Or(filters.iter().map(compile).collect()),
         Filter::Condition { key, predicate } if !predicate.get_operands().contains(&Scalar::Null) => {
-            compile_condition(key, predicate, FormatVersion::V2)
+            compile_condition(key, predicate, version)
         }
         Filter::ElementMatch { key, filter } => {
-            Node::And(vec![Node::from_presence(ColumnKey::ROOT.join_path(key)), compile_necessary_condition(filter)])
+            Node::And(vec![Node::from_presence(ColumnKey::ROOT.join_path(key)), compile(filter)])
         }
         _ => Node::And(Vec::new()),
     }

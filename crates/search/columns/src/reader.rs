@@ -9,9 +9,10 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::CompiledFilter;
 use crate::column::{Column, find_partition_point};
-use crate::filter::Node;
+use crate::filter::{Node, is_period_within};
 use crate::format::{ColumnDescriptor, Header};
-use crate::value::ColumnKey;
+use crate::timestamps::select_tag;
+use crate::value::{ColumnKey, Tag};
 
 /// The time to find a column and search its dictionary.
 const CONDITION_COST_NS: usize = 200;
@@ -61,6 +62,7 @@ impl ColumnsReader {
                     column.prefetch(values, rows);
                 }
             }
+            Node::Periods { .. } => {}
             Node::Instants { instant_columns, values, .. } => {
                 *remaining_conditions -= 1;
                 let columns = instant_columns.iter().filter_map(|&column| self.find_column(column).ok()?);
@@ -109,6 +111,10 @@ impl ColumnsReader {
         match node {
             Node::Instants { column, instant_columns, values } => {
                 self.mark_instants(*column, instant_columns, values, rows, mask)?;
+            }
+            Node::Periods { column, days } => {
+                let Some(column) = self.find_column(*column)? else { return Ok(()) };
+                column.mark_tested_rows(&select_tag(Tag::String), |value| is_period_within(value, days), rows, mask)?;
             }
             Node::Strings { column, values } => self.mark_strings(*column, values, rows, mask)?,
             Node::Condition { column, values } => {

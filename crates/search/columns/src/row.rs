@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::CompiledFilter;
-use crate::filter::{Node, ValueSet};
+use crate::filter::{Node, ValueSet, is_period_within};
 use crate::flatten::flatten_json;
 use crate::value::{ColumnKey, convert_to_instant};
 
@@ -89,6 +89,9 @@ impl ParsedRow {
             Node::Condition { column, values } => self.has_value(*column, values),
             Node::Instants { instant_columns, values, .. } => {
                 self.iterate_entries().any(|(key, value)| instant_columns.contains(&key) && values.contains(value))
+            }
+            Node::Periods { column, days } => {
+                self.iterate_entries().any(|(key, value)| key == *column && is_period_within(value, days))
             }
             Node::Strings { column, values } => self
                 .iterate_entries()

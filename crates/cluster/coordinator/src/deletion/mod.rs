@@ -3,18 +3,18 @@
 //! The query is expanded to keys here, page by page, so the log holds only ordinary deletes: hit validation, tokens and
 //! deduplication need no special case, and no entry makes a replica scan its documents.
 
-mod text;
+mod guards;
+mod scan;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
-    Change, Consistency, Deletion, DeletionPreview, DeletionRequest, Error, ErrorCode, Filter, NegationProbe,
-    Operation, Result, SearchRequest, Token, WriteEffect,
+    Change, Deletion, DeletionPreview, DeletionRequest, Document, Error, ErrorCode, Operation, Result, WriteEffect,
 };
 use raftsearch_runtime::Instant;
 
-use crate::search::SearchResources;
+use self::scan::Selection;
+use crate::search::TimeResolver;
 use crate::{CollectionRoutes, Coordinator};
 
 /// The ids that a dry run returns.
@@ -28,13 +28,15 @@ pub struct DeletionProgress {
 }
 
 impl DeletionProgress {
+    /// Returns the count of deleted documents, or `None` if no write was sent.
+    pub fn get_deleted_count(&self) -> Option<u64> {
+        self.has_written.load(Ordering::Relaxed).then(|| self.deleted_count.load(Ordering::Relaxed))
+    }
+
     /// Returns the error of the deletion that ends with `cause`. After a write, any other code would claim that nothing
     /// was applied.
     pub fn describe_failure(&self, cause: Error) -> Error {
-        if !self.has_written.load(Ordering::Relaxed) {
-            return cause;
-        }
-        let deleted_count = self.deleted_count.load(Ordering::Relaxed);
+        let Some(deleted_count) = self.get_deleted_count() else { return cause };
         let message =
             format!("the deletion stopped after at least {deleted_count} documents, and a retry continues it: {cause}");
         Error::new(ErrorCode::OutcomeUnknown, message)
@@ -45,105 +47,70 @@ impl Coordinator {
     /// Deletes every document that matches the tenant, text and filter of the selection throughout the call. A document
     /// is deleted only at a version that matches. After an error, repeating the call continues the deletion. Pass
     /// the last error through [`DeletionProgress::describe_failure`].
-    pub async fn delete_by_query(
+    ///
+    /// `confirm_page` runs between the search and the deletes of each page, and its error ends the deletion.
+    pub async fn delete_by_query<F: Future<Output = Result<()>>>(
         &self,
         routes: &CollectionRoutes,
-        DeletionRequest { selection, is_dry_run }: &DeletionRequest,
+        DeletionRequest { selection: request, is_dry_run }: &DeletionRequest,
         progress: &DeletionProgress,
+        confirm_page: impl Fn() -> F,
         deadline: Instant,
     ) -> Result<Deletion> {
-        let version = self.get_cluster_version();
-        let text = text::parse_selection(&SearchResources::new(self, routes, selection, deadline), routes).await?;
-        let mut request = SearchRequest {
-            filter: selection.filter.as_ref().map(|filter| self.resolve_filter(filter, version)).transpose()?,
-            limit: MAX_RESULT_WINDOW,
-            sort: Some(Vec::new()),
-            consistency: Consistency::Linearizable,
-            include_positions: true,
-            include_fields: Some(if text.is_some() {
-                vec!["text".into(), "metadata.language".into()]
-            } else {
-                Vec::new()
-            }),
-            text: None,
-            ..selection.clone()
-        };
-        let mut probes = request.filter.as_ref().map_or(Ok(Vec::new()), Filter::plan_negation_probes)?;
-        let mut preview = is_dry_run.then(DeletionPreview::default);
-        if progress.has_written.load(Ordering::Relaxed) {
-            probes.clear();
-        }
-        loop {
-            let query = text.as_ref().and_then(|text| text.candidate_query.clone());
-            let response = self.find_candidates(routes, &request, query, deadline).await;
-            if request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
-                request.limit = request.limit.div_ceil(8);
-                continue;
-            }
-            let mut response = response?;
-            let Some(last_cursor) = response.hits.last_mut().map(|hit| hit.cursor.take()) else {
-                let positions = response.positions.into_iter().flatten();
-                let tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
-                return Ok(Deletion { deleted_count: progress.deleted_count.load(Ordering::Relaxed), preview, tokens });
-            };
-            if let Some(text) = &text {
-                let resources = SearchResources::new(self, routes, &request, deadline);
-                response.hits = text::retain_matches(&resources, text.clone(), response.hits).await?;
-            }
-            if response.hits.is_empty() {
-                request.search_after = last_cursor;
-                continue;
-            }
-            // A deletion that finds nothing is not probed, so that repeating a finished one succeeds.
-            self.check_negations(routes, &request.tenant, std::mem::take(&mut probes), deadline).await?;
+        let resolver = TimeResolver::new(self, self.get_cluster_version());
+        let selection = Selection { coordinator: self, routes, request, resolver, deadline };
+        let mut scan = selection.scan_matches().await?;
+        selection.check_year_bounds().await?;
+        let witness_ids = selection.find_witnesses().await?;
+        let mut page = scan.read_page().await?;
+        // A deletion that finds nothing is not refused, so that repeating a finished one succeeds.
+        let is_guarded = !page.is_empty() && progress.get_deleted_count().is_none();
+        let witness_ids = if is_guarded { witness_ids? } else { witness_ids.unwrap_or_default() };
+        let (mut preview, mut witnesses) = (is_dry_run.then(DeletionPreview::default), Vec::new());
+        let mut page_start = None;
+        while !page.is_empty() || !witnesses.is_empty() {
             if let Some(DeletionPreview { matched_count, sample_ids }) = &mut preview {
-                *matched_count += response.hits.len() as u64;
-                let ids = response.hits.into_iter().map(|hit| hit.document.key.id);
+                *matched_count += page.len() as u64;
+                let ids = page.into_iter().map(|document| document.key.id);
                 sample_ids.extend(ids.take(SAMPLE_ID_COUNT - sample_ids.len()));
-                request.search_after = last_cursor;
-                continue;
+            } else {
+                // The witnesses go last, because without them the repeat of an interrupted deletion would be refused.
+                if page.is_empty() {
+                    (page, page_start) = (std::mem::take(&mut witnesses), None);
+                } else {
+                    witnesses.extend(page.extract_if(.., |document| witness_ids.contains(&document.key.id)));
+                }
+                confirm_page().await?;
+                // A document that changed since the search may still match, so its page is searched again.
+                if !self.delete_documents(routes, page, progress, deadline).await? {
+                    scan.request.search_after = page_start;
+                }
             }
-            let deletes = response.hits.into_iter().map(|hit| Operation {
-                key: hit.document.key,
-                change: Change::Delete,
-                if_version: Some(hit.document.version),
-            });
-            let deletes = Vec::from_iter(deletes);
-            progress.has_written.store(true, Ordering::Relaxed);
-            let results = self.write_bulk(routes, &Vec::from_iter(&deletes), |_| Ok(()), None, deadline).await;
-            let deleted_count = results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count();
-            progress.deleted_count.fetch_add(deleted_count as u64, Ordering::Relaxed);
-            let mut errors = results.iter().filter_map(|result| result.as_ref().err()).peekable();
-            // A document that changed since the search may still match, so its page is searched again.
-            if errors.peek().is_none() {
-                request.search_after = last_cursor;
-            }
-            if let Some(error) = errors.find(|error| error.code != ErrorCode::VersionConflict) {
-                return Err(error.clone());
-            }
+            page_start = scan.request.search_after.clone();
+            page = scan.read_page().await?;
         }
+        Ok(Deletion { deleted_count: progress.get_deleted_count().unwrap_or(0), preview, tokens: scan.tokens })
     }
 
-    async fn check_negations(
+    /// Deletes each of `documents` at its version. Returns false if one has another version.
+    async fn delete_documents(
         &self,
         routes: &CollectionRoutes,
-        tenant: &str,
-        probes: Vec<NegationProbe>,
+        documents: Vec<Document>,
+        progress: &DeletionProgress,
         deadline: Instant,
-    ) -> Result<()> {
-        for NegationProbe { filter, error } in probes {
-            let request = SearchRequest {
-                tenant: tenant.into(),
-                filter: Some(filter),
-                limit: 0,
-                track_total_hits: true,
-                consistency: Consistency::Linearizable,
-                ..SearchRequest::default()
-            };
-            if self.coordinate_search(routes, &request, None, deadline).await?.total_hits == Some(0) {
-                return Err(error);
-            }
+    ) -> Result<bool> {
+        let create_delete =
+            |Document { key, version, .. }| Operation { key, change: Change::Delete, if_version: Some(version) };
+        let deletes = Vec::from_iter(documents.into_iter().map(create_delete));
+        progress.has_written.fetch_or(!deletes.is_empty(), Ordering::Relaxed);
+        let results = self.write_bulk(routes, &Vec::from_iter(&deletes), |_| Ok(()), None, deadline).await;
+        let deleted_count = results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count();
+        progress.deleted_count.fetch_add(deleted_count as u64, Ordering::Relaxed);
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        match errors.find(|error| error.code != ErrorCode::VersionConflict) {
+            Some(error) => Err(error.clone()),
+            None => Ok(results.iter().all(Result::is_ok)),
         }
-        Ok(())
     }
 }

@@ -38,6 +38,7 @@ use self::evaluation::{Evaluation, evaluate_parts};
 use self::paging::Pager;
 use self::query::{ParsedText, QueryBuilder, parse_text, select_analyzer};
 pub(crate) use self::resources::SearchResources;
+pub(crate) use self::rules::TimeResolver;
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
 use crate::protocol::{Omission, Pin, Vote};

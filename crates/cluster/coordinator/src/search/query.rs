@@ -9,7 +9,7 @@ use raftsearch_model::{FieldWeights, Result, SearchRequest, TextOptions};
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{SynonymMap, TextQuery};
 
-use super::rules::check_sort;
+use super::rules::{TimeResolver, check_sort};
 use crate::{CollectionRoutes, Coordinator};
 
 /// A node scores with its own statistics, so its keyword cutoff needs a wider margin below the window.
@@ -111,7 +111,8 @@ impl QueryBuilder {
             (true, true) => request.rank_window.max(page_end),
             _ => page_end,
         };
-        let facet_buckets = coordinator.resolve_buckets(&request.facets, version)?;
+        let resolver = TimeResolver::new(coordinator, version);
+        let facet_buckets = resolver.resolve_buckets(&request.facets)?;
         let extension =
             (needs_summary(request) || text.as_ref().is_some_and(|text| !text.is_plain())).then(|| Extension {
                 text: text.clone(),
@@ -134,11 +135,11 @@ impl QueryBuilder {
                 statistics: None,
             }),
             vector: vector.map(|vector| VectorQuery { vector, limit: window, window, exact: request.exact }),
-            filter: request.filter.as_ref().map(|filter| coordinator.resolve_filter(filter, version)).transpose()?,
+            filter: request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?,
             language_term: language.transpose()?.map(|language| language.term),
             extension: extension.map(Box::new),
             version,
-            options: coordinator.resolve_options(request, version)?,
+            options: resolver.resolve_options(request)?,
         };
         Ok(Self { text, identifiers, ..Self::from_query(routes, query, window) })
     }

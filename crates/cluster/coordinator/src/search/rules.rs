@@ -11,9 +11,27 @@ use crate::Coordinator;
 impl Coordinator {
     /// Returns `filter` with its relative times resolved. Fails if nodes of `version` cannot evaluate it.
     pub fn resolve_filter(&self, filter: &Filter, version: FormatVersion) -> Result<Filter> {
+        TimeResolver::new(self, version).resolve_filter(filter)
+    }
+}
+
+/// Resolves all times of one request with one reading of the clock.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeResolver {
+    pub version: FormatVersion,
+    pub now_ms: u64,
+}
+
+impl TimeResolver {
+    pub fn new(coordinator: &Coordinator, version: FormatVersion) -> Self {
+        Self { version, now_ms: coordinator.runtime.clock.get_unix_time_ms() }
+    }
+
+    pub fn resolve_filter(self, filter: &Filter) -> Result<Filter> {
+        let Self { version, now_ms } = self;
         let mut filter = filter.clone();
         if version >= FormatVersion::V2 {
-            filter.resolve_times(self.runtime.clock.get_unix_time_ms())?;
+            filter.resolve_times(now_ms)?;
         } else if let Some(feature) = filter.find_version2_feature() {
             version.check_feature(FormatVersion::V2, format_args!("{feature} in `filter`"))?;
         }
@@ -21,11 +39,7 @@ impl Coordinator {
     }
 
     /// Returns the options of `request` with their times resolved. Fails if nodes of `version` lack them.
-    pub(super) fn resolve_options(
-        &self,
-        request: &SearchRequest,
-        version: FormatVersion,
-    ) -> Result<Option<Box<RankingOptions>>> {
+    pub fn resolve_options(self, request: &SearchRequest) -> Result<Option<Box<RankingOptions>>> {
         let SearchRequest { boosts, group_by, shared_tenant, .. } = request;
         let uses = [
             (!boosts.is_empty(), "`boosts`"),
@@ -33,9 +47,9 @@ impl Coordinator {
             (shared_tenant.is_some(), "`shared_tenant`"),
         ];
         let Some((_, feature)) = uses.into_iter().find(|&(is_used, _)| is_used) else { return Ok(None) };
-        version.check_feature(FormatVersion::V2, feature)?;
-        let (mut boosts, now_ms) = (boosts.clone(), self.runtime.clock.get_unix_time_ms());
-        boosts.iter_mut().try_for_each(|boost| boost.resolve_times(now_ms))?;
+        self.version.check_feature(FormatVersion::V2, feature)?;
+        let mut boosts = boosts.clone();
+        boosts.iter_mut().try_for_each(|boost| boost.resolve_times(self.now_ms))?;
         Ok(Some(Box::new(RankingOptions {
             min_vector_score: request.min_vector_score.filter(|_| !boosts.is_empty()),
             boosts,
@@ -46,19 +60,14 @@ impl Coordinator {
     }
 
     /// Returns the [`raftsearch_index::Extension::facet_buckets`] of `facets`. Fails if nodes of `version` lack them.
-    pub(super) fn resolve_buckets(
-        &self,
-        facets: &[FacetRequest],
-        version: FormatVersion,
-    ) -> Result<Vec<Option<Buckets>>> {
+    pub fn resolve_buckets(self, facets: &[FacetRequest]) -> Result<Vec<Option<Buckets>>> {
         if facets.iter().all(|facet| facet.buckets.is_none()) {
             return Ok(Vec::new());
         }
-        version.check_feature(FormatVersion::V2, "`ranges` or `interval` in `facets`")?;
-        let now_ms = self.runtime.clock.get_unix_time_ms();
+        self.version.check_feature(FormatVersion::V2, "`ranges` or `interval` in `facets`")?;
         facets
             .iter()
-            .map(|facet| facet.buckets.as_ref().map(|buckets| buckets.resolve_times(now_ms)).transpose())
+            .map(|facet| facet.buckets.as_ref().map(|buckets| buckets.resolve_times(self.now_ms)).transpose())
             .collect()
     }
 }

@@ -93,7 +93,10 @@ impl Node {
         let progress = &DeletionProgress::default();
         let delete = |entry: Arc<CollectionEntry>| async move {
             entry.routes.settings.check_search(selection)?;
-            member.coordinator.delete_by_query(&entry.routes, request, progress, deadline).await
+            member
+                .coordinator
+                .delete_by_query(&entry.routes, request, progress, || std::future::ready(Ok(())), deadline)
+                .await
         };
         context.run_on_collection(collection, |_| false, delete).await.map_err(|error| progress.describe_failure(error))
     }

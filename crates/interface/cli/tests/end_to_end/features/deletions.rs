@@ -81,6 +81,8 @@ fn conditions_that_spare_nothing_are_refused() {
         (json!({"f": {"$elemMatch": {"ID": {"$ne": 1}}}}), "`f.ID`"),
         (json!({"f": {"$not": {"$elemMatch": {"ID": 1}}}}), "`f.ID`"),
         (json!({"priority": {"$ne": "1"}}), "a string"),
+        (json!({"priority": {"$not": {"$prefix": "1"}}}), "a string"),
+        (json!({"priority": {"$not": {"$gte": "2024"}}}), "a timestamp"),
         (json!({"at": {"$not": {"$gte": "last year"}}}), "other than a timestamp"),
         (json!({"at": {"$not": {"$gte": 1_700_000_000}}}), "a number"),
         (json!({"$id": {"$nin": []}}), "empty list"),
@@ -121,4 +123,24 @@ fn a_dry_run_counts_every_match_and_deletes_nothing() {
     assert_eq!([&preview["deleted"], &preview["matched"]], [0, 10_009]);
     assert_eq!(preview["sample_ids"], json!(Vec::from_iter((1..=10).map(|number| format!("{number:03}")))));
     assert_eq!(delete(false)["deleted"], 10_009);
+}
+
+#[test]
+fn a_filter_deletes_by_the_latest_rules_at_every_cluster_version() {
+    for version in 1..=3 {
+        let arguments = vec![format!("--hold-cluster-version={version}")];
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        let values = ["2023-06-01", "2023-06", "2024-06-01", "", "03/15/2025", "19.03.2025"];
+        let collection = load_metadata(&cluster, json!(values.map(|value| json!({"at": value, "sent": "2023-01-01"}))));
+        let preview = |filter| collection.post("/delete_by_query", json!({"filter": filter, "dry_run": true}));
+        for (filter, expected_count) in [
+            (json!({"deleted_at": {"$ne": null}}), 0),
+            (json!({"at": {"$lt": "2024-01"}}), 2),
+            (json!({"at": {"$lt": "2024-01-01"}}), 1),
+            (json!({"sent": {"$not": {"$gte": "2024"}}}), 6),
+        ] {
+            assert_eq!(preview(filter.clone()).expect_success()["matched"], expected_count, "{filter} at {version}");
+        }
+        preview(json!({"at": {"$lt": "2024"}})).expect_invalid("a year or a string");
+    }
 }

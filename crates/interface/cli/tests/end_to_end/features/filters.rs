@@ -196,3 +196,20 @@ fn month_and_year_bounds_compare_with_timestamps_and_with_stored_months() {
         );
     }
 }
+
+#[test]
+fn years_and_months_are_periods_in_every_century_and_spelling() {
+    let cluster = TestCluster::get_shared();
+    let values = ["2024-12-15T10:00:00Z", "2024/2", "2024/10", "20/03/2025"];
+    let collection = load_metadata(&cluster, json!(values.map(|value| json!({"at": value, "list": [value]}))));
+    let cases = json!([
+        [{"at": {"$gte": "1899", "$lte": "9999"}}, "1 2 3 4"],
+        [{"at": {"$lt": "2100-01"}}, "1 2 3"],
+        [{"at": {"$lt": "2024/3"}}, "2"],
+        [{"list": {"$elemMatch": {"$gte": "2024/3"}}}, "1 3"],
+    ]);
+    check_filters(&collection, cases);
+    for bound in ["2024-13", "2100-02-31"] {
+        collection.search(json!({"filter": {"at": {"$lt": bound}}})).expect_invalid(bound);
+    }
+}

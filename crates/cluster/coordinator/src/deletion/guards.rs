@@ -1,0 +1,66 @@
+//! Finds the mistakes in a deletion's filter that only the stored documents reveal.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use raftsearch_columns::DocumentFilter;
+use raftsearch_model::{Document, Error, Filter, FormatVersion, Predicate, Result, Scalar};
+
+use super::scan::Selection;
+
+impl Selection<'_> {
+    /// Returns the ids of a few documents that satisfy those probes of the filter which no spared document satisfies, or
+    /// the refusal of a probe that no document satisfies.
+    pub async fn find_witnesses(self) -> Result<Result<BTreeSet<String>>> {
+        let mut ids = BTreeSet::new();
+        let Some(filter) = &self.request.filter else { return Ok(Ok(ids)) };
+        let probes = filter.plan_negation_probes()?;
+        let find_id = async |filters| {
+            let mut scan = self.scan_filter(Some(Filter::And(filters)), &[]);
+            scan.request.limit = 1;
+            Ok::<_, Error>(scan.read_page().await?.pop().map(|document| document.key.id))
+        };
+        let spared = Filter::Not(Box::new(self.resolver.resolve_filter(filter)?));
+        let mut unsatisfied_filters = Vec::new();
+        for probe in probes {
+            if find_id(vec![probe.filter.clone(), spared.clone()]).await?.is_none() {
+                let Some(id) = find_id(vec![probe.filter.clone()]).await? else { return Ok(Err(probe.error)) };
+                ids.insert(id);
+                unsatisfied_filters.push(probe.filter);
+            }
+        }
+        if ids.len() > 1
+            && let Some(id) = find_id(unsatisfied_filters).await?
+        {
+            ids = [id].into();
+        }
+        Ok(Ok(ids))
+    }
+
+    /// Fails if a document matches only if a bound such as "2024" is a year, or only if it is a string.
+    pub async fn check_year_bounds(self) -> Result<()> {
+        let Some(filter) = &self.request.filter else { return Ok(()) };
+        let as_strings = self.resolve_by_latest_rules(filter)?;
+        let (mut as_years, mut keys) = (as_strings.clone(), BTreeSet::new());
+        as_years.read_bounds_as_years(&mut keys);
+        let Some(first_key) = keys.first() else { return Ok(()) };
+        let select_strings = |key: &String| Filter::Condition {
+            key: key.clone(),
+            predicate: Predicate::GreaterOrEqual(Scalar::String(String::new())),
+        };
+        let mut scan = self.scan_filter(Some(Filter::Or(keys.iter().map(select_strings).collect())), &["metadata"]);
+        let [as_strings, as_years] =
+            [as_strings, as_years].map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST));
+        scan.verifier = Arc::new(move |Document { key, content, .. }| {
+            as_strings.matches(&key.id, &content.metadata) != as_years.matches(&key.id, &content.metadata)
+        });
+        scan.read_page().await?.first().map_or(Ok(()), |document| {
+            Err(Error::invalid_request(format!(
+                "in `filter`, a bound of four digits, as on `{first_key:.64}`, may be a year or a string, and the document \
+                 \"{:.64}\" matches only one reading; write a year as a month or a date, such as 2024-01, and compare \
+                 other strings with `$prefix`, `$in` or a bound of another length",
+                document.key.id
+            )))
+        })
+    }
+}

@@ -1,0 +1,31 @@
+# The guard refused to continue an interrupted deletion
+
+## Found by
+
+Two models that tested deletions and the clients, and wrote none of the code.
+
+## How it showed
+
+`{"hold": {"$ne": true}}` ended as `outcome_unknown` after it had deleted the only documents with `hold`. Its repeat was a 400,
+and 140,000 matching documents stayed.
+
+## Cause
+
+The guard needs a document with the negated key, and probed the state that the first attempt had left.
+
+## Fix
+
+Unless a spared document satisfies the guard, the deletion picks one that does, and deletes it after all others. That needs no
+stored state, so it also serves a repeat without an idempotency key.
+
+A gap remains if a filter negates several keys and no document has them all. There is then one such document per key, and they are
+deleted in one last bulk write. If only a part of that applies, the repeat is refused and names the key that is gone; at most one
+document per other key is left.
+
+## Test
+
+`an_interrupted_deletion_with_a_negation_continues` in the simulator's scenarios.
+
+## Cost
+
+Up to two searches per negated key instead of one, and one more write.
