@@ -50,6 +50,11 @@ impl ClusterState {
             Command::RaiseVersion { version, prepared_nodes } => {
                 return Ok(self.raise_version(version, &prepared_nodes));
             }
+            Command::ClearMemberLists { base_version } => {
+                if base_version == self.metadata_target.version {
+                    self.extension_3.earlier_member_lists.clear();
+                }
+            }
             Command::FinishRecovery => self.finish_recovery(index),
             Command::SetMetadataVoters { base_version, voters } => {
                 if base_version == self.metadata_target.version && self.are_members(&voters) {
@@ -73,6 +78,7 @@ impl ClusterState {
             return Outcome::NodeRemoved;
         }
         if !self.nodes.contains_key(&node) {
+            self.record_member_list();
             self.add_node(node, address.clone(), disk);
             self.set_metadata_voters(self.metadata_target.voters.clone());
         }
@@ -80,6 +86,12 @@ impl ClusterState {
             (record.address, record.zone, record.disk, record.is_registered) = (address, zone, disk, true);
         });
         Outcome::Done
+    }
+
+    fn record_member_list(&mut self) {
+        if self.version >= FormatVersion::V3 {
+            self.extension_3.earlier_member_lists.push(self.nodes.keys().copied().collect());
+        }
     }
 
     fn drain_node(&mut self, node: NodeId) -> Result<()> {
@@ -112,6 +124,7 @@ impl ClusterState {
             return;
         };
         self.removed_nodes.insert(node, record.disk);
+        self.record_member_list();
         self.nodes.remove(&node);
         self.set_metadata_voters(self.metadata_target.voters.clone());
     }

@@ -128,6 +128,11 @@ pub enum Command {
     },
     /// Finishes a client's request, unless another attempt has. It needs version 3.
     Request(Box<crate::RequestCommand>),
+    /// Clears [`crate::StateExtension3::earlier_member_lists`]. It needs version 3.
+    ClearMemberLists {
+        /// The version of the metadata group's target that enough nodes know. Every join and removal raises it.
+        base_version: u64,
+    },
 }
 
 /// The output of a command that was not an error.
@@ -162,7 +167,7 @@ impl Command {
             Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
                 FormatVersion::V2
             }
-            Self::Request(_) => FormatVersion::V3,
+            Self::Request(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

@@ -3,17 +3,24 @@
 //! A node trusts its keys for a lease, which it renews through the metadata group or, while that has no majority, through
 //! a majority of all nodes. A revocation returns when every node has applied it, or when a majority has and the leases
 //! of the others have ended. The options are in `journal/access-control.md`.
+//!
+//! The two majorities must share a node that remembers the revocation. So a node votes only once it has been up to date
+//! since its start, and a revocation needs a majority of every list of members that may still be in use.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Error, ErrorCode, LogIndex, Result};
+use raftsearch_metadata::{ClusterState, Command};
+use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, Result};
+use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::REVOCATION_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
+use serde::{Deserialize, Serialize};
 
 use crate::member::Member;
 
@@ -25,92 +32,166 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The instant, in nanoseconds, until which the catalog has every revocation that has returned.
 #[derive(Default)]
-pub(crate) struct KeyLease(AtomicU64);
+pub(crate) struct KeyLease {
+    /// The instant, in nanoseconds, until which the catalog has every revocation that has returned.
+    end: AtomicU64,
+    /// Whether the catalog has every revocation that an earlier process of this node has confirmed.
+    is_voter: AtomicBool,
+    /// The log index of a revocation that is known to hold on every node.
+    held_index: AtomicU64,
+}
 
 impl KeyLease {
     pub fn is_valid(&self, now: Instant) -> bool {
-        now.as_nanos() < self.0.load(Ordering::Acquire)
+        now.as_nanos() < self.end.load(Ordering::Acquire)
+    }
+}
+
+/// What a node knows of revocations and members.
+#[derive(Default, Serialize, Deserialize)]
+struct Vote {
+    /// Releases before version 3 send only this.
+    #[serde(with = "postcard::fixint::le")]
+    revocation_index: LogIndex,
+    /// The version of the metadata group's target, which every join and removal raises.
+    membership_version: u64,
+    is_voter: bool,
+}
+
+impl Vote {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        match bytes.try_into() {
+            Ok(index) => Some(Self { revocation_index: LogIndex::from_le_bytes(index), ..Self::default() }),
+            Err(_) => postcard::from_bytes(bytes).ok(),
+        }
     }
 }
 
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
     member.multiraft.get_transport().register_service(REVOCATION_SERVICE, move |request| {
-        if let Some(member) = weak_member.upgrade() {
-            request.responder.respond(&member.get_revocation_index().to_le_bytes());
-        }
+        let Some(vote) = weak_member.upgrade().map(|member| member.create_vote()) else { return };
+        // An earlier release sends an empty request, and counts every index that it receives as a vote.
+        let response = match (request.payload.is_empty(), vote.is_voter) {
+            (false, _) => postcard::to_stdvec(&vote).expect("a vote has a known length"),
+            (true, true) => vote.revocation_index.to_le_bytes().to_vec(),
+            (true, false) => Vec::new(),
+        };
+        request.responder.respond(&response);
     });
 }
 
 /// Renews the lease ahead of the requests that need it.
 pub(crate) async fn keep_key_lease(member: &Member) -> Infallible {
+    let is_voter = &member.key_lease.is_voter;
+    // Until then, a revocation may still be collecting the majority in which the previous process has answered.
+    let first_recovery = member.runtime.now() + RENEWAL_INTERVAL;
     loop {
-        let next_renewal = member.runtime.sleep(RENEWAL_INTERVAL);
-        if !member.catalog.get_state().api_keys.is_empty() {
-            member.renew_key_lease().await;
+        let (start, next_renewal) = (member.runtime.now(), member.runtime.sleep(RENEWAL_INTERVAL));
+        let is_needed = !member.catalog.get_state().api_keys.is_empty() || !is_voter.load(Ordering::Acquire);
+        if is_needed && member.renew_key_lease().await && start >= first_recovery {
+            is_voter.store(true, Ordering::Release);
         }
         next_renewal.await;
     }
+}
+
+/// Lets revocations ignore the earlier lists of members once no majority of one of them can renew a lease.
+pub(crate) async fn clear_member_lists(member: &Member) -> Infallible {
+    loop {
+        member.runtime.sleep(RENEWAL_INTERVAL).await;
+        let state = member.catalog.get_state();
+        let is_leader = member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader());
+        if is_leader && !state.extension_3.earlier_member_lists.is_empty() {
+            let (mut votes, base_version) = (member.collect_votes(&state).await, state.metadata_target.version);
+            votes.retain(|_, vote| vote.membership_version >= base_version);
+            if votes.len() == state.nodes.len() || has_every_majority(&state, &votes) {
+                let deadline = member.runtime.now() + LEASE;
+                member.propose_command(Command::ClearMemberLists { base_version }, deadline).await.ok();
+            }
+        }
+    }
+}
+
+/// Returns whether `votes` are from a majority of the members, and of each of their earlier lists.
+fn has_every_majority(state: &ClusterState, votes: &BTreeMap<NodeId, Vote>) -> bool {
+    let has_majority =
+        |nodes: &Vec<NodeId>| nodes.iter().filter(|node| votes.contains_key(node)).count() > nodes.len() / 2;
+    votes.len() > state.nodes.len() / 2 && state.extension_3.earlier_member_lists.iter().all(has_majority)
 }
 
 impl Member {
     /// Returns whether the lease was renewed.
     pub async fn renew_key_lease(&self) -> bool {
         let start = self.runtime.now();
-        let is_current = self.sync_catalog(start + CALL_TIMEOUT).await || {
-            let indexes = self.collect_revocation_indexes().await;
-            let own_index = self.get_revocation_index();
-            indexes.iter().flatten().all(|&index| index <= own_index)
-                && indexes.iter().flatten().count() > indexes.len() / 2
+        let is_synced = self.sync_catalog(start + CALL_TIMEOUT).await;
+        self.key_lease.is_voter.fetch_or(is_synced, Ordering::Release);
+        let is_current = is_synced || {
+            let state = self.catalog.get_state();
+            let votes = self.collect_votes(&state).await;
+            let own_index = self.catalog.get_state().last_revocation_index;
+            let is_valid = |vote: &&Vote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
+            votes.values().all(|vote| vote.revocation_index <= own_index)
+                && votes.values().filter(is_valid).count() > state.nodes.len() / 2
         };
         if is_current {
-            self.key_lease.0.fetch_max((start + LEASE).as_nanos(), Ordering::Release);
+            self.key_lease.end.fetch_max((start + LEASE).as_nanos(), Ordering::Release);
         }
         is_current
     }
 
     /// Returns once no node accepts a key whose revocation this node has applied.
     pub async fn wait_until_revocations_hold(&self, deadline: Instant) -> Result<()> {
-        let own_index = self.get_revocation_index();
+        let own_index = self.catalog.get_state().last_revocation_index;
         let mut lease_end = None;
-        loop {
-            let indexes = self.collect_revocation_indexes().await;
-            let applied_count = indexes.iter().flatten().filter(|&&index| index >= own_index).count();
+        while self.key_lease.held_index.load(Ordering::Acquire) < own_index {
+            let state = self.catalog.get_state();
+            let mut votes = self.collect_votes(&state).await;
+            votes.retain(|_, vote| vote.revocation_index >= own_index);
             let now = self.runtime.now();
-            if applied_count > indexes.len() / 2 {
+            if has_every_majority(&state, &votes) {
                 lease_end.get_or_insert(now + LEASE + LEASE_MARGIN);
             }
-            if applied_count == indexes.len() || lease_end.is_some_and(|lease_end| now >= lease_end) {
-                return Ok(());
+            if votes.len() == state.nodes.len() || lease_end.is_some_and(|lease_end| now >= lease_end) {
+                self.key_lease.held_index.fetch_max(own_index, Ordering::Release);
+                break;
             }
             if now >= deadline {
                 let message = format!(
-                    "the revocation is committed, but only {applied_count} of {} nodes have confirmed it; the others \
-                     may accept the key until they reach the metadata group",
-                    indexes.len()
+                    "the last revocation is committed, but only {} of {} nodes have confirmed it; the others may accept \
+                     its key until they reach the metadata group",
+                    votes.len(),
+                    state.nodes.len()
                 );
                 return Err(Error::new(ErrorCode::OutcomeUnknown, message));
             }
             self.runtime.sleep(POLL_INTERVAL).await;
         }
+        Ok(())
     }
 
-    fn get_revocation_index(&self) -> LogIndex {
-        self.catalog.snapshot.load().state.last_revocation_index
+    fn create_vote(&self) -> Vote {
+        // This is read first, so that the state is at least as new.
+        let is_voter = self.key_lease.is_voter.load(Ordering::Acquire);
+        let state = self.catalog.get_state();
+        Vote {
+            revocation_index: state.last_revocation_index,
+            membership_version: state.metadata_target.version,
+            is_voter,
+        }
     }
 
-    /// Returns the index of each node's latest revocation, or `None` for a node that does not answer.
-    async fn collect_revocation_indexes(&self) -> Vec<Option<LogIndex>> {
-        let (state, deadline) = (self.catalog.get_state(), self.runtime.now() + CALL_TIMEOUT);
+    /// Returns the vote of each member in `state` that answers.
+    async fn collect_votes(&self, state: &ClusterState) -> BTreeMap<NodeId, Vote> {
+        let deadline = self.runtime.now() + CALL_TIMEOUT;
         let calls = state.nodes.keys().map(|&node| async move {
             if node == self.config.id {
-                return Some(self.get_revocation_index());
+                return Some((node, self.create_vote()));
             }
-            let call = self.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &[], deadline);
-            Some(LogIndex::from_le_bytes(call.await.ok()?[..].try_into().ok()?))
+            let call = self.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &[1], deadline);
+            Some((node, Vote::decode(&call.await.ok()?)?))
         });
-        join_all(calls).await
+        join_all(calls).await.into_iter().flatten().collect()
     }
 }

@@ -10,6 +10,7 @@ pub const RECOVERY_SERVICE: ServiceId = 24;
 /// Reports the health of a node's replicas.
 pub const HEALTH_SERVICE: ServiceId = 25;
 /// Returns the log index of the last revocation of an API key that a node has applied, as 8 little-endian bytes.
+/// Releases with version 3 append the rest of their lease vote if the request is not empty.
 pub const REVOCATION_SERVICE: ServiceId = 26;
 /// Reports a node's versions and prepares its disk for a higher one. Version 1 lacks it.
 pub const UPGRADE_SERVICE: ServiceId = 19;

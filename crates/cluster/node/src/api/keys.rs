@@ -73,8 +73,12 @@ impl Node {
     pub async fn revoke_key(&self, id: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let plan = |state: &ClusterState| state.check_key_exists(id).map(|()| Some(Command::RevokeKey(id.to_owned())));
-        context.commit_request(plan).await?;
-        context.member.wait_until_revocations_hold(context.deadline).await
+        let result = context.commit_request(plan).await;
+        // A key that does not exist may be one whose revocation has not returned.
+        if result.as_ref().err().is_none_or(|error| error.code == ErrorCode::NotFound) {
+            context.member.wait_until_revocations_hold(context.deadline).await?;
+        }
+        result
     }
 }
 

@@ -44,6 +44,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             warmup::warm_up_replicas(member),
             comparison::compare_replicas(member),
             crate::revocation::keep_key_lease(member),
+            crate::revocation::clear_member_lists(member),
             async {
                 readiness::wait_until_rejoined(member).await;
                 is_ready.store(true, Ordering::Relaxed);

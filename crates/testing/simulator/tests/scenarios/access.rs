@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_model::{Action, ApiKey, ErrorCode, Grant};
+use raftsearch_node::Node;
 use raftsearch_simulator::Member;
 
 use crate::harness::*;
@@ -59,6 +60,81 @@ fn keys_work_without_the_metadata_group_on_a_majority_of_nodes_that_missed_no_re
         harness.sleep_millis(10_000).await;
         assert_eq!(is_key_accepted(current, "kept").await, Ok(true));
         assert_eq!(is_key_accepted(outdated, "revoked").await, Err(ErrorCode::ShardsUnreachable));
+        network.heal();
+    });
+}
+
+#[test]
+fn repeated_revocation_fails_only_once_no_node_accepts_the_key() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [first, _, isolated] = [1, 2, 3].map(|node| harness.cluster.get_member(node));
+        create_api_key(&first, "a").await;
+        harness.sleep_millis(2000).await;
+        harness.cluster.isolate_member(&isolated);
+        let revoke = |node: Node| async move { node.revoke_key("a").await.map_err(|error| error.code) };
+        assert_eq!(first.call(Duration::from_secs(2), revoke).await, None);
+        assert_eq!(first.call(TIMEOUT, revoke).await, Some(Err(ErrorCode::NotFound)));
+        assert_eq!(is_key_accepted(&isolated, "a").await, Err(ErrorCode::ShardsUnreachable));
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn node_that_forgot_a_revocation_in_a_restart_renews_no_lease() {
+    for loses_disk in [false, true] {
+        run_scenario(0..3, (1, 3), async |harness| {
+            let [first, restarted, outdated] = [1, 2, 3].map(|node| harness.cluster.get_member(node));
+            let network = harness.cluster.simulation.get_network();
+            create_api_key(&first, "a").await;
+            harness.sleep_millis(2000).await;
+            if loses_disk {
+                harness.cluster.isolate_member(&outdated);
+            }
+            revoke_api_key(&first, "a").await;
+            restarted.host.kill();
+            if loses_disk {
+                restarted.host.get_disk().wipe()
+            } else {
+                outdated.host.kill()
+            }
+            network.heal();
+            harness.cluster.isolate_member(&first);
+            for _ in 0..1000 {
+                harness.sleep_millis(10).await;
+                let key = outdated.call(TIMEOUT, |node| async move { node.find_key("a").await }).await;
+                assert!(!matches!(key, Some(Ok(Some(_)))), "loses_disk is {loses_disk}");
+            }
+            network.heal();
+        });
+    }
+}
+
+#[test]
+fn revocation_waits_for_a_majority_of_a_member_list_that_is_still_in_use() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [.., outdated] = [(); 4].map(|()| harness.cluster.join_node());
+        harness.converge().await;
+        let (founder, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
+        create_api_key(&founder, "a").await;
+        harness.sleep_millis(3000).await;
+        let outdated_hosts = harness.cluster.list_hosts().split_off(3);
+        let mut hosts = harness.cluster.list_hosts()[..3].to_vec();
+        hosts.extend([(); 2].map(|()| harness.cluster.join_node().host.clone()));
+        network.partition(&hosts, &outdated_hosts);
+        harness.sleep_millis(10_000).await;
+        // 5 of 9 nodes apply the revocation, while the others are 4 of the 7 that they know.
+        let revoke = |node: Node| async move { node.revoke_key("a").await.map_err(|error| error.code) };
+        let result = founder.call(TIMEOUT, revoke).await.unwrap();
+        assert_eq!((result, is_key_accepted(&outdated, "a").await), (Err(ErrorCode::OutcomeUnknown), Ok(true)));
+        network.heal();
+        assert_eq!(founder.call(TIMEOUT, revoke).await.unwrap(), Err(ErrorCode::NotFound));
+        assert_eq!(is_key_accepted(&outdated, "a").await, Ok(false));
+
+        harness.converge().await;
+        create_api_key(&founder, "b").await;
+        harness.sleep_millis(3000).await;
+        [2, 3].into_iter().for_each(|node| harness.cluster.isolate_member(&harness.cluster.get_member(node)));
+        revoke_api_key(&founder, "b").await;
         network.heal();
     });
 }
