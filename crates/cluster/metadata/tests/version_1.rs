@@ -1,5 +1,7 @@
 //! The bytes and the meaning of format version 1: commands, outcomes, the descriptor and checkpoints.
 
+mod version_2;
+
 use std::sync::Arc;
 
 use raftsearch_fixture::Fixtures;
@@ -62,7 +64,13 @@ fn create_key() -> Box<ApiKey> {
     Box::new(ApiKey { id: "key".into(), secret_hash: std::array::from_fn(|index| 200 + index as u8), grant })
 }
 
-fn create_log() -> Vec<(&'static str, Command, Result<Outcome, ErrorCode>)> {
+type Log = Vec<(&'static str, Command, Result<Outcome, ErrorCode>)>;
+
+fn create_initial_state() -> ClusterState {
+    ClusterState::create_initial((1..=3).map(|node| (node, format!("n{node}:7000"), node * 10)))
+}
+
+fn create_log() -> Log {
     let done = Ok(Outcome::Done);
     let group = GroupId(1 << EPOCH_SHIFT);
     let registration = Command::RegisterNode { node: 4, address: "d:7000".into(), zone: Some("z".into()), disk: 40 };
@@ -98,8 +106,11 @@ fn get_state(machine: &MetadataStateMachine) -> Arc<ClusterState> {
 
 #[test]
 fn commands_keep_their_bytes_and_effects() {
-    let mut fixtures = load_fixtures();
-    let initial_state = ClusterState::create_initial((1..=3).map(|node| (node, format!("n{node}:7000"), node * 10)));
+    check_log(load_fixtures(), create_log());
+}
+
+fn check_log(mut fixtures: Fixtures, log: Log) {
+    let initial_state = create_initial_state();
     let descriptor = fixtures.check_bytes("descriptor", &encode_descriptor(&initial_state));
     let simulation = Simulation::new(1);
     let runtime = simulation.add_host("host").start();
@@ -108,7 +119,7 @@ fn commands_keep_their_bytes_and_effects() {
     };
     let mut machine = open_machine(None);
     assert_eq!(*get_state(&machine), initial_state);
-    for (index, (name, command, expected)) in (FIRST_INDEX..).zip(create_log()) {
+    for (index, (name, command, expected)) in (FIRST_INDEX..).zip(log) {
         let previous_state = ClusterState { index, ..(*get_state(&machine)).clone() };
         let entry = fixtures.check_bytes(&format!("{name}.entry"), &command.encode());
         let output = fixtures.check_bytes(&format!("{name}.output"), &machine.apply(index, &entry).unwrap());

@@ -1,5 +1,7 @@
 //! The bytes and the meaning of format version 1: entries, outputs, the descriptor and a checkpoint's inline data.
 
+mod version_2;
+
 use std::path::Path;
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! An archive that release 0.1.0 wrote, with every file type of format version 1, and that release's responses.
+//! For each released format version, an archive that its release wrote, with every file type and that release's responses.
 //!
 //! Its node has a segment with compressed text and vector lists, checkpoints with deletions and patches, an idempotency
 //! chunk, API keys, an alias, and a log tail. Its backup location has a full and an incremental backup.
@@ -12,11 +12,15 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/complete.tar.gz");
+const RELEASED_VERSIONS: [u64; 2] = [1, 2];
 const TICKETS: &str = "/v1/collections/tickets";
 const ARTICLES: &str = "/v1/collections/articles";
 const TICKET_COUNT: usize = 4400;
 const DIMENSIONS: usize = 16;
+
+fn get_archive_path(version: u64) -> String {
+    format!("{}/tests/fixtures/format-{version}/complete.tar.gz", env!("CARGO_MANIFEST_DIR"))
+}
 
 /// One node with credentials, and the directory of the archive's content.
 struct Fixture {
@@ -39,9 +43,9 @@ impl Fixture {
         Self { cluster, directory, binary: binary.into(), admin_key }
     }
 
-    fn open_archive() -> Self {
+    fn open_archive(version: u64) -> Self {
         let mut fixture = Self::start_empty(BINARY);
-        fixture.run_program("tar".as_ref(), &["-xzf", ARCHIVE_PATH]);
+        fixture.run_program("tar".as_ref(), &["-xzf", &get_archive_path(version)]);
         fixture.cluster.kill_node(1).unwrap();
         fixture.cluster.wipe_node(1).unwrap();
         copy_directory(&fixture.directory.path().join("node"), &fixture.cluster.get_data_directory(1));
@@ -66,6 +70,7 @@ impl Fixture {
             let method = request["method"].as_str().unwrap().parse().unwrap();
             let mut builder = self.cluster.connect(1).build_request(method, request["path"].as_str().unwrap());
             builder = builder.bearer_auth(request["api_key"].as_str().unwrap_or(&self.admin_key));
+            builder = builder.header("Raftsearch-Resource", "key");
             if let Some(key) = request["idempotency_key"].as_str() {
                 builder = builder.header("Idempotency-Key", key);
             }
@@ -105,10 +110,14 @@ impl Fixture {
         scopes.into_iter().map(read_scope).collect()
     }
 
-    fn check_recorded_responses(&self) {
+    fn check_recorded_responses(&self, is_purged: bool) {
         for exchange in self.read_json("exchanges.json").as_array().unwrap() {
             let (request, expected) = (&exchange["request"], &exchange["response"]);
             let mut actual = self.send_request(request);
+            if is_purged && expected.get("changes").is_some() {
+                assert_eq!(actual, "cursor_expired");
+                continue;
+            }
             if let Some(fields) = actual.as_object_mut().filter(|_| expected.is_object()) {
                 // Later releases may add fields to a response.
                 fields.retain(|name, _| expected.get(name).is_some());
@@ -127,46 +136,72 @@ fn generate_vector(seed: usize) -> Vec<i64> {
 
 #[test]
 fn node_gives_the_recorded_responses_before_and_after_a_rewrite() {
-    let mut fixture = Fixture::open_archive();
-    fixture.check_recorded_responses();
-    for collection in [TICKETS, ARTICLES] {
-        fixture.send_as_admin("POST", &format!("{collection}/purge"), json!({}));
+    for mut fixture in RELEASED_VERSIONS.map(Fixture::open_archive) {
+        fixture.check_recorded_responses(false);
+        for collection in [TICKETS, ARTICLES] {
+            fixture.send_as_admin("POST", &format!("{collection}/purge"), json!({}));
+        }
+        fixture.cluster.kill_node(1).unwrap();
+        fixture.cluster.start_all().unwrap();
+        fixture.check_recorded_responses(true);
     }
-    fixture.cluster.kill_node(1).unwrap();
-    fixture.cluster.start_all().unwrap();
-    fixture.check_recorded_responses();
 }
 
 #[test]
 fn approximate_search_finds_the_neighbors_in_vector_lists() {
-    let fixture = Fixture::open_archive();
-    let count_found = |seed| {
-        let [exact, approximate] = [true, false].map(|is_exact| {
-            let body = json!({"tenant": "acme", "vector": generate_vector(seed), "exact": is_exact});
-            get_ids(&fixture.send_as_admin("POST", &format!("{TICKETS}/search"), body))
-        });
-        exact.iter().filter(|id| approximate.contains(id)).count()
-    };
-    let found_count: usize = (10_000..10_020).map(count_found).sum();
-    assert!(found_count >= 190, "{found_count} of 200");
-}
-
-#[test]
-fn backup_restores_and_takes_an_increment() {
-    let source = Fixture::open_archive();
-    source.run_subcommand(&["backup", "backup"]);
-    let location = source.directory.path().join("backup");
-    for number in ["--backup=2", "--backup=3"] {
-        let target = Fixture::start_empty(BINARY);
-        target.run_subcommand(&["restore", location.to_str().unwrap(), number]);
-        assert!(target.read_documents() == source.read_json("documents.json"), "{number}");
+    for fixture in RELEASED_VERSIONS.map(Fixture::open_archive) {
+        let count_found = |seed| {
+            let [exact, approximate] = [true, false].map(|is_exact| {
+                let body = json!({"tenant": "acme", "vector": generate_vector(seed), "exact": is_exact});
+                get_ids(&fixture.send_as_admin("POST", &format!("{TICKETS}/search"), body))
+            });
+            exact.iter().filter(|id| approximate.contains(id)).count()
+        };
+        let found_count: usize = (10_000..10_020).map(count_found).sum();
+        assert!(found_count >= 190, "{found_count} of 200");
     }
 }
 
 #[test]
-#[ignore = "records the archive with the binary of release 0.1.0 in RAFTSEARCH_PREVIOUS_BINARY"]
+fn backup_restores_and_takes_an_increment() {
+    for source in RELEASED_VERSIONS.map(Fixture::open_archive) {
+        source.run_subcommand(&["backup", "backup"]);
+        let location = source.directory.path().join("backup");
+        for number in ["--backup=2", "--backup=3"] {
+            let target = Fixture::start_empty(BINARY);
+            target.run_subcommand(&["restore", location.to_str().unwrap(), number]);
+            assert!(target.read_documents() == source.read_json("documents.json"), "{number}");
+        }
+    }
+}
+
+/// Fills chunks of deletions and external versions, stores synonyms and reindexes. Returns requests that show the results.
+fn use_version_2_features(fixture: &Fixture) -> [Value; 4] {
+    let feed_path = format!("{TICKETS}/changes?tenant=initech&limit=20&cursor=");
+    let cursor = fixture.send_as_admin("GET", &format!("{feed_path}now"), Value::Null)["cursor"].take();
+    for (operation, version) in [("put", 1), ("delete", 9)] {
+        let create_line =
+            |id: u32| json!({"op": operation, "tenant": "initech", "id": id.to_string(), "external_version": version});
+        fixture.send_as_admin("POST", &format!("{TICKETS}/bulk"), (0..10_000).map(create_line).collect());
+    }
+    fixture.send_as_admin("PUT", &format!("{ARTICLES}/synonyms"), json!({"rules": [{"terms": ["bill", "invoice"]}]}));
+    let write = fixture.send_as_admin("PUT", &format!("{ARTICLES}/documents/late"), json!({"text": "invoice"}));
+    fixture.run_subcommand(&["reindex", "articles", "--shards=3"]);
+    let create_put = |id| json!({"method": "PUT", "path": format!("{TICKETS}/documents/{id}?tenant=initech&external_version=5"), "body": {}});
+    [
+        json!({"method": "GET", "path": feed_path + cursor.as_str().unwrap()}),
+        create_put(0),
+        create_put(9999),
+        json!({"method": "POST", "path": format!("{ARTICLES}/search"), "body": {"text": "bill", "tokens": [write["token"]]}}),
+    ]
+}
+
+#[test]
+#[ignore = "records the archive of the release in RAFTSEARCH_PREVIOUS_BINARY"]
 fn record_archive() {
     let mut fixture = Fixture::start_empty(&std::env::var("RAFTSEARCH_PREVIOUS_BINARY").unwrap());
+    let status = fixture.send_request(&json!({"method": "GET", "path": "/v1/cluster/upgrade"}));
+    let version = status["cluster_version"].as_u64().unwrap_or(1);
     let settings = json!({"dimensions": DIMENSIONS, "shards": 1, "multi_tenant": true});
     fixture.send_as_admin("PUT", TICKETS, settings);
     let settings =
@@ -219,6 +254,9 @@ fn record_archive() {
         let key = number.to_string();
         fixture.send_request(&json!({"method": "POST", "path": bulk_path, "body": missing, "idempotency_key": key}));
     }
+    if version >= 2 {
+        requests.extend(use_version_2_features(&fixture));
+    }
     // A purge truncates the shared WAL, which checkpoints the other collection too. Later writes stay in the log.
     fixture.send_as_admin("POST", &format!("{ARTICLES}/purge"), json!({}));
     let tokens = fixture.send_as_admin("POST", &bulk_path, create_changes(20))["tokens"].take();
@@ -264,5 +302,16 @@ fn record_archive() {
     fs::write(fixture.directory.path().join("documents.json"), fixture.read_documents().to_string()).unwrap();
     fixture.cluster.kill_node(1).unwrap();
     copy_directory(&fixture.cluster.get_data_directory(1), &fixture.directory.path().join("node"));
-    fixture.run_program("tar".as_ref(), &["-czf", ARCHIVE_PATH, "node", "backup", "exchanges.json", "documents.json"]);
+    fixture.run_program(
+        "tar".as_ref(),
+        &[
+            "--exclude=reserve",
+            "-czf",
+            &get_archive_path(version),
+            "node",
+            "backup",
+            "exchanges.json",
+            "documents.json",
+        ],
+    );
 }
