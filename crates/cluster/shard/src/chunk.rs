@@ -5,7 +5,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
-use raftsearch_blockfile::{BlockFileWriter, BlockReader};
+use raftsearch_blockfile::{BlockFileWriter, BlockReader, Corruption};
+use raftsearch_index::IndexError;
 use raftsearch_runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -14,6 +15,8 @@ const SECTION_NAME: &str = "records";
 /// Encoded records that never change. The file's name is the prefix of their queue and their hash.
 pub(crate) struct Chunk {
     records: Box<[u8]>,
+    /// The size of the records, also if only the file has them.
+    byte_count: usize,
     file_name: String,
     is_durable: AtomicBool,
 }
@@ -21,7 +24,7 @@ pub(crate) struct Chunk {
 impl Chunk {
     pub(crate) fn new(file_prefix: &str, records: Vec<u8>) -> Self {
         let file_name = format!("{file_prefix}{:032x}", xxh3_128(&records));
-        Self { records: records.into(), file_name, is_durable: AtomicBool::new(false) }
+        Self { byte_count: records.len(), records: records.into(), file_name, is_durable: AtomicBool::new(false) }
     }
 
     pub(crate) fn load(
@@ -43,11 +46,20 @@ impl Chunk {
 
     /// Returns a chunk that only names the file of this durable one.
     pub(crate) fn copy_without_records(&self) -> Self {
-        Self { records: Box::default(), file_name: self.file_name.clone(), is_durable: AtomicBool::new(true) }
+        Self {
+            records: Box::default(),
+            byte_count: self.byte_count,
+            file_name: self.file_name.clone(),
+            is_durable: AtomicBool::new(true),
+        }
     }
 
     pub(crate) fn get_records(&self) -> &[u8] {
         &self.records
+    }
+
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.byte_count
     }
 
     pub(crate) fn get_file_name(&self) -> &str {
@@ -78,4 +90,9 @@ impl Chunk {
         new_chunks.iter().for_each(|chunk| chunk.is_durable.store(true, Ordering::Release));
         Ok(())
     }
+}
+
+/// Turns a failure of [`Chunk::load`] into the error that has the replica repaired.
+pub(crate) fn convert_load_error(error: anyhow::Error) -> IndexError {
+    Corruption::new(format!("{error:#}")).into()
 }

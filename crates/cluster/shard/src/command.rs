@@ -99,7 +99,8 @@ pub enum Command {
     Import(Import),
     /// Stops or resumes the writes, or retires the shard.
     SetFence(Fence),
-    /// Frees memory: the older half of the change feed's deletions, and the external versions past their least retention.
+    /// Removes the older half of the change feed's deletions, and the external versions that are over an hour old. Only the
+    /// release of version 2 commits it, and it has no effect from version 3 on.
     TrimDeletions,
     /// A [`Command::Purge`] that also erases the keys which the change feed retains of deleted documents.
     EraseKeys {
@@ -191,10 +192,10 @@ impl Stamper {
         Self { runtime: runtime.clone(), clock_id: runtime.random.generate_u64() }
     }
 
-    /// Returns `entry` with the current time, or `None` if it is no entry of a format that this release can apply.
+    /// Returns `entry` with the current time, or `None` if it is no entry of a format that this release proposes.
     /// Copies the entry only if its buffer is shared.
     pub fn stamp_time(&self, entry: Bytes) -> Option<Bytes> {
-        Entry::parse(&entry)?;
+        Entry::parse(&entry).filter(|(_, entry)| !matches!(entry, Entry::TrimDeletions))?;
         let mut entry = BytesMut::from(entry);
         let mut stamp = &mut entry[STAMP_OFFSET..];
         stamp.put_u64_le(self.clock_id);

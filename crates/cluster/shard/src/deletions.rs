@@ -1,7 +1,9 @@
 //! The recent deletions of a shard, which the change feed returns beside the live documents.
 //!
-//! Records form a queue in log order, cut into chunks that expire whole. The log is replicated state.
+//! Records form a queue in log order, cut into chunks that expire whole. The log is replicated state. The
+//! records of a durable chunk leave the memory, and a reader loads its file.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
@@ -51,8 +53,9 @@ pub(crate) struct DeletionManifest {
     open_chunk: Vec<u8>,
 }
 
-#[derive(Clone, Default)]
 pub(crate) struct DeletionLog {
+    runtime: Runtime,
+    directory: Arc<Path>,
     capacity_bytes: usize,
     /// The log has every deletion after this version.
     floor: LogIndex,
@@ -60,6 +63,8 @@ pub(crate) struct DeletionLog {
     erased_through: LogIndex,
     full_chunks: VecDeque<(ChunkEnd, Arc<Chunk>)>,
     full_bytes: usize,
+    /// The part of `full_bytes` that is in memory.
+    resident_bytes: usize,
     open_end: ChunkEnd,
     open_chunk: Vec<u8>,
 }
@@ -74,9 +79,20 @@ impl DeletionLog {
     ) -> anyhow::Result<Self> {
         let DeletionManifest { floor, erased_through, chunk_files, open_end, open_chunk } = manifest;
         let capacity_bytes = (COLLECTION_BYTES / shard_count.max(1) as usize).max(MIN_SHARD_BYTES);
-        let mut log = Self { capacity_bytes, floor, erased_through, open_end, open_chunk, ..Self::default() };
+        let mut log = Self {
+            runtime: runtime.clone(),
+            directory: directory.into(),
+            capacity_bytes,
+            floor,
+            erased_through,
+            full_chunks: VecDeque::new(),
+            full_bytes: 0,
+            resident_bytes: 0,
+            open_end,
+            open_chunk,
+        };
         for (end, name) in chunk_files {
-            log.push_chunk(end, Arc::new(Chunk::load(runtime, directory, FILE_PREFIX, name)?));
+            log.push_chunk(end, Arc::new(Chunk::load(runtime, directory, FILE_PREFIX, name)?.copy_without_records()));
         }
         Ok(log)
     }
@@ -96,8 +112,23 @@ impl DeletionLog {
         self.full_chunks.iter().map(|(_, chunk)| chunk)
     }
 
+    /// Returns the size of the records in memory.
     pub(crate) fn get_byte_count(&self) -> usize {
-        self.full_bytes + self.open_chunk.len()
+        self.resident_bytes + self.open_chunk.len()
+    }
+
+    /// Frees the records that a checkpoint has made durable.
+    pub(crate) fn release_durable_records(&mut self) {
+        let is_releasable = |chunk: &Chunk| chunk.is_durable() && !chunk.get_records().is_empty();
+        for (_, chunk) in self.full_chunks.iter_mut().filter(|(_, chunk)| is_releasable(chunk)) {
+            self.resident_bytes -= chunk.get_byte_count();
+            *chunk = Arc::new(chunk.copy_without_records());
+        }
+    }
+
+    /// Returns whether a checkpoint would free memory.
+    pub(crate) fn has_resident_chunks(&self) -> bool {
+        self.resident_bytes > 0
     }
 
     pub(crate) fn get_floor(&self) -> LogIndex {
@@ -133,7 +164,8 @@ impl DeletionLog {
         while let Some((end, chunk)) =
             self.full_chunks.pop_front_if(|(end, _)| self.full_bytes > capacity_bytes || has_expired(end))
         {
-            self.full_bytes -= chunk.get_records().len();
+            self.full_bytes -= chunk.get_byte_count();
+            self.resident_bytes -= chunk.get_records().len();
             self.floor = end.version;
         }
         if !self.open_chunk.is_empty() && has_expired(&self.open_end) {
@@ -142,7 +174,7 @@ impl DeletionLog {
     }
 
     /// Erases the keys of the deletions through `last_version`.
-    pub(crate) fn erase_keys(&mut self, last_version: LogIndex) {
+    pub(crate) fn erase_keys(&mut self, last_version: LogIndex) -> anyhow::Result<()> {
         let erase_records = |records: &[u8]| {
             let mut erased = Vec::new();
             for (version, key) in iterate_records(records) {
@@ -156,35 +188,55 @@ impl DeletionLog {
             }
             erased
         };
-        self.full_bytes = 0;
-        for (end, mut chunk) in std::mem::take(&mut self.full_chunks) {
-            if end.version > self.erased_through {
-                chunk = Arc::new(Chunk::new(FILE_PREFIX, erase_records(chunk.get_records())));
-            }
-            self.push_chunk(end, chunk);
+        let mut chunks = self.full_chunks.clone();
+        for (_, chunk) in chunks.iter_mut().filter(|(end, _)| end.version > self.erased_through) {
+            *chunk = Arc::new(Chunk::new(FILE_PREFIX, erase_records(&self.read_chunk(chunk)?)));
         }
+        (self.full_bytes, self.resident_bytes) = (0, 0);
+        self.full_chunks.clear();
+        chunks.into_iter().for_each(|(end, chunk)| self.push_chunk(end, chunk));
         self.open_chunk = erase_records(&self.open_chunk);
         self.erased_through = self.erased_through.max(last_version);
+        Ok(())
     }
 
     /// Returns a copy that has at least the deletions from `first_version` on, to be read without a lock.
     pub(crate) fn copy_suffix(&self, first_version: LogIndex) -> Self {
         let first_chunk = self.full_chunks.partition_point(|(end, _)| end.version < first_version);
         Self {
-            floor: self.floor,
+            runtime: self.runtime.clone(),
+            directory: self.directory.clone(),
             full_chunks: self.full_chunks.range(first_chunk..).cloned().collect(),
             open_chunk: if self.open_end.version < first_version { Vec::new() } else { self.open_chunk.clone() },
-            ..Self::default()
+            ..*self
         }
     }
 
-    /// Returns the version and the key of each deletion, by ascending version.
-    pub(crate) fn iterate_deletions(&self) -> impl Iterator<Item = (LogIndex, DeletedKey<'_>)> {
-        self.iterate_chunks().map(|chunk| chunk.get_records()).chain([&self.open_chunk[..]]).flat_map(iterate_records)
+    /// Returns the records of each chunk, by ascending version. It blocks, and fails if a file is damaged or gone.
+    pub(crate) fn read_chunks(&self) -> impl Iterator<Item = anyhow::Result<Cow<'_, [u8]>>> {
+        self.iterate_chunks().map(|chunk| self.read_chunk(chunk)).chain([Ok(self.open_chunk[..].into())])
+    }
+
+    /// Returns whether this log still has every chunk of `copy`, so that none of their files may have been removed.
+    pub(crate) fn retains_chunks(&self, copy: &Self) -> bool {
+        self.erased_through == copy.erased_through
+            && copy
+                .iterate_chunks()
+                .next()
+                .is_none_or(|first| self.iterate_chunks().any(|chunk| chunk.get_file_name() == first.get_file_name()))
+    }
+
+    fn read_chunk<'a>(&self, chunk: &'a Chunk) -> anyhow::Result<Cow<'a, [u8]>> {
+        if !chunk.get_records().is_empty() {
+            return Ok(chunk.get_records().into());
+        }
+        let loaded = Chunk::load(&self.runtime, &self.directory, FILE_PREFIX, chunk.get_file_name().into())?;
+        Ok(loaded.get_records().to_vec().into())
     }
 
     fn push_chunk(&mut self, end: ChunkEnd, chunk: Arc<Chunk>) {
-        self.full_bytes += chunk.get_records().len();
+        self.full_bytes += chunk.get_byte_count();
+        self.resident_bytes += chunk.get_records().len();
         self.full_chunks.push_back((end, chunk));
     }
 }
@@ -193,8 +245,8 @@ fn append_record(records: &mut Vec<u8>, version: LogIndex, key: DeletedKey<'_>) 
     postcard::to_io(&(version, key), records).expect("writing to a Vec succeeds");
 }
 
-/// The checksums of checkpoints and chunks have verified `records`.
-fn iterate_records(mut records: &[u8]) -> impl Iterator<Item = (LogIndex, DeletedKey<'_>)> {
+/// Returns the version and the key of each deletion. The checksums of checkpoints and chunks have verified `records`.
+pub(crate) fn iterate_records(mut records: &[u8]) -> impl Iterator<Item = (LogIndex, DeletedKey<'_>)> {
     std::iter::from_fn(move || {
         let record;
         (record, records) = postcard::take_from_bytes(records).ok()?;

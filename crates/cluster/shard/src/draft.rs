@@ -61,10 +61,7 @@ impl Draft {
     }
 
     pub(crate) fn get_external_version(&self) -> Option<u64> {
-        match self.metadata.get_values().get(EXTERNAL_VERSION_KEY)? {
-            JsonTree::Scalar(Scalar::Integer(version)) => u64::try_from(*version).ok(),
-            _ => None,
-        }
+        get_external_version(&self.metadata)
     }
 
     /// Applies `edit` entirely or not at all, by the rules of `entry_version`. They keep a vector from describing a text
@@ -201,4 +198,18 @@ fn merge_fields<K: Ord + std::borrow::Borrow<str>, V>(
 
 pub(crate) fn parse_metadata(metadata: &Metadata) -> Result<MetadataEditor, Corruption> {
     MetadataEditor::new(metadata).map_err(|error| Corruption::new(format!("the metadata is malformed: {error}")))
+}
+
+fn get_external_version(metadata: &MetadataEditor) -> Option<u64> {
+    match metadata.get_values().get(EXTERNAL_VERSION_KEY)? {
+        JsonTree::Scalar(Scalar::Integer(version)) => u64::try_from(*version).ok(),
+        _ => None,
+    }
+}
+
+pub(crate) fn parse_external_version(metadata: &Metadata) -> Result<Option<u64>, Corruption> {
+    match metadata.as_json().contains(EXTERNAL_VERSION_KEY) {
+        true => Ok(get_external_version(&parse_metadata(metadata)?)),
+        false => Ok(None),
+    }
 }

@@ -9,7 +9,8 @@ use raftsearch_model::{
     ShardChanges, get_epoch,
 };
 
-use crate::deletions::{DeletedKey, DeletionLog};
+use crate::chunk::convert_load_error;
+use crate::deletions::{DeletedKey, DeletionLog, iterate_records};
 
 enum Candidate {
     Row(RowAddress),
@@ -106,25 +107,28 @@ fn collect_deletions(
     let tenant_hash = query.tenant.as_deref().map(DocumentKey::hash_tenant);
     let mut version_keys = std::collections::BTreeSet::new();
     let mut last_version = 0;
-    for (version, key) in deletions.iterate_deletions().skip_while(|(version, _)| (*version, u64::MAX) <= start) {
-        if version > view.get_log_index() || (candidates.len() > query.limit && version > last_version) {
-            break;
-        }
-        if std::mem::replace(&mut last_version, version) != version {
-            version_keys.clear();
-        }
-        match key {
-            DeletedKey::Erased { tenant_hash: erased } if tenant_hash.is_none_or(|hash| hash == erased) => {
-                return Ok(Err(FeedExpiry::Purge));
+    for records in deletions.read_chunks() {
+        let records = records.map_err(convert_load_error)?;
+        for (version, key) in iterate_records(&records).skip_while(|(version, _)| (*version, u64::MAX) <= start) {
+            if version > view.get_log_index() || (candidates.len() > query.limit && version > last_version) {
+                return Ok(Ok(()));
             }
-            DeletedKey::Known { tenant, id } if query.tenant.as_ref().is_none_or(|expected| expected == tenant) => {
-                let (order, key) = ((version, DocumentKey::hash_parts(tenant, id)), DocumentKey::new(tenant, id));
-                // One entry may delete a document several times, and a row that follows the deletion stands for both.
-                if order > start && version_keys.insert((tenant, id)) && view.get_version(&key)? != Some(version) {
-                    candidates.push((order, Candidate::Deletion(key)));
+            if std::mem::replace(&mut last_version, version) != version {
+                version_keys.clear();
+            }
+            match key {
+                DeletedKey::Erased { tenant_hash: erased } if tenant_hash.is_none_or(|hash| hash == erased) => {
+                    return Ok(Err(FeedExpiry::Purge));
                 }
+                DeletedKey::Known { tenant, id } if query.tenant.as_ref().is_none_or(|expected| expected == tenant) => {
+                    let (order, key) = ((version, DocumentKey::hash_parts(tenant, id)), DocumentKey::new(tenant, id));
+                    // One entry may delete a document several times, and a row that follows the deletion stands for both.
+                    if order > start && version_keys.insert(key.clone()) && view.get_version(&key)? != Some(version) {
+                        candidates.push((order, Candidate::Deletion(key)));
+                    }
+                }
+                _ => {}
             }
-            _ => {}
         }
     }
     Ok(Ok(()))

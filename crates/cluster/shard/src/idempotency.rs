@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use raftsearch_model::DocumentKey;
+use raftsearch_model::{DocumentKey, LogIndex};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -20,8 +20,8 @@ use crate::{Idempotency, IdempotencyScope};
 pub(crate) const FILE_PREFIX: &str = "idempotency-";
 /// The most that one entry advances the table's time, so that one wrong stamp cannot expire a key early.
 const MAX_STEP_MS: u64 = 60 * 1000;
-/// The size at which a chunk is full.
-const CHUNK_BYTES: usize = 256 << 10;
+/// The size at which a chunk of idempotency keys is full.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 /// The memory of a key and its location in a B-tree.
 const LOCATION_BYTES: usize = 40;
 
@@ -33,13 +33,21 @@ pub(crate) struct Retention {
     pub(crate) min_age_ms: u64,
     pub(crate) max_age_ms: u64,
     pub(crate) capacity: usize,
+    /// The size at which a chunk is full.
+    pub(crate) chunk_bytes: usize,
 }
 
 impl Default for Retention {
     /// That of idempotency keys. The promise is 10 minutes.
     fn default() -> Self {
         const RETENTION_MS: u64 = 15 * 60 * 1000;
-        Self { file_prefix: FILE_PREFIX, min_age_ms: RETENTION_MS, max_age_ms: RETENTION_MS, capacity: 0 }
+        Self {
+            file_prefix: FILE_PREFIX,
+            min_age_ms: RETENTION_MS,
+            max_age_ms: RETENTION_MS,
+            capacity: 0,
+            chunk_bytes: CHUNK_BYTES,
+        }
     }
 }
 
@@ -74,6 +82,13 @@ pub(crate) struct Record<'a> {
     /// A hash of the operations.
     pub(crate) fingerprint: u64,
     pub(crate) output: &'a [u8],
+}
+
+impl Record<'_> {
+    /// Returns the output of a record of an external version.
+    pub(crate) fn get_log_index(&self) -> LogIndex {
+        self.output.try_into().map_or(0, LogIndex::from_le_bytes)
+    }
 }
 
 /// Time as the log shows it. It advances only between two stamps of one clock, so it never outruns real time.
@@ -125,20 +140,26 @@ impl IdempotencyTable {
             .into_iter()
             .map(|name| Chunk::load(runtime, directory, retention.file_prefix, name).map(Arc::new))
             .collect::<anyhow::Result<_>>()?;
-        let (mut locations, mut record_count) = (BTreeMap::new(), 0);
-        for (chunk, records) in (0..).zip(full_chunks.iter().map(|chunk| chunk.get_records()).chain([&open_chunk[..]]))
-        {
+        let mut table = Self { clock, full_chunks, open_chunk, ..Self::default() };
+        table.set_retention(retention)?;
+        Ok(table)
+    }
+
+    /// Indexes every record of the chunks that `retention` keeps, including those that had been removed.
+    pub(crate) fn set_retention(&mut self, retention: Retention) -> anyhow::Result<()> {
+        (self.retention, self.front, self.record_count) = (retention, Location::default(), 0);
+        self.locations.clear();
+        let chunks = self.full_chunks.iter().map(|chunk| chunk.get_records()).chain([&self.open_chunk[..]]);
+        for (chunk, records) in (0..).zip(chunks) {
             let mut remaining = records;
             while !remaining.is_empty() {
                 let (record, rest) = decode_record(remaining).context("an idempotency record is malformed")?;
-                locations.insert(record.key, Location { chunk, offset: (records.len() - remaining.len()) as u32 });
-                (remaining, record_count) = (rest, record_count + 1);
+                self.locations.insert(record.key, Location { chunk, offset: (records.len() - remaining.len()) as u32 });
+                (remaining, self.record_count) = (rest, self.record_count + 1);
             }
         }
-        let mut table =
-            Self { retention, record_count, clock, full_chunks, open_chunk, front: Location::default(), locations };
-        table.remove_expired_records();
-        Ok(table)
+        self.remove_expired_records();
+        Ok(())
     }
 
     /// Returns what [`IdempotencyTable::load`] needs once [`IdempotencyTable::get_full_chunks`] are stored.
@@ -187,7 +208,8 @@ impl IdempotencyTable {
     }
 
     pub(crate) fn estimate_byte_count(&self) -> u64 {
-        (self.full_chunks.len() * CHUNK_BYTES + self.open_chunk.capacity() + self.record_count * LOCATION_BYTES) as u64
+        let chunk_bytes = self.full_chunks.len() * self.retention.chunk_bytes + self.open_chunk.capacity();
+        (chunk_bytes + self.record_count * LOCATION_BYTES) as u64
     }
 
     pub(crate) fn find_record(&self, key: &ScopedKey) -> Option<Record<'_>> {
@@ -200,7 +222,7 @@ impl IdempotencyTable {
         self.locations.insert(key, Location { chunk, offset: self.open_chunk.len() as u32 });
         let record = Record { key, time_ms: self.clock.time_ms, fingerprint, output };
         postcard::to_io(&record, &mut self.open_chunk).expect("writing to a Vec succeeds");
-        if self.open_chunk.len() >= CHUNK_BYTES {
+        if self.open_chunk.len() >= self.retention.chunk_bytes {
             self.full_chunks
                 .push_back(Arc::new(Chunk::new(self.retention.file_prefix, std::mem::take(&mut self.open_chunk))));
         }
@@ -208,15 +230,25 @@ impl IdempotencyTable {
         self.remove_expired_records();
     }
 
-    /// Removes the records that would expire if the table were over its capacity.
+    /// Removes the records that would expire if the table were over its capacity. Those of the first chunk return in
+    /// [`IdempotencyTable::load`], unless [`IdempotencyTable::advance_front`] follows.
     pub(crate) fn trim_records(&mut self) {
         let capacity = std::mem::take(&mut self.retention.capacity);
         self.remove_expired_records();
         self.retention.capacity = capacity;
     }
 
-    pub(crate) fn get_record_count(&self) -> usize {
-        self.record_count
+    pub(crate) fn get_front_offset(&self) -> u32 {
+        self.front.offset
+    }
+
+    /// Removes the records of a loaded table that precede `offset` in its first chunk.
+    pub(crate) fn advance_front(&mut self, offset: u32) {
+        self.remove_records(|table, _| table.front.chunk == 0 && table.front.offset < offset);
+    }
+
+    pub(crate) fn get_file_prefix(&self) -> &'static str {
+        self.retention.file_prefix
     }
 
     /// Returns the unexpired records, oldest first, including replaced ones, without the prefix for which `is_skipped`.
@@ -236,12 +268,19 @@ impl IdempotencyTable {
     }
 
     fn remove_expired_records(&mut self) {
+        self.remove_records(|table, record| {
+            let Retention { min_age_ms, max_age_ms, capacity, .. } = table.retention;
+            let age_limit_ms = if table.record_count > capacity { min_age_ms } else { max_age_ms };
+            table.clock.time_ms.saturating_sub(record.time_ms) > age_limit_ms
+        });
+    }
+
+    /// Removes the oldest record while `is_removed`.
+    fn remove_records(&mut self, is_removed: impl Fn(&Self, &Record<'_>) -> bool) {
         loop {
             let records = self.get_records_from(self.front);
             let Some((record, rest)) = decode_record(records) else { return };
-            let Retention { min_age_ms, max_age_ms, capacity, .. } = self.retention;
-            let age_limit_ms = if self.record_count > capacity { min_age_ms } else { max_age_ms };
-            if self.clock.time_ms.saturating_sub(record.time_ms) <= age_limit_ms {
+            if !is_removed(self, &record) {
                 return;
             }
             let (key, record_bytes, is_last) = (record.key, records.len() - rest.len(), rest.is_empty());

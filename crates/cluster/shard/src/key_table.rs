@@ -1,19 +1,19 @@
-//! A shard's idempotency keys: the recent ones in memory, and the others in the files of its checkpoints.
+//! A shard's idempotency keys or external versions: the recent ones in memory, and the others in checkpoint files.
 //!
 //! Once a chunk is durable, only 8 bytes of each of its keys stay in memory. A retry reads the chunk again, and so does a
 //! new key with a probability of the key count divided by 2^40. Which keys are in memory is not replicated state.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
 use bytes::Bytes;
+use raftsearch_model::LogIndex;
 use raftsearch_runtime::Runtime;
 
 use crate::chunk::Chunk;
 use crate::command::Stamp;
-use crate::idempotency::{FILE_PREFIX, IdempotencyTable, Record, Retention, ScopedKey, TableManifest, iterate_chunk};
+use crate::idempotency::{IdempotencyTable, Record, Retention, ScopedKey, TableManifest, iterate_chunk};
 use crate::output::Output;
 
 /// The low bits of an index entry, which number its chunk. They wrap around long after the chunk has expired.
@@ -25,13 +25,15 @@ struct StoredChunk {
     file: Arc<Chunk>,
     record_count: usize,
     last_time_ms: u64,
+    /// See [`Record::get_log_index`].
+    last_log_index: LogIndex,
 }
 
 #[derive(Clone)]
 pub(crate) struct KeyTable {
     runtime: Runtime,
     directory: PathBuf,
-    recent: IdempotencyTable,
+    pub recent: IdempotencyTable,
     /// The chunks before those of `recent`, oldest first.
     stored_chunks: VecDeque<StoredChunk>,
     first_chunk_number: u64,
@@ -46,20 +48,26 @@ fn get_tag(key: &ScopedKey) -> u64 {
 }
 
 impl KeyTable {
-    /// Restores the table of a checkpoint. It verifies every file, but holds only one at a time.
-    pub fn load(runtime: &Runtime, directory: &Path, mut manifest: TableManifest) -> anyhow::Result<Self> {
-        let file_names = std::mem::take(&mut manifest.chunk_files);
+    /// Restores the table of a checkpoint. It verifies every file, but holds only one at a time, unless `retention` has
+    /// a capacity, for which all records are counted in memory.
+    pub fn load(
+        runtime: &Runtime,
+        directory: &Path,
+        retention: Retention,
+        mut manifest: TableManifest,
+    ) -> anyhow::Result<Self> {
+        let file_names = if retention.capacity == 0 { std::mem::take(&mut manifest.chunk_files) } else { Vec::new() };
         let mut table = Self {
             runtime: runtime.clone(),
             directory: directory.to_owned(),
-            recent: IdempotencyTable::load(runtime, directory, Retention::default(), manifest)?,
+            recent: IdempotencyTable::load(runtime, directory, retention, manifest)?,
             stored_chunks: VecDeque::new(),
             first_chunk_number: 0,
             index: Vec::new(),
             expired_count: 0,
         };
         for name in file_names {
-            table.add_stored_chunk(&Chunk::load(runtime, directory, FILE_PREFIX, name)?);
+            table.add_stored_chunk(&Chunk::load(runtime, directory, retention.file_prefix, name)?);
         }
         table.index.sort_unstable();
         table.index.shrink_to_fit();
@@ -107,21 +115,44 @@ impl KeyTable {
             true => Bytes::copy_from_slice(record.output),
             false => Output::IdempotencyConflict.encode(),
         };
+        self.find_record(key, get_output)
+    }
+
+    /// Returns the result of `convert` for the latest record of `key`. It fails if a file is damaged.
+    pub fn find_record<T>(&self, key: &ScopedKey, convert: impl FnOnce(Record<'_>) -> T) -> anyhow::Result<Option<T>> {
         if let Some(record) = self.recent.find_record(key) {
-            return Ok(Some(get_output(record)));
+            return Ok(Some(convert(record)));
         }
         let tag = get_tag(key);
-        for entry in self.index[self.find_first_entry(tag)..].iter().take_while(|&entry| entry & !CHUNK_MASK == tag) {
-            let offset = entry.wrapping_sub(self.first_chunk_number) & CHUNK_MASK;
-            let Some(stored) = self.stored_chunks.get(offset as usize) else { continue };
-            let chunk = Chunk::load(&self.runtime, &self.directory, FILE_PREFIX, stored.file.get_file_name().into())
-                .context("cannot look up an idempotency key")?;
+        let entries = self.index[self.find_first_entry(tag)..].iter().take_while(|&entry| entry & !CHUNK_MASK == tag);
+        let offsets =
+            BTreeSet::from_iter(entries.map(|entry| entry.wrapping_sub(self.first_chunk_number) & CHUNK_MASK));
+        for stored in offsets.into_iter().rev().filter_map(|offset| self.stored_chunks.get(offset as usize)) {
+            let chunk = self.load_chunk(stored)?;
             let is_match = |record: &Record<'_>| record.key == *key && !self.recent.has_expired(record.time_ms);
-            if let Some(record) = iterate_chunk(chunk.get_records()).find(is_match) {
-                return Ok(Some(get_output(record)));
+            if let Some(record) = iterate_chunk(chunk.get_records()).filter(is_match).last() {
+                return Ok(Some(convert(record)));
             }
         }
         Ok(None)
+    }
+
+    /// Passes the records whose [`Record::get_log_index`] is above `after` to `visit`, in order, while it returns true.
+    pub fn visit_records(&self, after: LogIndex, mut visit: impl FnMut(Record<'_>) -> bool) -> anyhow::Result<()> {
+        let is_skipped =
+            |record: &Record<'_>| record.get_log_index() <= after || self.recent.has_expired(record.time_ms);
+        let first_index = self.stored_chunks.partition_point(|stored| stored.last_log_index <= after);
+        for stored in self.stored_chunks.range(first_index..) {
+            if !iterate_chunk(self.load_chunk(stored)?.get_records()).skip_while(is_skipped).all(&mut visit) {
+                return Ok(());
+            }
+        }
+        self.recent.iterate_records(is_skipped).all(visit);
+        Ok(())
+    }
+
+    fn load_chunk(&self, stored: &StoredChunk) -> anyhow::Result<Chunk> {
+        Chunk::load(&self.runtime, &self.directory, self.recent.get_file_prefix(), stored.file.get_file_name().into())
     }
 
     /// Returns the index of the first entry from `tag` on. Tags are uniform, so it is near its interpolated position.
@@ -137,7 +168,7 @@ impl KeyTable {
         }
     }
 
-    /// Remembers `output` under `key`, which has no record.
+    /// Remembers `output` under `key`, instead of any earlier record.
     pub fn insert_record(&mut self, key: ScopedKey, fingerprint: u64, output: &[u8]) {
         self.recent.insert_record(key, fingerprint, output);
     }
@@ -158,10 +189,16 @@ impl KeyTable {
 
     fn add_stored_chunk(&mut self, chunk: &Chunk) {
         let number = (self.first_chunk_number + self.stored_chunks.len() as u64) & CHUNK_MASK;
-        let mut stored = StoredChunk { file: Arc::new(chunk.copy_without_records()), record_count: 0, last_time_ms: 0 };
+        let mut stored = StoredChunk {
+            file: Arc::new(chunk.copy_without_records()),
+            record_count: 0,
+            last_time_ms: 0,
+            last_log_index: 0,
+        };
         for record in iterate_chunk(chunk.get_records()) {
             self.index.push(get_tag(&record.key) | number);
             (stored.record_count, stored.last_time_ms) = (stored.record_count + 1, record.time_ms);
+            stored.last_log_index = record.get_log_index();
         }
         self.stored_chunks.push_back(stored);
     }
@@ -180,7 +217,7 @@ mod tests {
     fn stored_keys_answer_like_those_in_memory_and_take_8_bytes_each() {
         let (host, directory) = (Simulation::new(0).add_host("host"), Path::new("/"));
         let runtime = host.start();
-        let mut table = KeyTable::load(&runtime, directory, TableManifest::default()).unwrap();
+        let mut table = KeyTable::load(&runtime, directory, Retention::default(), TableManifest::default()).unwrap();
         let mut reference = IdempotencyTable::default();
         // Keys return after they have expired, and pairs of them share a tag.
         let create_key =
@@ -200,7 +237,7 @@ mod tests {
                 assert!(table.estimate_byte_count() < 20 * KEYS_PER_MINUTE * 8 + (300 << 10));
             }
             if minute % 12 == 11 {
-                table = KeyTable::load(&runtime, directory, table.create_manifest()).unwrap();
+                table = KeyTable::load(&runtime, directory, Retention::default(), table.create_manifest()).unwrap();
             }
             for key in (minute..6000).step_by(97).map(create_key) {
                 let expected = reference.find_record(&key).map(|record| record.output);

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use parking_lot::Mutex;
-use raftsearch_index::{Index, Result};
+use raftsearch_index::Index;
 use raftsearch_model::limits::MAX_METADATA_BYTES;
 use raftsearch_model::{
     Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LANGUAGE_KEY, LogIndex,
@@ -11,7 +12,7 @@ use raftsearch_model::{
 };
 
 use crate::command::EncodedWrite;
-use crate::draft::{Draft, parse_metadata};
+use crate::draft::{Draft, parse_external_version, parse_metadata};
 use crate::external_versions::{DeletedVersion, DeletedVersions};
 use crate::output::Outcome;
 
@@ -43,6 +44,8 @@ pub(crate) struct EntryWriter<'a> {
     index: &'a mut Index,
     deleted_versions: &'a Mutex<DeletedVersions>,
     entry: &'a EncodedWrite<'a>,
+    /// It exceeds the version of `entry` if that comes from a node with outdated metadata.
+    shard_version: FormatVersion,
     log_index: LogIndex,
     work_bytes: usize,
     /// What is stored is added to it.
@@ -64,6 +67,7 @@ impl<'a> EntryWriter<'a> {
         index: &'a mut Index,
         deleted_versions: &'a Mutex<DeletedVersions>,
         entry: &'a EncodedWrite<'a>,
+        shard_version: FormatVersion,
         log_index: LogIndex,
         content_hash: &'a mut u64,
     ) -> Self {
@@ -71,6 +75,7 @@ impl<'a> EntryWriter<'a> {
             index,
             deleted_versions,
             entry,
+            shard_version,
             log_index,
             work_bytes: 0,
             content_hash,
@@ -106,8 +111,17 @@ impl<'a> EntryWriter<'a> {
             }
         }
         let edit = match change {
-            Change::Put(content) => return self.put_document(key, content),
-            Change::Delete => return self.delete_document(key),
+            Change::Put(content) => {
+                let previous_version = self.find_external_version(&key)?;
+                if previous_version.is_some() && previous_version > parse_external_version(&content.metadata)? {
+                    self.retain_external_version(&key, previous_version)?;
+                }
+                return self.put_document(key, content);
+            }
+            Change::Delete => {
+                self.retain_external_version(&key, self.find_external_version(&key)?)?;
+                return self.delete_document(key);
+            }
             Change::Versioned { external_version, content } => {
                 return self.apply_versioned(key, external_version, content);
             }
@@ -124,9 +138,28 @@ impl<'a> EntryWriter<'a> {
         {
             draft.load_row(self.index, &key)?;
         }
+        let previous_version = draft.get_external_version();
         let outcome = draft.apply_edit(edit, if_version.is_some(), self.entry.version)?;
+        if self.shard_version >= FormatVersion::V3 && previous_version > draft.get_external_version() {
+            self.retain_external_version(&key, previous_version)?;
+        }
         self.release_draft(key, draft)?;
         Ok(outcome)
+    }
+
+    /// Returns the external version of the live document with `key`, from format version 3 on.
+    fn find_external_version(&self, key: &DocumentKey) -> Result<Option<u64>> {
+        Ok(match self.drafts.get(key) {
+            _ if self.shard_version < FormatVersion::V3 => None,
+            Some(draft) => draft.get_external_version(),
+            None => self.index.get_metadata(key)?.map_or(Ok(None), |metadata| parse_external_version(&metadata))?,
+        })
+    }
+
+    /// Keeps a version that a write without one takes from the metadata, as that of a deletion is kept.
+    fn retain_external_version(&self, key: &DocumentKey, version: Option<u64>) -> Result<()> {
+        let version = version.map(|version| DeletedVersion::new(key, version, self.log_index));
+        version.map_or(Ok(()), |version| self.deleted_versions.lock().raise_version(version))
     }
 
     fn put_document(&mut self, key: DocumentKey, content: Content) -> Result<Outcome> {
@@ -144,7 +177,7 @@ impl<'a> EntryWriter<'a> {
 
     /// Puts `content`, or else deletes, if `given` is above every external version that the document is known to have had.
     fn apply_versioned(&mut self, key: DocumentKey, given: u64, content: Option<Box<Content>>) -> Result<Outcome> {
-        let mut stored = self.deleted_versions.lock().find_version(&key);
+        let mut stored = self.deleted_versions.lock().find_version(&key)?;
         if let Some(draft) = self.take_draft(&key)? {
             stored = stored.max(draft.get_external_version());
             self.release_draft(key.clone(), draft)?;
@@ -165,7 +198,7 @@ impl<'a> EntryWriter<'a> {
     }
 
     fn take_draft(&mut self, key: &DocumentKey) -> Result<Option<Draft>> {
-        self.drafts.remove(key).map_or_else(|| Draft::load(self.index, key), |draft| Ok(Some(draft)))
+        Ok(self.drafts.remove(key).map_or_else(|| Draft::load(self.index, key), |draft| Ok(Some(draft)))?)
     }
 
     /// Stores `draft`, or keeps it for a later operation of the entry.

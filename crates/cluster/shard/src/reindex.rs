@@ -79,14 +79,13 @@ impl ReindexState {
         deleted_versions: &Mutex<DeletedVersions>,
         log_index: LogIndex,
         import: Import,
-    ) -> raftsearch_index::Result<usize> {
+    ) -> anyhow::Result<usize> {
         if self.has_writes {
             return Ok(0);
         }
-        import
-            .deleted_versions
-            .into_iter()
-            .for_each(|version| deleted_versions.lock().import_version(version, log_index));
+        for version in import.deleted_versions {
+            deleted_versions.lock().raise_version(DeletedVersion { log_index, ..version })?;
+        }
         let (imported_version, mut byte_count) = (self.imported_versions.entry(import.source).or_default(), 0);
         for change in import.changes {
             // One version may span imports, and storing a change of the latest version twice has no effect.

@@ -15,15 +15,15 @@ use raftsearch_model::{
 };
 use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::attempts::{AttemptState, AttemptTable};
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::entry_class::{has_idempotency_key, has_versioned_deletion};
-use crate::external_versions::{self, DeletedVersion, DeletedVersions};
-use crate::idempotency::{self, IdempotencyTable, TableManifest};
+use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
+use crate::idempotency::{self, Retention, TableManifest};
 use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
@@ -99,22 +99,21 @@ impl ShardReader {
             return Ok(None);
         }
         let deletions = self.deletions.lock().copy_suffix(feed::get_deletion_start(query.after, &view).0);
-        feed::read_changes(&view, &deletions, query).map(Some)
+        match feed::read_changes(&view, &deletions, query) {
+            Err(_) if !self.deletions.lock().retains_chunks(&deletions) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Returns the external versions of the documents that were deleted after `log_index`, in log order: all that
-    /// are published, or at least `limit` and every one of the last entry.
-    pub fn list_deleted_versions(&self, log_index: LogIndex, limit: usize) -> Vec<DeletedVersion> {
-        let (mut versions, applied_index) = (Vec::<DeletedVersion>::new(), self.get_view().get_log_index());
-        for version in
-            self.deleted_versions.lock().iterate_versions(log_index).take_while(|it| it.log_index <= applied_index)
-        {
-            if versions.len() >= limit && versions.last().is_none_or(|last| last.log_index != version.log_index) {
-                break;
-            }
-            versions.push(version);
-        }
-        versions
+    /// are published, or at least `limit` and every one of the last entry. It may block.
+    pub fn list_deleted_versions(
+        &self,
+        log_index: LogIndex,
+        limit: usize,
+    ) -> raftsearch_index::Result<Vec<DeletedVersion>> {
+        let applied_index = self.get_view().get_log_index();
+        self.deleted_versions.lock().list_versions(log_index, applied_index, limit).map_err(convert_load_error)
     }
 
     /// Returns the evidence of the applied entries and of the current segments. It may block.
@@ -135,7 +134,7 @@ impl ShardReader {
             matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
                 && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
         };
-        let has_many_versions = || self.deleted_versions.lock().estimate_byte_count() >= MIN_RECLAIMED_BYTES;
+        let has_many_versions = || self.deleted_versions.lock().0.estimate_byte_count() >= MIN_RECLAIMED_BYTES;
         lacks(MemoryUse::Memtables, &fills_memtables)
             || lacks(MemoryUse::IdempotencyKeys, &|| self.has_key_memory() && has_idempotency_key(entry))
             || lacks(MemoryUse::Replicas, &|| has_many_versions() && has_versioned_deletion(entry))
@@ -144,7 +143,7 @@ impl ShardReader {
     /// Returns the memory of the deletions that the change feed and external versions retain.
     pub fn count_deletion_bytes(&self) -> u64 {
         let log_bytes = self.deletions.lock().get_byte_count() as u64;
-        log_bytes + self.deleted_versions.lock().estimate_byte_count()
+        log_bytes + self.deleted_versions.lock().0.estimate_byte_count()
     }
 
     /// Returns whether the expiry of this replica's idempotency keys would free memory.
@@ -181,6 +180,14 @@ struct ManifestExtension {
     deletions: DeletionManifest,
     deleted_versions: TableManifest,
     reindex: ReindexState,
+    /// The bytes that have expired at the start of `deleted_versions`, which a trim at version 2 makes unpredictable.
+    /// The release of that version neither writes nor reads this last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    front_offset: Option<u32>,
+}
+
+fn deserialize_last_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The state of one replica of a shard.
@@ -216,19 +223,18 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, ManifestExtension { running_hash, deletions, deleted_versions, reindex }) =
-            match checkpoint {
-                Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
-                None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
-            };
+        let (format_version, manifest, extension) = match checkpoint {
+            Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
+            None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
+        };
+        let ManifestExtension { running_hash, deletions, deleted_versions, reindex, front_offset } = extension;
         let options = IndexOptions { initial_version: format_version, ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
         let _memory = runtime.memory.charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings));
         let deletions = DeletionLog::load(runtime, directory, descriptor.settings.shards, deletions)?;
-        let retention = DeletedVersions::compute_retention(descriptor.settings.shards);
+        let retention = compute_retention(format_version, descriptor.settings.shards);
         let deleted_versions =
-            DeletedVersions(IdempotencyTable::load(runtime, directory, retention, deleted_versions)?);
-        let deletion_bytes = deletions.get_byte_count() as u64 + deleted_versions.estimate_byte_count();
+            DeletedVersions::load(runtime, directory, retention, deleted_versions, front_offset.unwrap_or(0))?;
         let reader = ShardReader {
             descriptor,
             index: index.get_reader(),
@@ -248,29 +254,33 @@ impl ShardStateMachine {
             directory: directory.to_owned(),
             index,
             attempts: manifest.attempts,
-            idempotency: KeyTable::load(runtime, directory, manifest.idempotency)?,
+            idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
             key_memory: runtime.memory.charge(MemoryUse::IdempotencyKeys, 0),
             is_dropped: manifest.is_dropped,
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
             _memory,
-            deletion_memory: runtime.memory.charge(MemoryUse::Replicas, deletion_bytes),
+            deletion_memory: runtime.memory.charge(MemoryUse::Replicas, 0),
             content_hash: 0,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
         };
         machine.share_retired_tables();
         machine.charge_key_memory();
+        machine.charge_deletion_memory();
         Ok(machine)
     }
 
     /// Runs at the same log index on every replica.
-    fn switch_format(&mut self, version: FormatVersion, log_index: LogIndex) {
+    fn switch_format(&mut self, version: FormatVersion, log_index: LogIndex) -> anyhow::Result<()> {
         if self.format_version == FormatVersion::V1 {
             self.reader.deletions.lock().set_floor(log_index - 1);
         }
         self.format_version = version;
         self.index.raise_format_version(version);
+        // This also restores the trimmed versions that the release of version 2 has restored on only some replicas.
+        let retention = compute_retention(version, self.reader.descriptor.settings.shards);
+        self.reader.deleted_versions.lock().0.recent.set_retention(retention)
     }
 
     /// A retry gets the output of its first attempt even after a drop, because that attempt did take effect.
@@ -345,13 +355,15 @@ impl ShardStateMachine {
     }
 
     /// Removes the documents of a retired shard, and the keys of its deletions.
-    fn clear_retired_shard(&mut self) {
+    fn clear_retired_shard(&mut self) -> anyhow::Result<()> {
         // A finished build publishes a view too, and no reader may take the empty one for current.
         self.reader.is_dropped.store(true, Ordering::Release);
         self.index.clear();
-        *self.reader.deletions.lock() = DeletionLog::default();
-        self.reader.deleted_versions.lock().0 = IdempotencyTable::default();
-        self.deletion_memory.resize(0);
+        let Self { runtime, directory, reader, .. } = self;
+        *reader.deletions.lock() = DeletionLog::load(runtime, directory, 1, DeletionManifest::default())?;
+        reader.deleted_versions.lock().0 =
+            KeyTable::load(runtime, directory, Retention::default(), TableManifest::default())?;
+        Ok(())
     }
 
     fn apply_operations(
@@ -367,8 +379,14 @@ impl ShardStateMachine {
             return Ok(Output::Malformed.encode());
         }
         self.reader.deleted_versions.lock().0.advance_time(entry.stamp);
-        let writer =
-            EntryWriter::new(&mut self.index, &self.reader.deleted_versions, entry, log_index, &mut self.content_hash);
+        let writer = EntryWriter::new(
+            &mut self.index,
+            &self.reader.deleted_versions,
+            entry,
+            self.format_version,
+            log_index,
+            &mut self.content_hash,
+        );
         let AppliedOperations { outcomes, work_bytes, deleted_keys } =
             writer.apply_operations(operations, descriptor.settings.dimensions)?;
         self.unpublished_work_bytes += work_bytes;
@@ -385,10 +403,20 @@ impl ShardStateMachine {
         let (mut deletions, time_ms) = (self.reader.deletions.lock(), self.idempotency.get_time_ms());
         keys.iter().for_each(|key| deletions.record_deletion(key, log_index, time_ms));
         deletions.remove_expired_chunks(time_ms);
-        let byte_count = deletions.get_byte_count() as u64 + self.reader.deleted_versions.lock().estimate_byte_count();
+    }
+
+    fn charge_deletion_memory(&mut self) {
+        let byte_count = self.reader.count_deletion_bytes();
         if byte_count != self.deletion_memory.get_byte_count() {
             self.deletion_memory.resize(byte_count);
         }
+    }
+
+    /// Returns whether a checkpoint would free memory of the retained deletions.
+    fn has_resident_deletions(&self) -> bool {
+        self.reader.deletions.lock().has_resident_chunks()
+            || (self.format_version >= FormatVersion::V3
+                && !self.reader.deleted_versions.lock().0.recent.get_full_chunks().is_empty())
     }
 
     /// Rounds down, so that few writes touch the node's counter.
@@ -404,7 +432,7 @@ impl ShardStateMachine {
     fn list_chunks(&self) -> Vec<Arc<Chunk>> {
         let mut chunks: Vec<_> = self.idempotency.iterate_chunks().cloned().collect();
         chunks.extend(self.reader.deletions.lock().iterate_chunks().cloned());
-        chunks.extend(self.reader.deleted_versions.lock().0.get_full_chunks().iter().cloned());
+        chunks.extend(self.reader.deleted_versions.lock().0.iterate_chunks().cloned());
         chunks
     }
 
@@ -439,7 +467,7 @@ impl StateMachine for ShardStateMachine {
             format!("entry {log_index} has an unknown format (version and kind {:?})", data.get(..2))
         })?;
         if version > self.format_version {
-            self.switch_format(version, log_index);
+            self.switch_format(version, log_index)?;
         }
         let output = match entry {
             Entry::Write(write) => match self.reader.answer_retired_write(data) {
@@ -454,7 +482,7 @@ impl StateMachine for ShardStateMachine {
                 Output::Done.encode()
             }
             Entry::Purge | Entry::EraseKeys(_) if self.reindex.fence == Fence::Retired => {
-                self.clear_retired_shard();
+                self.clear_retired_shard()?;
                 Output::Done.encode()
             }
             Entry::Drop => {
@@ -465,9 +493,10 @@ impl StateMachine for ShardStateMachine {
                 Output::Dropped.encode()
             }
             Entry::SwitchFormat => Output::Done.encode(),
+            Entry::TrimDeletions if self.format_version >= FormatVersion::V3 => Output::Done.encode(),
             Entry::TrimDeletions => {
                 self.reader.deletions.lock().trim_chunks();
-                self.reader.deleted_versions.lock().0.trim_records();
+                self.reader.deleted_versions.lock().0.recent.trim_records();
                 self.record_deletions(log_index, &[]);
                 Output::Done.encode()
             }
@@ -480,7 +509,7 @@ impl StateMachine for ShardStateMachine {
                 Output::Done.encode()
             }
             Entry::EraseKeys(last_version) => {
-                self.reader.deletions.lock().erase_keys(last_version);
+                self.reader.deletions.lock().erase_keys(last_version)?;
                 self.index.purge();
                 Output::Done.encode()
             }
@@ -513,6 +542,10 @@ impl StateMachine for ShardStateMachine {
         }
         self.index.publish(applied_index);
         self.charge_key_memory();
+        self.charge_deletion_memory();
+        if self.runtime.memory.is_exceeded(MemoryUse::Replicas) && self.has_resident_deletions() {
+            self.index.get_checkpoint_request().store(true, Ordering::Relaxed);
+        }
         *self.reader.fence.lock() = self.reindex.fence;
     }
 
@@ -522,7 +555,9 @@ impl StateMachine for ShardStateMachine {
         let chunks = self.list_chunks();
         let format_version = self.format_version;
         let has_parity = format_version >= FormatVersion::V2 && self.reader.descriptor.settings.replicas == 1;
+        let front_offset = self.reader.deleted_versions.lock().0.recent.get_front_offset();
         let extension = ManifestExtension {
+            front_offset: (format_version == FormatVersion::V2 && front_offset > 0).then_some(front_offset),
             running_hash: self.reader.running_hash.lock().clone(),
             deletions: self.reader.deletions.lock().create_manifest(),
             deleted_versions: self.reader.deleted_versions.lock().0.create_manifest(),
@@ -545,6 +580,11 @@ impl StateMachine for ShardStateMachine {
 
     fn remove_unused_files(&mut self, retained_files: &[String]) {
         self.idempotency.release_durable_records();
+        self.reader.deletions.lock().release_durable_records();
+        if self.format_version >= FormatVersion::V3 {
+            self.reader.deleted_versions.lock().0.release_durable_records();
+        }
+        self.charge_deletion_memory();
         self.charge_key_memory();
         if let Err(error) = self.try_remove_unused_files(retained_files) {
             tracing::warn!(directory = %self.directory.display(), "cannot remove unused files: {error:#}");

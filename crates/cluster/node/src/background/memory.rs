@@ -57,7 +57,7 @@ pub(super) async fn reclaim_memtables(member: &Member) -> Infallible {
 }
 
 /// Records expire by the times of later writes, which an idle or a refusing shard does not get. So this sends empty ones
-/// while the keys fill half of their share, or deletions have exceeded that of the replicas. These it also has trimmed.
+/// while the keys fill half of their share, or deletions have exceeded that of the replicas.
 pub(super) async fn expire_records(member: &Member) -> Infallible {
     let memory = &member.runtime.memory;
     loop {
@@ -73,19 +73,9 @@ pub(super) async fn expire_records(member: &Member) -> Infallible {
         for entry in snapshot.entries.values() {
             for LocalReplica { reader, .. } in entry.replicas.load().by_shard.iter().flatten() {
                 let (routes, shard) = (&entry.routes, reader.get_descriptor().shard);
-                // Only version 2 retains deletions.
-                let needs_trim = has_many_deletions && reader.count_deletion_bytes() >= MIN_RECLAIMED_BYTES;
-                if needs_trim || (has_many_keys && reader.has_key_memory()) {
-                    proposals.push(async move {
-                        member.coordinator.advance_shard_time(routes, shard, deadline).await.ok();
-                        if needs_trim {
-                            member
-                                .coordinator
-                                .commit_command(routes, shard, &Command::TrimDeletions, deadline)
-                                .await
-                                .ok();
-                        }
-                    });
+                let has_deletions = has_many_deletions && reader.count_deletion_bytes() >= MIN_RECLAIMED_BYTES;
+                if has_deletions || (has_many_keys && reader.has_key_memory()) {
+                    proposals.push(member.coordinator.advance_shard_time(routes, shard, deadline));
                 }
             }
         }

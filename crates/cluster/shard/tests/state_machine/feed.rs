@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 
 use super::*;
 
-fn create_query(after: FeedPosition, tenant: Option<&str>, limit: usize) -> ChangeQuery {
+pub fn create_query(after: FeedPosition, tenant: Option<&str>, limit: usize) -> ChangeQuery {
     ChangeQuery {
         after,
         tenant: tenant.map(Into::into),

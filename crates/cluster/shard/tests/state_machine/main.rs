@@ -1,6 +1,8 @@
 //! The semantics of writes, and their survival through checkpoints.
 
+mod external_versions;
 mod feed;
+mod reopening;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,8 +12,8 @@ use bytes::Bytes;
 use raftsearch_index::IndexOptions;
 use raftsearch_model::limits::MAX_METADATA_BYTES;
 use raftsearch_model::{
-    Change, CollectionSettings, Content, DocumentKey, ErrorCode, LogIndex, Metadata, Metric, Operation, Result, Text,
-    WriteEffect, WriteResult,
+    Change, CollectionSettings, Content, DocumentKey, ErrorCode, FormatVersion, LogIndex, Metadata, Metric, Operation,
+    Result, Text, WriteEffect, WriteResult,
 };
 use raftsearch_multiraft::{Checkpoint, StateMachine};
 use raftsearch_runtime::Runtime;
@@ -33,7 +35,11 @@ struct Replica<'a> {
     log_index: LogIndex,
 }
 
-fn open_machine(runtime: &Runtime, checkpoint: Option<&Checkpoint>) -> ShardStateMachine {
+fn open_machine(
+    runtime: &Runtime,
+    initial_version: FormatVersion,
+    checkpoint: Option<&Checkpoint>,
+) -> ShardStateMachine {
     let settings = CollectionSettings {
         dimensions: 2,
         metric: Metric::Dot,
@@ -44,18 +50,20 @@ fn open_machine(runtime: &Runtime, checkpoint: Option<&Checkpoint>) -> ShardStat
         analyzer_version: 1,
         field_weights: Default::default(),
     };
-    let descriptor =
-        ShardDescriptor { collection: 9, shard: 3, settings, initial_version: raftsearch_model::FormatVersion::LATEST }
-            .encode();
+    let descriptor = ShardDescriptor { collection: 9, shard: 3, settings, initial_version }.encode();
     let options = IndexOptions { max_memtable_rows: 8, ..IndexOptions::default() };
     ShardStateMachine::open(runtime, &descriptor, Path::new(DIRECTORY), options, checkpoint).unwrap()
 }
 
 impl<'a> Replica<'a> {
     fn new(simulation: &'a Simulation, name: &str) -> Self {
+        Self::with_version(simulation, name, FormatVersion::LATEST)
+    }
+
+    fn with_version(simulation: &'a Simulation, name: &str, version: FormatVersion) -> Self {
         let host = simulation.add_host(name);
         let runtime = host.start();
-        let (stamper, machine) = (Stamper::new(&runtime), open_machine(&runtime, None));
+        let (stamper, machine) = (Stamper::new(&runtime), open_machine(&runtime, version, None));
         Self { simulation, host, runtime, stamper, machine, log_index: 0 }
     }
 
@@ -98,7 +106,7 @@ impl<'a> Replica<'a> {
         self.host.cut_power();
         self.runtime = self.host.start();
         self.stamper = Stamper::new(&self.runtime);
-        self.machine = open_machine(&self.runtime, Some(&checkpoint));
+        self.machine = open_machine(&self.runtime, FormatVersion::V1, Some(&checkpoint));
         self.machine.publish(self.log_index);
         checkpoint
     }
@@ -137,6 +145,10 @@ fn create_put(id: &str, text: &str) -> Operation {
 
 fn create_delete(id: &str) -> Operation {
     create_operation(id, Change::Delete, None)
+}
+
+fn set_external_version(operation: Operation, version: u64) -> Operation {
+    Operation { change: operation.change.with_external_version(Some(version)).unwrap(), ..operation }
 }
 
 #[test]

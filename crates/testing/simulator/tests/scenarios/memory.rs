@@ -52,7 +52,7 @@ fn keyed_writes_are_refused_past_their_memory_until_the_keys_expire() {
 }
 
 #[test]
-fn retained_deletions_are_trimmed_and_external_versions_refused_past_their_memory() {
+fn retained_deletions_move_to_files_and_external_versions_refused_past_their_memory() {
     run_scenario(0..1, (1, 3), async |harness| {
         let [member, _] = create_collection(harness).await;
         harness.cluster.simulation.set_time_limit(Duration::from_secs(2 * 3600));
@@ -70,11 +70,14 @@ fn retained_deletions_are_trimmed_and_external_versions_refused_past_their_memor
         let change = Change::Versioned { external_version: 1, content: None };
         let create_deletion = |id| Operation { change: change.clone(), ..create_delete(id) };
         assert_eq!(write_lines(&member, (1..2000).map(create_deletion).collect(), None).await, Ok(()));
-        assert_eq!(write_lines(&member, vec![create_put(0, "open"), create_delete(0)], None).await, Ok(()));
-        harness.sleep_millis(59 * 60_000).await;
-        assert_eq!(write_lines(&member, vec![create_deletion(0)], None).await, Err(ErrorCode::Overloaded));
-        harness.sleep_millis(2 * 60_000).await;
-        assert_eq!(write_lines(&member, vec![create_deletion(0)], None).await, Ok(()));
+        harness.sleep_millis(6000).await;
         assert!(!is_exceeded());
+        assert_eq!(write_lines(&member, (2000..22_000).map(create_deletion).collect(), None).await, Ok(()));
+        assert_eq!(write_lines(&member, vec![create_put(0, "open"), create_delete(0)], None).await, Ok(()));
+        harness.sleep_millis(61 * 60_000).await;
+        assert_eq!(write_lines(&member, vec![create_deletion(0)], None).await, Err(ErrorCode::Overloaded));
+        let change = create_put(1, "open").change.with_external_version(Some(1)).unwrap();
+        let late_put = Operation { change, ..create_delete(1) };
+        assert_eq!(write_lines(&member, vec![late_put], None).await, Err(ErrorCode::VersionConflict));
     });
 }

@@ -177,8 +177,16 @@ impl<'a> Copier<'a> {
         let initial_count = changes.iter().filter(is_initial).count() as u64;
         let is_bulk = !is_complete || initial_count > 0;
         let deleted_versions = match is_complete {
-            true => self.replica.reader.list_deleted_versions(progress.deleted_versions_index, MAX_PAGE_VERSIONS),
-            false => Vec::new(),
+            true => {
+                let (reader, after) = (Arc::clone(&self.replica.reader), progress.deleted_versions_index);
+                runtime
+                    .run_blocking(Pool::Compute, move || reader.list_deleted_versions(after, MAX_PAGE_VERSIONS))
+                    .await
+            }
+            false => Ok(Vec::new()),
+        };
+        let Ok(deleted_versions) = deleted_versions.inspect_err(|error| self.replica.report_error(error)) else {
+            return PageOutcome::Failed;
         };
         let versions_index = deleted_versions.last().map_or(progress.deleted_versions_index, |last| last.log_index);
         let has_all_versions = deleted_versions.len() < MAX_PAGE_VERSIONS;
