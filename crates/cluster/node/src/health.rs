@@ -56,7 +56,8 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
             replica: handle.get_replica_id(),
             is_ready: handle.is_ready() && !handle.is_cold() && handle.get_leader().is_some(),
             is_halted: handle.is_halted(),
-            led_configuration: (handle.is_leader() && handle.has_quorum_contact()).then(|| handle.get_configuration()),
+            led_configuration: (handle.is_leader() && handle.has_quorum_contact() && !handle.is_commit_stalled())
+                .then(|| handle.get_configuration()),
         };
         (handle.get_group(), health)
     });

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use event_listener::Event;
 use parking_lot::Mutex;
 use raftsearch_model::{LogIndex, NodeId};
+use raftsearch_recovery::Recovery;
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
@@ -62,7 +63,10 @@ pub struct ReplicaHandle {
     /// The applied index from which the replica counts as caught up.
     pub(crate) ready_index: AtomicU64,
     pub(crate) durable_configuration_index: AtomicU64,
+    /// [`Recovery::count_other_disks`] when the replica was last known to have every committed entry.
+    pub(crate) confirmed_other_disk_count: AtomicU64,
     pub(crate) has_quorum_contact: AtomicBool,
+    pub(crate) is_commit_stalled: AtomicBool,
     pub(crate) is_under_pressure: AtomicBool,
     pub(crate) is_halted: AtomicBool,
     is_cold: AtomicBool,
@@ -99,7 +103,9 @@ impl ReplicaHandle {
             durable_vote: Mutex::default(),
             ready_index: AtomicU64::new(ABSENT),
             durable_configuration_index: AtomicU64::new(0),
+            confirmed_other_disk_count: AtomicU64::new(ABSENT),
             has_quorum_contact: AtomicBool::new(false),
+            is_commit_stalled: AtomicBool::new(false),
             is_under_pressure: AtomicBool::new(false),
             is_halted: AtomicBool::new(record.is_halted),
             is_cold: AtomicBool::new(is_cold),
@@ -177,6 +183,17 @@ impl ReplicaHandle {
     /// Returns whether the replica has lately heard from a leader or from a majority of the voters.
     pub fn has_quorum_contact(&self) -> bool {
         self.has_quorum_contact.load(Relaxed)
+    }
+
+    /// Returns whether the replica has had every committed entry during this process, and no other disk can have replaced
+    /// it since. Only then does it repair a pair of voters by itself.
+    pub fn is_confirmed_current(&self, recovery: &Recovery) -> bool {
+        self.confirmed_other_disk_count.load(Relaxed) == recovery.count_other_disks()
+    }
+
+    /// Returns whether the replica leads, but refuses proposals because no majority stores its entries.
+    pub fn is_commit_stalled(&self) -> bool {
+        self.is_commit_stalled.load(Relaxed)
     }
 
     /// Returns whether the replica was removed, or replaced by another handle.

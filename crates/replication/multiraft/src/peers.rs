@@ -22,6 +22,8 @@ const IDLE_DELAY_TICKS: u64 = 10;
 pub(crate) struct Peer {
     pub disk: DiskId,
     pub health: NodeHealth,
+    /// The tick of its first frame since it connected.
+    connection_tick: u64,
     is_live: bool,
     detector: FailureDetector,
 }
@@ -42,6 +44,8 @@ struct Outbox {
 pub(crate) struct Peers {
     recovery: Recovery,
     peers: HashMap<NodeId, Peer>,
+    /// The disks from which this process has accepted a frame.
+    pub known_disks: HashSet<DiskId>,
     outboxes: HashMap<NodeId, Outbox>,
     /// For each lane, the peers whose frame the next flush sends. It may contain duplicates.
     pending_frames: [Vec<NodeId>; 2],
@@ -61,6 +65,7 @@ impl Peers {
         Self {
             recovery,
             peers: HashMap::default(),
+            known_disks: HashSet::default(),
             outboxes: HashMap::default(),
             pending_frames: Default::default(),
             tick: 0,
@@ -74,9 +79,19 @@ impl Peers {
         }
     }
 
-    /// See [`Recovery::is_unconfirmed_copy`].
-    pub fn is_own_disk_unconfirmed(&self) -> bool {
-        self.recovery.is_unconfirmed_copy()
+    pub fn get_recovery(&self) -> &Recovery {
+        &self.recovery
+    }
+
+    /// Returns whether a process on the disk of `member` has answered a handshake and has not timed out since.
+    pub fn is_running(&self, member: &Member) -> bool {
+        self.peers.get(&member.node).is_none_or(|peer| peer.is_live)
+            && self.recovery.is_peer_running(member.node, member.disk)
+    }
+
+    /// Returns whether one process of `node` has been connected since before `tick`.
+    pub fn is_connected_since(&self, node: NodeId, tick: u64) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.connection_tick < tick)
     }
 
     /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
@@ -87,8 +102,9 @@ impl Peers {
             // A frame that another lane delivers after the disconnection would revive a dead leader.
             Entry::Vacant(_) if !self.recovery.get_transport().is_connected(node) => return None,
             Entry::Vacant(entry) => {
+                self.known_disks.insert(disk);
                 let detector = FailureDetector::new(self.timeouts, self.tick);
-                entry.insert(Peer { disk, health: header.health, is_live: false, detector })
+                entry.insert(Peer { disk, health: header.health, connection_tick: self.tick, is_live: false, detector })
             }
         };
         (peer.disk, peer.health) = (disk, header.health);

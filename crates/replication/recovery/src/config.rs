@@ -54,6 +54,11 @@ impl RecoveryConfig {
         self.initial_cluster.keys().next().copied().filter(|_| self.join_addresses.is_empty())
     }
 
+    /// Returns the configured addresses of other nodes.
+    pub(crate) fn list_peer_addresses(&self) -> impl Iterator<Item = &String> {
+        self.list_other_founders().map(|(_, address)| address).chain(&self.join_addresses)
+    }
+
     pub(crate) fn list_other_founders(&self) -> impl Iterator<Item = (NodeId, &String)> {
         self.initial_cluster.iter().map(|(&node, address)| (node, address)).filter(|&(node, _)| node != self.node_id)
     }

@@ -65,7 +65,12 @@ pub(crate) fn lock_directory(runtime: &Runtime, directory: &Path) -> Result<Dire
 }
 
 /// Begins a boot on the locked directory, under a new disk id if the old one is rejected or damaged.
-pub(crate) fn open_directory(runtime: &Runtime, config: &RecoveryConfig) -> Result<OpenDirectory, RecoveryError> {
+/// `is_greeted` says whether a member has greeted this node, and so can repair it.
+pub(crate) fn open_directory(
+    runtime: &Runtime,
+    config: &RecoveryConfig,
+    is_greeted: bool,
+) -> Result<OpenDirectory, RecoveryError> {
     // The start may need the space. If the file stays, its next creation truncates it.
     runtime.disk.remove_file(&config.data_directory.join(DATA_NAME).join(RESERVE_FILE_NAME)).ok();
     let mut wal_config = config.wal.clone();
@@ -77,7 +82,7 @@ pub(crate) fn open_directory(runtime: &Runtime, config: &RecoveryConfig) -> Resu
             return Err(RecoveryError::WrongNode { stored: identity.node_id, configured: config.node_id });
         }
         Some(identity) => identity,
-        None => create_identity(runtime, config, &mut files)?,
+        None => create_identity(runtime, config, &mut files, is_greeted)?,
     };
     let data_path = config.data_directory.join(DATA_NAME);
     let (wal, mut records) = loop {
@@ -98,7 +103,7 @@ pub(crate) fn open_directory(runtime: &Runtime, config: &RecoveryConfig) -> Resu
             Err(error @ WalError::Corruption { .. }) => error.to_string(),
             Err(error) => return Err(error.into()),
         };
-        if identity.addresses.is_empty() {
+        if identity.addresses.is_empty() && !is_greeted {
             return Err(RecoveryError::Unrepairable(damage));
         }
         tracing::error!(damage, "the write-ahead log is damaged; the node will be rebuilt from its peers");
@@ -121,11 +126,12 @@ fn create_identity(
     runtime: &Runtime,
     config: &RecoveryConfig,
     files: &mut IdentityFiles,
+    is_greeted: bool,
 ) -> Result<Identity, RecoveryError> {
     let mut identity = Identity::new(runtime, config.node_id, files.file_identity);
     if has_data(runtime, &config.data_directory)? {
         let damage = "both identity files are missing or corrupt";
-        if config.join_addresses.is_empty() && config.list_other_founders().next().is_none() {
+        if config.list_peer_addresses().next().is_none() && !is_greeted {
             return Err(RecoveryError::Unrepairable(damage.to_owned()));
         }
         tracing::error!("{damage}; the node will be rebuilt from its peers");

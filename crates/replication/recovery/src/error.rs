@@ -7,6 +7,8 @@ use raftsearch_model::FormatVersion;
 use raftsearch_transport::NodeId;
 use raftsearch_wal::WalError;
 
+use crate::ClusterId;
+
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -28,6 +30,16 @@ pub enum RecoveryError {
         stored: NodeId,
         /// The configured id.
         configured: NodeId,
+    },
+    /// The settings name the nodes of another cluster than that of the data directory.
+    #[error("the data directory belongs to cluster {stored:016x}, but the node at {address} to {configured:016x}")]
+    WrongCluster {
+        /// The id in the directory.
+        stored: ClusterId,
+        /// The id of the cluster at `address`.
+        configured: ClusterId,
+        /// An address of the settings.
+        address: String,
     },
     /// The data directory was written in another format.
     #[error("{path} has format version {version}, but this release supports versions up to {}", FormatVersion::LATEST)]

@@ -50,6 +50,11 @@ pub(crate) struct Greeting {
 }
 
 impl Greeting {
+    /// Returns whether the sender runs on a copied directory that not every member has checked yet.
+    pub fn is_from_waiting_copy(&self) -> bool {
+        self.needs_description && matches!(self.status, ClusterStatus::Member(_))
+    }
+
     pub fn encode(&self) -> Bytes {
         match self.versions {
             Some(versions) => postcard::to_stdvec(&(self, versions)),

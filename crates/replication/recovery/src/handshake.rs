@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use crate::boot::Boot;
 use crate::greeting::Greeting;
 use crate::history::Watermark;
+use crate::state::PeerState;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -103,10 +104,21 @@ impl Boot {
             if let Err(error) = self.exchange_greetings(&address, Some(node), attempts.timeout).await {
                 attempts.record_failure(&address, &error);
                 let mut state = self.state.lock();
+                if state.get_dial_address(node) == Some(&address) {
+                    state.peers.entry(node).and_modify(|peer| peer.last_error = Some(error.kind()));
+                }
+                if state.are_members_complete && !state.members.contains(&node) {
+                    state.mark_departed(node);
+                }
                 if state.departed_peers.contains(&node) {
                     state.peers.remove(&node);
+                }
+                // The lanes of a refused process would replace those of the node whose id it uses.
+                if state.peers.get(&node).is_none_or(PeerState::is_refusing) {
                     self.transport.remove_peer(node);
                 }
+                drop(state);
+                self.changed.notify(usize::MAX);
             }
             let deadline = self.runtime.now() + attempts.retry_interval;
             self.runtime.sleep(MIN_RETRY_INTERVAL).await;
@@ -122,12 +134,12 @@ impl Boot {
         MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MISSING_PEER * missing_count as u32)
     }
 
-    /// Runs until any member has been verified.
+    /// Runs until any member has been verified, and a copy has been checked by all.
     async fn greet_seed(self: Arc<Self>, address: String) {
         let mut attempts = Attempts::new();
         let is_needed = || {
             let state = self.state.lock();
-            state.is_active() && state.peers.values().all(|peer| peer.verified.is_none())
+            state.is_active() && (state.is_copy || state.peers.values().all(|peer| peer.verified.is_none()))
         };
         while is_needed() {
             if let Err(error) = self.exchange_greetings(&address, None, attempts.timeout).await {
@@ -143,16 +155,23 @@ impl Boot {
         node: Option<NodeId>,
         timeout: Duration,
     ) -> io::Result<()> {
+        if address.is_empty() {
+            return Err(io::Error::other("no node at a configured address has reported the peer's address yet"));
+        }
         let needs_description =
             node.is_some_and(|node| self.state.lock().peers.get(&node).is_some_and(|peer| peer.needs_description));
         let request = self.create_greeting(node, needs_description).await.ok_or(io::ErrorKind::Interrupted)?;
         let response = self.transport.call_address(address, request, self.runtime.now() + timeout).await?;
         let greeting = Greeting::decode(&response).ok_or_else(|| io::Error::other("the peer is not ready"))?;
-        let result = match node {
-            Some(node) if node != greeting.sender => Err(format!("node {node} is expected at this address")),
-            _ => self.process_greeting(&greeting).await,
+        let result = async {
+            if let Some(node) = node.filter(|&node| node != greeting.sender) {
+                return Err(format!("node {node} is expected at this address"));
+            }
+            self.check_sender(&greeting, Some(address))?;
+            self.process_greeting(&greeting).await
         };
         result
+            .await
             .map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, format!("node {}: {reason}", greeting.sender)))
     }
 
@@ -160,7 +179,7 @@ impl Boot {
     /// every release logs.
     async fn answer_greeting(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
         let Some(greeting) = Greeting::decode(&request) else { return Ok(Bytes::new()) };
-        self.state.lock().check_versions(&greeting)?;
+        self.check_sender(&greeting, None)?;
         if let Err(reason) = self.process_greeting(&greeting).await {
             tracing::debug!(peer = greeting.sender, address = greeting.address, reason, "refused a peer's greeting");
         }
@@ -173,9 +192,15 @@ impl Boot {
         self.flush_before_handshake().await.then(|| greeting.encode())
     }
 
+    /// Fails if nothing in `greeting` may be used. `dialed_address` is where it answered, if it is a response.
+    fn check_sender(&self, greeting: &Greeting, dialed_address: Option<&str>) -> Result<(), String> {
+        let mut state = self.state.lock();
+        state.check_versions(greeting)?;
+        state.check_sender_is_unique(greeting, self.transport.is_connected(greeting.sender), dialed_address)
+    }
+
     async fn process_greeting(self: &Arc<Self>, greeting: &Greeting) -> Result<(), String> {
-        let is_connected = self.transport.is_connected(greeting.sender);
-        let result = self.state.lock().receive_greeting(greeting, is_connected);
+        let result = self.state.lock().receive_greeting(greeting);
         self.publish_changes();
         if let Some(peer_boot) = result?
             && self.flush_before_handshake().await
@@ -201,7 +226,11 @@ impl Boot {
         if state.peers.get(&node).is_some_and(|peer| peer.verified_by == Some(boot_id)) {
             self.transport.set_peer(node, address);
         }
-        let previous = state.peers.get_mut(&node).and_then(|peer| peer.verified.replace((disk_id, boot_id)));
+        let Some(peer) = state.peers.get_mut(&node) else { return };
+        let previous = peer.verified.replace((disk_id, boot_id));
+        if let Some((_, replaced_boot)) = previous.filter(|previous| previous.0 == disk_id && previous.1 != boot_id) {
+            peer.replaced_boot = Some(replaced_boot);
+        }
         drop(state);
         if previous != Some((disk_id, boot_id)) {
             tracing::debug!(peer = node, disk_id = format_args!("{disk_id:016x}"), "verified a peer");

@@ -8,8 +8,8 @@ use raftsearch_transport::NodeId;
 use raftsearch_wal::Sequence;
 use serde::{Deserialize, Serialize};
 
-use crate::Genesis;
 use crate::history::{BootId, History, Watermark};
+use crate::{Genesis, RecoveryConfig};
 
 /// How many of a peer's disks keep their watermark, in case an earlier disk returns.
 const MAX_DISKS_PER_PEER: usize = 8;
@@ -89,6 +89,14 @@ impl Identity {
 
     pub fn get_confirmed_genesis(&self) -> Option<&Genesis> {
         self.genesis.as_ref().filter(|_| self.is_confirmed)
+    }
+
+    /// Returns whether `config` names other nodes, but only at addresses that this directory has never known.
+    pub fn is_relocated(&self, config: &RecoveryConfig) -> bool {
+        let founders = self.genesis.iter().flat_map(|genesis| genesis.founders.values());
+        let known_addresses = Vec::from_iter(founders.map(|founder| &founder.address).chain(self.addresses.values()));
+        let mut addresses = config.list_peer_addresses().peekable();
+        addresses.peek().is_some() && !addresses.any(|address| known_addresses.contains(&address))
     }
 
     pub fn get_watermarks(&self, peer: NodeId) -> &[Watermark] {

@@ -11,6 +11,8 @@
 //!   its boot and its last synced sequence. Peers store it. A stored watermark outside the disk's own history proves
 //!   that the disk has lost state.
 //! - Two processes exchange Raft frames only after each has checked the other's history and stored the other's boot.
+//! - Peers store the boot of a copied directory only once every member has checked it.
+//! - A connected peer is replaced only by a process that answers at its address.
 //! - A disk that has lost state is quarantined, and its id is never used again by this directory.
 //! - A cluster is founded only if every founder reports that it has none, and is used only after every founder has
 //!   stored its genesis.
@@ -26,6 +28,7 @@ mod boot;
 mod bootstrap;
 mod config;
 mod directory;
+mod duplicates;
 mod error;
 mod greeting;
 mod handshake;
@@ -33,6 +36,7 @@ mod history;
 mod identity;
 mod identity_file;
 mod log;
+mod probes;
 mod recovery;
 mod space;
 mod startup;

@@ -183,6 +183,8 @@ async fn run_maintenance(boot: Arc<Boot>) {
         if is_log_idle && !boot.state.lock().unsaved_peers.is_empty() {
             boot.update_identity(|_| {}).await;
         }
+        // Saves the members that were added or removed.
+        boot.flush_identity().await;
         boot.runtime.sleep(MAINTENANCE_INTERVAL).await;
     }
 }

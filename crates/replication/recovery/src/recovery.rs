@@ -40,9 +40,15 @@ impl Recovery {
         self.boot.watermark.disk_id
     }
 
-    /// Returns whether the directory is a copy that no peer could show to be current.
-    pub fn is_unconfirmed_copy(&self) -> bool {
-        self.boot.state.lock().is_unconfirmed_copy
+    /// Returns how many other disks of this node peers have reported to this process. A rise means that another disk may
+    /// have replaced this one while the process was paused or cut off.
+    pub fn count_other_disks(&self) -> u64 {
+        self.boot.state.lock().other_disks.len() as u64
+    }
+
+    /// Returns whether the last handshake with `peer` succeeded, and showed `disk_id`. The peer may still be starting.
+    pub fn is_peer_running(&self, peer: NodeId, disk_id: DiskId) -> bool {
+        self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.get_running_disk() == Some(disk_id))
     }
 
     /// Returns the paths of the directories with the data of this node's rejected disks.
@@ -156,12 +162,16 @@ impl Recovery {
         Some(disk_id)
     }
 
-    /// Introduces a member of the cluster. A connected peer keeps the address that it advertised itself.
+    /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself.
     pub fn add_peer(&self, peer: NodeId, address: &str) {
         let mut state = self.boot.state.lock();
         state.departed_peers.remove(&peer);
+        state.members.insert(peer);
         let revision = state.revision;
-        let known = state.peers.get(&peer).filter(|_| self.boot.transport.is_connected(peer));
+        let known = state
+            .peers
+            .get(&peer)
+            .filter(|known| known.get_running_disk().is_some() || self.boot.transport.is_connected(peer));
         let address = known.map_or(address, |known| &known.address).to_owned();
         state.set_peer_address(peer, &address);
         if state.revision != revision {
@@ -172,11 +182,12 @@ impl Recovery {
 
     /// Forgets a node that has left the cluster, as soon as it stops answering. Until then it can learn that it has.
     pub fn remove_peer(&self, peer: NodeId) {
-        let mut state = self.boot.state.lock();
-        state.departed_peers.insert(peer);
-        if state.identity.addresses.remove(&peer).is_some() {
-            state.revision += 1;
-        }
+        self.boot.state.lock().mark_departed(peer);
+    }
+
+    /// States that [`Self::add_peer`] has introduced every member. Any other peer is removed when it stops answering.
+    pub fn mark_members_complete(&self) {
+        self.boot.state.lock().are_members_complete = true;
     }
 
     /// Completes when the disk has been rejected after start-up, because a peer that was unreachable then has

@@ -12,7 +12,8 @@ use crate::boot::Boot;
 use crate::bootstrap::FOUNDING_DELAY;
 use crate::directory::{DirectoryLock, OpenDirectory, lock_directory, open_directory};
 use crate::identity::generate_id;
-use crate::state::State;
+use crate::probes::listen_for_member;
+use crate::state::{PeerState, State};
 use crate::{Recovery, RecoveryConfig, RecoveryError};
 
 /// How long a restart waits for its first peer. A node that is alone in its groups must not wait forever.
@@ -37,13 +38,25 @@ impl Startup {
         let config = Arc::new(config);
         let (job_runtime, path) = (runtime.clone(), config.data_directory.clone());
         let lock = runtime.run_blocking(Pool::Log, move || lock_directory(&job_runtime, &path)).await?;
-        let directory = begin_boot(&runtime, &config).await?;
-        let transport = Transport::start(runtime.clone(), config.node_id, &config.listen_address)
-            .await
-            .map_err(|error| RecoveryError::Listen { address: config.listen_address.clone(), error })?;
+        let start_transport = async || {
+            let result = Transport::start(runtime.clone(), config.node_id, &config.listen_address).await;
+            result.map_err(|error| RecoveryError::Listen { address: config.listen_address.clone(), error })
+        };
+        let (directory, transport) = match begin_boot(&runtime, &config, false).await {
+            // The settings of a sole founder do not name the nodes that have joined it.
+            Err(error @ RecoveryError::Unrepairable(_)) => {
+                let transport = start_transport().await?;
+                let is_greeted = listen_for_member(&runtime, &transport).await;
+                let result = if is_greeted { begin_boot(&runtime, &config, true).await } else { Err(error) };
+                (result.inspect_err(|_| transport.close())?, transport)
+            }
+            result => (result?, start_transport().await?),
+        };
         let (boot, records) = Boot::new(runtime, config, transport, directory);
-        boot.start_handshakes();
-        Ok(Self { boot, records, lock: Some(lock) })
+        let startup = Self { boot, records, lock: Some(lock) };
+        startup.boot.check_configured_cluster().await?;
+        startup.boot.start_handshakes();
+        Ok(startup)
     }
 
     /// Returns the transport, so that services can be registered before the first request.
@@ -64,7 +77,7 @@ impl Startup {
             self.records = Vec::new();
             check_saved(self.boot.close().await)?;
             let Boot { runtime, config, transport, .. } = &*self.boot;
-            let directory = begin_boot(runtime, config).await?;
+            let directory = begin_boot(runtime, config, false).await?;
             (self.boot, self.records) = Boot::new(runtime.clone(), Arc::clone(config), transport.clone(), directory);
             self.boot.start_handshakes();
         }
@@ -87,6 +100,11 @@ impl Startup {
     /// every member.
     async fn wait_until_checked(&self) {
         let is_checked_by_all = |state: &State| state.list_unchecked_peers().is_empty();
+        let is_restart = self.boot.watermark.boot_number > 1;
+        if is_restart {
+            // The directory may be from before the first node joined.
+            self.wait_with_timeout(FOUNDING_DELAY, |state| !state.peers.is_empty()).await;
+        }
         if self.boot.state.lock().is_copy {
             while !self.wait_with_timeout(REPORT_INTERVAL, is_checked_by_all).await {
                 let peers = self.boot.state.lock().list_unchecked_peers();
@@ -95,11 +113,16 @@ impl Startup {
                     "the data directory is a copy; waiting for these peers to confirm that it is current"
                 );
             }
-        } else if self.boot.watermark.boot_number > 1 {
+        } else if is_restart {
             let is_checked_by_any =
-                |state: &State| state.peers.is_empty() || state.peers.values().any(|peer| peer.has_checked_disk);
+                |state: &State| state.peers.is_empty() || state.peers.values().any(|peer| peer.checking_disk.is_some());
             self.wait_with_timeout(FIRST_PEER_TIMEOUT, is_checked_by_any).await;
             self.wait_with_timeout(OTHER_PEERS_TIMEOUT, is_checked_by_all).await;
+            let is_admitted =
+                |state: &State| is_checked_by_any(state) || !state.peers.values().any(PeerState::is_refusing);
+            while !self.wait_with_timeout(REPORT_INTERVAL, is_admitted).await {
+                tracing::warn!("waiting, because every peer that answers refuses this process");
+            }
         }
     }
 
@@ -113,11 +136,8 @@ impl Startup {
     async fn accept_disk(&self) -> Result<bool, RecoveryError> {
         {
             let mut state = self.boot.state.lock();
-            let has_changed_disk = |peer: &_| state.identity.get_watermarks(*peer).len() > 1;
-            state.is_unconfirmed_copy =
-                state.is_copy && state.peers.len() == 1 && state.peers.keys().all(has_changed_disk);
-            // An unconfirmed copy is still one at its next start.
-            if std::mem::take(&mut state.is_copy) && !state.is_unconfirmed_copy {
+            if std::mem::take(&mut state.is_copy) {
+                state.peers.values().for_each(|peer| peer.wake.notify_one());
                 state.identity.file_identity = self.boot.file_identity;
                 state.revision += 1;
             }
@@ -143,9 +163,13 @@ impl Drop for Startup {
     }
 }
 
-async fn begin_boot(runtime: &Runtime, config: &Arc<RecoveryConfig>) -> Result<OpenDirectory, RecoveryError> {
+async fn begin_boot(
+    runtime: &Runtime,
+    config: &Arc<RecoveryConfig>,
+    is_greeted: bool,
+) -> Result<OpenDirectory, RecoveryError> {
     let (job_runtime, config) = (runtime.clone(), Arc::clone(config));
-    runtime.run_blocking(Pool::Log, move || open_directory(&job_runtime, &config)).await
+    runtime.run_blocking(Pool::Log, move || open_directory(&job_runtime, &config, is_greeted)).await
 }
 
 fn check_saved(is_saved: bool) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! A boot's knowledge of its peers, and how greetings change it. Nothing here does I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use raftsearch_transport::NodeId;
@@ -15,20 +16,38 @@ use crate::{DiskId, RecoveryConfig};
 /// What this boot knows about one peer.
 #[derive(Default)]
 pub(crate) struct PeerState {
-    /// The advertised address.
+    /// The advertised address, or an empty string while it is unknown.
     pub address: String,
     /// The process whose history passed and whose boot is stored here.
     pub verified: Option<(DiskId, BootId)>,
     /// The peer's process that has verified this boot.
     pub verified_by: Option<BootId>,
-    /// The peer's watermarks have been compared with this disk's history.
-    pub has_checked_disk: bool,
+    /// The verified process that a later one with the same disk id has replaced.
+    pub replaced_boot: Option<BootId>,
+    /// The peer's disk whose watermarks have been compared with this disk's history.
+    pub checking_disk: Option<DiskId>,
+    /// Since that comparison, the peer has verified another process on a copy of this disk.
+    pub has_chosen_copy: bool,
+    /// Why the peer could not be greeted since its last greeting.
+    pub last_error: Option<io::ErrorKind>,
     /// The newest format version of the release that last greeted.
     pub newest_version: Option<u8>,
     pub needs_description: bool,
     pub has_task: bool,
     /// Wakes the task that greets the peer.
     pub wake: Arc<Notify>,
+}
+
+impl PeerState {
+    /// Returns the peer's disk if its last handshake with this boot succeeded.
+    pub fn get_running_disk(&self) -> Option<DiskId> {
+        self.checking_disk.filter(|_| self.last_error.is_none())
+    }
+
+    /// Returns whether the peer runs, but refuses to check this disk.
+    pub fn is_refusing(&self) -> bool {
+        self.last_error == Some(io::ErrorKind::PermissionDenied)
+    }
 }
 
 /// The mutable state of a boot.
@@ -41,12 +60,15 @@ pub(crate) struct State {
     pub unsaved_peers: BTreeSet<NodeId>,
     pub bootstrap: Bootstrap,
     pub peers: BTreeMap<NodeId, PeerState>,
+    /// The nodes that were introduced as members, and whether that includes all current ones.
+    pub members: BTreeSet<NodeId>,
+    pub are_members_complete: bool,
     /// Nodes that have left the cluster. Each is answered while it runs, and forgotten when it stops.
     pub departed_peers: BTreeSet<NodeId>,
     /// The directory is a copy that peers have not accepted yet.
     pub is_copy: bool,
-    /// The directory is a copy, and its only peer has had several disks, so it may not know the later state.
-    pub is_unconfirmed_copy: bool,
+    /// The other disks that peers have seen under this node's id.
+    pub other_disks: BTreeSet<DiskId>,
     /// While `is_copy`, the nodes that have left the cluster according to each peer.
     pub reported_departures: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// Start-up has finished, so the disk id can no longer change within this process.
@@ -57,6 +79,10 @@ pub(crate) struct State {
 impl State {
     pub fn new(config: Arc<RecoveryConfig>, identity: Identity, is_copy: bool) -> Self {
         let mut addresses = identity.addresses.clone();
+        if is_copy && identity.is_relocated(&config) {
+            // The stored addresses may be those of the cluster that this one was cloned from.
+            addresses.values_mut().for_each(String::clear);
+        }
         if !identity.is_confirmed {
             addresses.extend(config.list_other_founders().map(|(node, address)| (node, address.clone())));
         }
@@ -68,9 +94,11 @@ impl State {
             unsaved_peers: BTreeSet::new(),
             bootstrap: Bootstrap::default(),
             peers: addresses.into_iter().map(create_peer).collect(),
+            members: BTreeSet::new(),
+            are_members_complete: false,
             departed_peers: BTreeSet::new(),
             is_copy,
-            is_unconfirmed_copy: false,
+            other_disks: BTreeSet::new(),
             reported_departures: BTreeMap::new(),
             is_running: false,
             is_stopped: false,
@@ -119,10 +147,19 @@ impl State {
         }
     }
 
+    /// Keeps later boots, and copies on other nodes, from waiting for `node`.
+    pub fn mark_departed(&mut self, node: NodeId) {
+        self.departed_peers.insert(node);
+        if self.identity.addresses.remove(&node).is_some() {
+            self.revision += 1;
+        }
+    }
+
     /// Returns the peers whose watermarks start-up still waits for.
     pub fn list_unchecked_peers(&self) -> Vec<NodeId> {
         let is_member = |node| !self.reported_departures.values().any(|departed| departed.contains(node));
-        let unchecked = self.peers.iter().filter(|(node, peer)| !peer.has_checked_disk && is_member(*node));
+        let is_unchecked = |peer: &PeerState| peer.checking_disk.is_none() || peer.is_refusing();
+        let unchecked = self.peers.iter().filter(|(node, peer)| is_unchecked(peer) && is_member(*node));
         unchecked.map(|(&node, _)| node).collect()
     }
 
@@ -130,6 +167,11 @@ impl State {
     pub fn create_greeting(&self, recipient: Option<NodeId>, is_description_needed: bool) -> Greeting {
         let peer = recipient.and_then(|node| self.peers.get(&node));
         let genesis = self.identity.get_confirmed_genesis().filter(|_| is_description_needed);
+        let addresses = self
+            .identity
+            .addresses
+            .iter()
+            .map(|(&node, stored)| (node, self.peers.get(&node).map_or(stored, |peer| &peer.address).clone()));
         Greeting {
             sender: self.config.node_id,
             address: self.config.get_advertise_address().to_owned(),
@@ -138,7 +180,7 @@ impl State {
             needs_description: !self.identity.is_confirmed || self.is_copy,
             description: genesis.map(|genesis| ClusterDescription {
                 genesis: genesis.clone(),
-                addresses: self.identity.addresses.clone(),
+                addresses: addresses.collect(),
                 departed_peers: self.departed_peers.clone(),
             }),
             recipient,
@@ -149,15 +191,9 @@ impl State {
     }
 
     /// Takes in a greeting. Returns the sender's boot if it may be verified once the identity is durable.
-    /// `is_sender_connected` says whether a process with the sender's node id has open connections to this one.
-    pub fn receive_greeting(
-        &mut self,
-        greeting: &Greeting,
-        is_sender_connected: bool,
-    ) -> Result<Option<Watermark>, String> {
+    pub fn receive_greeting(&mut self, greeting: &Greeting) -> Result<Option<Watermark>, String> {
         let (sender, own_boot, sender_boot) =
             (greeting.sender, self.identity.history.current, greeting.history.current);
-        self.check_versions(greeting)?;
         if sender == self.config.node_id && sender_boot.boot_id != own_boot.boot_id {
             return Err("it has the id of this node".to_owned());
         }
@@ -167,10 +203,7 @@ impl State {
         if let Some(evidence) =
             greeting.recipient_watermarks.iter().find(|stored| self.identity.history.is_contradicted_by(stored))
         {
-            tracing::error!(peer = sender, ?evidence, "a peer has seen later state of this disk than it holds");
-            self.identity.is_rejected = true;
-            self.revision += 1;
-            return Ok(None);
+            return self.receive_evidence(greeting, evidence).map(|()| None);
         }
         if !self.identity.is_confirmed {
             self.advance_bootstrap(greeting)?;
@@ -186,32 +219,41 @@ impl State {
         if own_id != sender_id {
             return Err(format!("it belongs to cluster {sender_id:016x}, but this node belongs to {own_id:016x}"));
         }
-        if let Some(peer) = self.peers.get(&sender)
-            && is_sender_connected
-            && peer.verified.is_some_and(|(disk_id, _)| disk_id != sender_boot.disk_id)
-            && peer.address != greeting.address
-            && self.get_dial_address(sender) != Some(&greeting.address)
-        {
-            return Err(format!("its id is in use by the node at {}", peer.address));
-        }
+        let reported_disks = greeting.recipient_watermarks.iter().map(|watermark| watermark.disk_id);
+        self.other_disks.extend(reported_disks.filter(|&disk_id| disk_id != own_boot.disk_id));
         if let Some(description) = greeting.description.as_ref().filter(|_| self.is_copy) {
-            self.reported_departures.insert(sender, description.departed_peers.clone());
+            self.learn_members(sender, description);
         }
         if self.identity.get_watermarks(sender).iter().any(|stored| greeting.history.is_contradicted_by(stored)) {
             // The watermark stays, and the sender finds it in this node's greeting.
             return Err("its disk has lost state that this node has seen".to_owned());
         }
         self.raise_cluster_version(greeting.get_versions().oldest.try_into().unwrap_or_default());
-        self.set_peer_address(sender, &greeting.address);
-        if self.identity.record_boot(sender, sender_boot) {
-            self.revision += 1;
-        }
         let peer = self.track_peer(sender, &greeting.address);
-        peer.has_checked_disk = true;
+        (peer.checking_disk, peer.last_error, peer.has_chosen_copy) = (Some(sender_boot.disk_id), None, false);
         peer.newest_version = Some(greeting.get_versions().newest);
         if greeting.verified_boot == Some(own_boot.boot_id) {
             peer.verified_by = Some(sender_boot.boot_id);
         }
+        // A stored boot of the copy would contradict its original, to which the operator can still return.
+        if greeting.is_from_waiting_copy() {
+            return Ok(None);
+        }
+        self.set_peer_address(sender, &greeting.address);
+        if self.identity.record_boot(sender, sender_boot) {
+            self.revision += 1;
+        }
         Ok(Some(sender_boot))
+    }
+
+    /// Makes a copy wait for the members that `sender` knows, which may have joined, moved or left since.
+    fn learn_members(&mut self, sender: NodeId, description: &ClusterDescription) {
+        self.reported_departures.insert(sender, description.departed_peers.clone());
+        for (&node, address) in description.addresses.iter().filter(|&(&node, _)| node != self.config.node_id) {
+            let peer = self.peers.entry(node).or_default();
+            if peer.get_running_disk().is_none() && !address.is_empty() {
+                peer.address.clone_from(address);
+            }
+        }
     }
 }

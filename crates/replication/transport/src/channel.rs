@@ -76,6 +76,7 @@ pub(crate) struct Channel {
     pub peer_process: u64,
     /// Whether the node with the lower id dialed.
     pub is_preferred: bool,
+    pub creation_time: Instant,
     state: Mutex<ChannelState>,
     pub resources: ResourceTable,
     pacer: FramePacer,
@@ -101,6 +102,7 @@ impl Channel {
             lane,
             peer_process,
             is_preferred,
+            creation_time: clock.now(),
             state: Mutex::default(),
             resources: ResourceTable::default(),
             pacer: FramePacer::default(),

@@ -29,7 +29,9 @@ pub(crate) async fn dial_address(
     deadline: Instant,
 ) -> io::Result<(Box<dyn Connection>, Answer)> {
     let exchange = async {
-        let mut connection = runtime.network.connect(address).await?;
+        // TCP repeats an unanswered SYN after 1 s and then at doubling intervals, so a new attempt connects sooner.
+        let attempt = runtime.timeout_at(runtime.now() + MAX_DIAL_TIMEOUT, runtime.network.connect(address));
+        let mut connection = attempt.await.map_err(|_| io::ErrorKind::TimedOut)??;
         send_handshake(&mut *connection, hello).await?;
         match receive_handshake(&mut *connection).await? {
             Answer::Refused(reason) => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),

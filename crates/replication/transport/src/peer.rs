@@ -1,7 +1,8 @@
 //! The connections to one peer.
 //!
 //! Connections are installed, removed and timed out on the I/O thread only, so these changes and their events have one
-//! order. Either node may dial. If both do, both keep the connection that the node with the lower id dialed.
+//! order. Either node may dial. If both do at once, both keep the connection that the node with the lower id dialed.
+//! A node dials only a lane that it lacks, so a later connection shows that the current one is half-open.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +19,8 @@ use crate::{Lane, NodeId, PeerEvent};
 
 /// The period of [`Peer::advance_tick`].
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Two connections of one lane that are created within this time count as dialed at once.
+const SIMULTANEOUS_DIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns after how many idle ticks a lane sends a ping, and after how many silent ticks it is closed. The control
 /// lane detects a partition for all lanes. The others allow for a large frame on a slow network.
@@ -59,7 +62,10 @@ impl Peer {
     pub fn should_install(&self, channel: &Channel) -> bool {
         let current = self.channels[channel.lane as usize].load();
         let loses = current.as_ref().is_some_and(|current| {
-            current.peer_process == channel.peer_process && current.is_preferred && !channel.is_preferred
+            current.peer_process == channel.peer_process
+                && current.is_preferred
+                && !channel.is_preferred
+                && channel.creation_time < current.creation_time + SIMULTANEOUS_DIAL_INTERVAL
         });
         !loses && self.address.lock().is_some()
     }

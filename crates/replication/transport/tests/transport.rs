@@ -375,3 +375,21 @@ async fn control_lane_works_on_real_sockets_while_the_workers_are_blocked() {
     Transport::start(runtime, 1, nodes[1].transport.get_local_address()).await.unwrap().shutdown().await;
     nodes[0].transport.shutdown().await;
 }
+
+#[test]
+fn connections_that_only_the_higher_node_lost_are_replaced_at_once() {
+    let cluster = Cluster::new(1, 2);
+    cluster.simulation.block_on(async {
+        let nodes = cluster.start_pair().await;
+        cluster.simulation.sleep(SECOND).await;
+        // Node 0 learns of the closed connections only after a minute.
+        let network = cluster.simulation.get_network();
+        network.set_conditions(LinkConditions { latency: 60 * SECOND..=60 * SECOND, ..Default::default() });
+        nodes[1].transport.remove_peer(0);
+        cluster.simulation.sleep(SECOND / 100).await;
+        network.set_conditions(LinkConditions::default());
+        nodes[1].transport.set_peer(0, "host0:1");
+        cluster.wait_until_connected(&nodes, SECOND).await;
+        assert_eq!(nodes[0].call(1, ECHO, b"abc").await.unwrap(), "abc");
+    });
+}

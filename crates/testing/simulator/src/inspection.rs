@@ -39,6 +39,29 @@ impl Cluster {
         newest_configurations
     }
 
+    /// Returns whether a pair of voters rightly waits for a forced recovery: one has lost its disk, and the other has
+    /// not caught up since its own restart, so it may be outdated.
+    pub(crate) fn has_unconfirmed_survivor(&self) -> bool {
+        self.find_newest_configurations().into_iter().any(|(group, configuration)| {
+            let is_lost = |voter: &raftsearch_multiraft::Member| {
+                let disk = self.get_multiraft(voter.node).map(|multiraft| multiraft.get_recovery().get_disk_id());
+                disk.is_some_and(|disk| configuration.iter_members().all(|member| member.disk != disk))
+            };
+            let is_unconfirmed = |voter: &raftsearch_multiraft::Member| {
+                let replica = self.get_multiraft(voter.node).and_then(|multiraft| multiraft.get_replica(group));
+                replica.is_some_and(|replica| {
+                    replica.get_replica_id() == voter.replica
+                        && !replica.is_ready()
+                        && !replica.is_damaged()
+                        && !replica.is_halted()
+                })
+            };
+            [&configuration.voters, &configuration.outgoing_voters]
+                .into_iter()
+                .any(|voters| voters.len() == 2 && voters.iter().any(is_lost) && voters.iter().any(is_unconfirmed))
+        })
+    }
+
     /// Fails if a node still holds a replica that its group has removed.
     pub(crate) fn check_removed_replicas(&self) -> Result<(), String> {
         let configurations = self.find_newest_configurations();

@@ -21,6 +21,7 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
     loop {
         let handle = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| !handle.is_closed());
         let reader = handle.as_ref().and_then(|handle| handle.get_reader()?.downcast_ref::<MetadataReader>());
+        let is_caught_up = handle.as_ref().is_some_and(|handle| handle.is_ready() && handle.get_leader().is_some());
         // A replica that is rebuilt starts at an older index, which the catalog never returns to.
         let is_newer = |state: &Arc<ClusterState>| state.index > member.catalog.get_state().index;
         if let Some(state) = reader.map(MetadataReader::get_state).filter(is_newer) {
@@ -28,6 +29,9 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
         }
         let snapshot = member.catalog.snapshot.load_full();
         follow_groups(member, &snapshot, &changed_groups);
+        if is_caught_up {
+            member.multiraft.get_recovery().mark_members_complete();
+        }
         if let Some(handle) = &handle {
             follow_metadata_group(member, handle, &snapshot.state.metadata_target);
         }

@@ -135,6 +135,7 @@ impl Driver {
             let (index, term) = (configuration.index, u64::from(configuration.index > 0));
             let checkpoint = Arc::new(StoredCheckpoint { index, term, configuration, state: None });
             self.start_new_replica(id, replica, Snapshot { descriptor, checkpoint });
+            self.groups.entry(id).and_modify(|group| group.confirm_initial_log(&self.context));
         }
     }
 

@@ -2,7 +2,12 @@
 //!
 //! The followers of a suspected leader take turns in a fixed order, so an election needs no random timeout. Only a
 //! campaign that got past its pre-vote backs off randomly, because a second one would split the vote.
+//!
+//! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
+//! vote could then elect a leader that lacks committed entries. After a restart, a pre-vote therefore needs the grant of
+//! every running voter, so that the newest log among them wins.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
@@ -19,6 +24,8 @@ use crate::{Member, ReplicaId};
 const ATTEMPTS_PER_BACKOFF_STEP: u32 = 4;
 /// The wait after a term change doubles up to this many times, so that an election also completes on slow disks.
 const MAX_TERM_BACKOFF_SHIFT: u32 = 6;
+/// A running voter that has not granted a pre-vote after this many quorum timeouts counts as unreachable.
+const UNANIMITY_QUORUM_TIMEOUTS: u64 = 3;
 
 pub(super) struct Election {
     /// The tick of the last message from a leader.
@@ -33,6 +40,12 @@ pub(super) struct Election {
     observed_vote: (u64, ReplicaId),
     /// The leader that was last suspected. It gets no turn.
     suspect: ReplicaId,
+    /// The last tick at which a leader was known, or 0.
+    leader_tick: u64,
+    /// The voters that have granted a pre-vote for the next term.
+    granting_voters: BTreeSet<ReplicaId>,
+    /// The tick since which pre-votes have lacked the grant of a running voter.
+    unanimity_start_tick: Option<u64>,
 }
 
 impl Election {
@@ -45,6 +58,9 @@ impl Election {
             vote_change_count: 0,
             observed_vote: (state.term, state.vote),
             suspect: INVALID_ID,
+            leader_tick: 0,
+            granting_voters: BTreeSet::new(),
+            unanimity_start_tick: None,
         }
     }
 
@@ -94,7 +110,7 @@ impl Group {
     }
 
     pub(super) fn declines_leadership(&self, context: &Context) -> bool {
-        context.peers.own_health.declines_leadership || self.handle.is_damaged()
+        context.peers.own_health.declines_leadership || self.handle.is_damaged() || self.is_stalled(context)
     }
 
     /// A new group's preferred leader campaigns at once. A restarted replica first waits for a leader's heartbeat.
@@ -114,6 +130,13 @@ impl Group {
         let election = &mut self.election;
         let vote = (self.raft.term, self.raft.vote);
         let has_vote_changed = std::mem::replace(&mut election.observed_vote, vote) != vote;
+        if self.raft.leader_id != INVALID_ID {
+            election.leader_tick = context.tick;
+        }
+        if self.raft.leader_id != INVALID_ID || has_vote_changed {
+            election.granting_voters.clear();
+            election.unanimity_start_tick = None;
+        }
         if self.raft.leader_id != INVALID_ID || !self.raft.promotable() || self.handle.is_halted() {
             (election.campaign_time, election.attempt_count, election.vote_change_count) = (None, 0, 0);
         } else if has_vote_changed {
@@ -169,6 +192,23 @@ impl Group {
         {
             self.schedule_campaign(context, Duration::ZERO);
         }
+    }
+
+    /// Records that `sender` has granted a pre-vote, and returns whether grants may be counted.
+    pub(super) fn record_pre_vote_grant(&mut self, context: &Context, sender: ReplicaId) -> bool {
+        let election = &mut self.election;
+        election.granting_voters.insert(sender);
+        let list_running_voters = || self.configuration.iter_voters().filter(|voter| context.peers.is_running(voter));
+        // The other replicas of a new group may not exist yet.
+        let must_wait = self.raft.term > 0
+            && list_running_voters().any(|voter| !context.peers.is_connected_since(voter.node, election.leader_tick))
+            && list_running_voters().any(|voter| !election.granting_voters.contains(&voter.replica));
+        let has_granted =
+            |voter: &Member| voter.replica == self.raft.id || election.granting_voters.contains(&voter.replica);
+        let is_timer_running = must_wait && self.configuration.has_quorum(has_granted);
+        election.unanimity_start_tick = is_timer_running.then(|| election.unanimity_start_tick.unwrap_or(context.tick));
+        let timeout_ticks = UNANIMITY_QUORUM_TIMEOUTS * context.quorum_ticks;
+        election.unanimity_start_tick.is_none_or(|start_tick| context.tick > start_tick + timeout_ticks)
     }
 
     /// Starts a pre-vote if its time has come. Returns whether the group must be processed.

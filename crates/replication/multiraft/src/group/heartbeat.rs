@@ -74,7 +74,11 @@ impl Group {
 
         let commit_index = self.raft.raft_log.committed;
         // Only a leader that has committed in its own term knows the whole committed log.
-        let is_caught_up = commit.term == term && commit_index >= commit.index && self.space_refusal_tick.is_none();
+        let is_current = commit.term == term && commit_index >= commit.index;
+        if is_current {
+            self.confirm_log_is_current(context);
+        }
+        let is_caught_up = is_current && self.space_refusal_tick.is_none();
         if is_caught_up && self.handle.ready_index.load(Relaxed) == ABSENT && !self.is_removed() {
             self.set_ready_index(context, commit.index);
         }
@@ -97,7 +101,7 @@ impl Group {
 
     /// The response travels in the next tick's frame. Its term makes a deposed leader step down.
     pub(super) fn queue_heartbeat_response(&self, context: &mut Context, leader: &Member) {
-        let is_ready = self.handle.is_ready() && !self.handle.is_cold();
+        let is_ready = self.handle.is_ready() && !self.handle.is_cold() && !self.is_stalled(context);
         let body = Body::HeartbeatResponse { commit: self.get_commit_position(), is_ready };
         context.peers.send_with_next_tick(leader.node, &self.create_envelope(leader.replica, body));
     }

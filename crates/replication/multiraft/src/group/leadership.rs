@@ -130,6 +130,9 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
+        if self.resign_if_commit_is_stalled(context) {
+            return;
+        }
         let Some(leadership) = &self.leadership else { return };
         let is_in_contact = |voter: &Member| leadership.is_in_contact(context, voter.replica);
         if !self.configuration.has_quorum(is_in_contact) && !self.has_survivor_quorum(context, is_in_contact) {

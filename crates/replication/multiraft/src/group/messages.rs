@@ -52,6 +52,10 @@ impl Group {
         if !self.accept_sender(sender) {
             return false;
         }
+        let is_acknowledgement = matches!(envelope.body, Body::HeartbeatResponse { .. } | Body::AppendAccepted { .. });
+        if is_acknowledgement && self.is_leader() && envelope.term == self.raft.term {
+            self.confirm_log_is_current(context);
+        }
         match envelope.body {
             Body::Removed => context.actions.push((self.id, Action::Remove)),
             _ if self.handle.is_halted() => {}
@@ -77,6 +81,11 @@ impl Group {
                 }
                 self.step(envelope);
                 self.campaign_if_log_is_newer(context, last);
+            }
+            Body::VoteResponse { is_pre_vote: true, is_granted: true, .. } => {
+                if self.record_pre_vote_grant(context, sender.replica) {
+                    self.step(envelope);
+                }
             }
             Body::TimeoutNow if !self.is_log_durable() && self.configuration.iter_voters().count() == 1 => {}
             _ => self.step(envelope),

@@ -14,6 +14,7 @@ mod reconfiguration;
 mod replication;
 mod requests;
 mod space;
+mod stalls;
 mod survivor;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,7 @@ pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
 use self::messages::HeldMessage;
 use self::persistence::Durability;
+use self::stalls::Stalls;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
 use crate::log::ReplicaLog;
@@ -138,6 +140,7 @@ pub(crate) struct Group {
     checkpoints: Checkpoints,
     election: Election,
     leadership: Option<Leadership>,
+    stalls: Stalls,
     proposals: Vec<Proposal>,
     reads: Vec<ReadSender>,
     /// The tick at which proposals of a past leadership get the outcome `Unknown`.
@@ -189,6 +192,7 @@ impl Group {
             checkpoints: Checkpoints::new(checkpoint.clone()),
             election: Election::new(record.hard_state, context.tick),
             leadership: None,
+            stalls: Stalls::default(),
             proposals: Vec::new(),
             reads: Vec::new(),
             abandon_tick: None,
@@ -253,6 +257,7 @@ impl Group {
         }
         self.observe_role(context);
         let has_committed = self.commit_by_survivor_quorum(context);
+        self.measure_stalls(context);
         if self.handle.is_halted() {
             self.tick_halted(context);
         } else if self.is_leader() {

@@ -10,7 +10,6 @@ use raft::{INVALID_ID, RaftState};
 use raftsearch_model::NodeId;
 use raftsearch_transport::Lane;
 
-use super::survivor::find_lost_voter;
 use super::{Context, Group};
 use crate::handle::ABSENT;
 use crate::membership::{ClusterView, is_target_reached, plan_next_configuration};
@@ -74,7 +73,7 @@ impl ClusterView for LeaderView<'_> {
 
     fn is_caught_up(&self, member: &Member) -> bool {
         self.group.is_caught_up(self.context, member.replica)
-            || find_lost_voter(self.context, &self.group.configuration.voters) == Some(member)
+            || self.group.list_lost_voters(self.context)[0] == Some(*member)
     }
 }
 
@@ -143,7 +142,7 @@ impl Group {
     }
 
     /// Steps down, and lets the voter with the longest log campaign at once.
-    fn resign_to(&mut self, context: &mut Context, voters: &[Member]) {
+    pub(super) fn resign_to(&mut self, context: &mut Context, voters: &[Member]) {
         self.send_heartbeats(context);
         let get_matched_index = |voter: &&Member| self.raft.prs().get(voter.replica).map(|progress| progress.matched);
         if let Some(successor) = voters.iter().max_by_key(get_matched_index) {

@@ -49,6 +49,8 @@ impl Group {
             Some(ProposeError::NotLeader { hint: self.get_leader_hint() })
         } else if self.is_backlogged(context, 1) {
             Some(ProposeError::Overloaded)
+        } else if self.handle.is_commit_stalled() {
+            Some(ProposeError::NoQuorum)
         } else {
             None
         }

@@ -3,38 +3,77 @@
 //! Every majority of two voters includes both, so the survivor's log has every entry that they have committed. The
 //! survivor alone then counts as their majority. It intersects every other one, also if the lost disk returns. Proposals
 //! and reads go on needing a real quorum, so no write is acknowledged with one copy.
+//!
+//! That holds only for a current replica. A rolled-back or replaced disk also finds itself in a pair, and the only disk
+//! that is sure to expose it is the lost one. So only a replica that has been current during this process begins a repair:
+//!
+//! 1. At that time it had every committed entry, and with them the committed configuration.
+//! 2. A running process is not rolled back, and a pair commits no entry and no configuration without it.
+//! 3. The exception is a repair by the other voter, which takes another disk of this node. A peer's report of such a disk
+//!    therefore revokes the confirmation.
+//!
+//! The repair's first entry makes the new disk a member. That disk then holds the survivor's watermarks, as the lost one
+//! did, so the repair continues after a restart for as long as the node has that disk.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use raftsearch_model::LogIndex;
+use raftsearch_model::{LogIndex, NodeId};
 
 use super::{Context, Group};
-use crate::Member;
+use crate::{Configuration, DiskId, Member};
 
-/// Returns one of exactly two `voters` whose node now has another disk. A disk that may be an old copy is no survivor.
-pub(super) fn find_lost_voter<'a>(context: &Context, voters: &'a [Member]) -> Option<&'a Member> {
-    let pair: &[Member; 2] = voters.try_into().ok()?;
-    pair.iter()
-        .find(|voter| context.find_disk(voter.node).is_some_and(|disk| disk != voter.disk))
-        .filter(|_| !context.peers.is_own_disk_unconfirmed())
-}
-
-impl Group {
-    fn list_lost_voters(&self, context: &Context) -> [Option<Member>; 2] {
-        [&self.configuration.voters, &self.configuration.outgoing_voters]
-            .map(|voters| find_lost_voter(context, voters).copied())
+impl Configuration {
+    /// Returns the voter that may be replaced without its vote, of `voters` and of `outgoing_voters`. It is one of exactly
+    /// two, and `find_disk` gives another disk for its node. `is_confirmed` says whether a repair may begin.
+    pub fn list_lost_voters(
+        &self,
+        find_disk: impl Fn(NodeId) -> Option<DiskId>,
+        is_confirmed: impl Fn() -> bool,
+    ) -> [Option<Member>; 2] {
+        let is_lost = |voter: &Member| {
+            let is_member = |disk| self.iter_members().any(|member| (member.node, member.disk) == (voter.node, disk));
+            find_disk(voter.node).is_some_and(|disk| disk != voter.disk && (is_member(disk) || is_confirmed()))
+        };
+        [&self.voters, &self.outgoing_voters]
+            .map(|voters| <[Member; 2]>::try_from(&voters[..]).ok()?.into_iter().find(is_lost))
     }
 
-    /// Returns whether a voter of a pair is lost, and the voters that satisfy `predicate` are a quorum without it. In
-    /// the other half of a joint configuration, it counts as absent.
-    pub(super) fn has_survivor_quorum(&self, context: &Context, predicate: impl Fn(&Member) -> bool) -> bool {
-        let lost_voters = self.list_lost_voters(context);
+    /// Returns whether there are `lost_voters`, and the voters that satisfy `predicate` are a quorum without them. In the
+    /// other half of a joint configuration, a lost voter counts as absent.
+    pub fn has_survivor_quorum(&self, lost_voters: [Option<Member>; 2], predicate: impl Fn(&Member) -> bool) -> bool {
         let has_majority = |(voters, lost): (&Vec<Member>, Option<Member>)| {
             let count = voters.iter().filter(|&voter| lost == Some(*voter) || predicate(voter)).count();
             voters.is_empty() || count * 2 > voters.len()
         };
-        let halves = [&self.configuration.voters, &self.configuration.outgoing_voters];
+        let halves = [&self.voters, &self.outgoing_voters];
         lost_voters != [None; 2] && halves.into_iter().zip(lost_voters).all(has_majority)
+    }
+}
+
+impl Group {
+    /// Notes that the replica has every committed entry.
+    pub(super) fn confirm_log_is_current(&self, context: &Context) {
+        self.handle.confirmed_other_disk_count.store(context.peers.get_recovery().count_other_disks(), Relaxed);
+    }
+
+    /// Confirms the empty log of a new group if the disks of the other voters have checked this process.
+    pub fn confirm_initial_log(&self, context: &Context) {
+        let has_checked =
+            |voter: &Member| voter.replica == self.raft.id || context.peers.known_disks.contains(&voter.disk);
+        if self.configuration.voters.iter().all(has_checked) {
+            self.confirm_log_is_current(context);
+        }
+    }
+
+    pub(super) fn list_lost_voters(&self, context: &Context) -> [Option<Member>; 2] {
+        let is_confirmed = || self.handle.is_confirmed_current(context.peers.get_recovery());
+        self.configuration.list_lost_voters(|node| context.find_disk(node), is_confirmed)
+    }
+
+    pub(super) fn has_survivor_quorum(&self, context: &Context, predicate: impl Fn(&Member) -> bool) -> bool {
+        self.configuration.has_survivor_quorum(self.list_lost_voters(context), predicate)
     }
 
     /// Casts the votes of the lost voters, once the real ones are a survivor quorum.

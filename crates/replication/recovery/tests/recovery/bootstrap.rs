@@ -189,7 +189,8 @@ fn removed_peer_is_forgotten_once_it_stops() {
         assert_eq!(cluster.get_recovery(0).list_verified_peers(), []);
         cluster.get_recovery(0).shutdown().await;
         cluster.start_node(0);
-        assert!(cluster.simulation.wait_until(SECOND / 10, || cluster.get_node(0).is_some()).await);
+        // It listens for 1.5 s. A known peer would be awaited for 3 s.
+        assert!(cluster.simulation.wait_until(SECOND * 16 / 10, || cluster.get_node(0).is_some()).await);
     });
 }
 

@@ -102,3 +102,13 @@ fn full_disk_is_reported_allows_restarts_and_recovers() {
         assert_eq!(log.append(batch).await.unwrap().len(), 1);
     });
 }
+
+#[test]
+fn sole_founder_with_damaged_identity_files_is_rebuilt_from_a_joined_node() {
+    let cluster = Cluster::new(1, 1, 1);
+    cluster.simulation.block_on(async {
+        let disk_id = restart_with_damage(&cluster, &[FIRST_IDENTITY, SECOND_IDENTITY]).await;
+        cluster.wait_until_linked(&[0, 1]).await;
+        assert_ne!(cluster.get_disk_id(0), disk_id);
+    });
+}

@@ -3,5 +3,6 @@
 mod bootstrap;
 mod cluster;
 mod damage;
+mod duplicates;
 mod rollback;
 mod versions;

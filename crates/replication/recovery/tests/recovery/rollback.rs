@@ -199,3 +199,81 @@ fn ordinary_crashes_are_never_mistaken_for_a_rollback() {
         });
     }
 }
+
+#[test]
+fn state_from_before_the_first_join_does_not_start_alone() {
+    for is_file_copy in [false, true] {
+        let cluster = Cluster::new(1, 1, 1);
+        cluster.simulation.block_on(async {
+            cluster.start_node(0);
+            cluster.wait_until_linked(&[0]).await;
+            let (disk, disk_id) = (cluster.hosts[0].get_disk(), cluster.get_disk_id(0));
+            let image = disk.create_image();
+            cluster.start_node(1);
+            cluster.wait_until_linked(&[0, 1]).await;
+            cluster.append_record(0, b"after").await;
+            cluster.hosts[0].kill();
+            cluster.simulation.sleep(SECOND).await;
+            if is_file_copy {
+                disk.restore_files(&image)
+            } else {
+                disk.restore_image(&image)
+            }
+            cluster.start_node(0);
+            cluster.wait_until_linked(&[0]).await;
+            assert_ne!(cluster.get_disk_id(0), disk_id);
+        });
+    }
+}
+
+#[test]
+fn copied_directory_waits_for_a_member_that_joined_after_the_copy() {
+    let cluster = Cluster::new(1, 3, 1);
+    cluster.simulation.block_on(async {
+        (0..3).for_each(|id| cluster.start_node(id));
+        cluster.wait_until_linked(&[0, 1, 2]).await;
+        let image = cluster.hosts[2].get_disk().create_image();
+        cluster.start_node(3);
+        cluster.wait_until_linked(&[0, 1, 2, 3]).await;
+        cluster.hosts[2..].iter().for_each(|host| host.kill());
+        cluster.hosts[2].get_disk().restore_files(&image);
+        cluster.start_node(2);
+        cluster.simulation.sleep(30 * SECOND).await;
+        assert!(cluster.get_node(2).is_none());
+        cluster.start_node(3);
+        cluster.wait_until_linked(&[0, 1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn copy_that_only_waited_leaves_the_original_valid() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.hosts[1..].iter().for_each(|host| host.kill());
+        cluster.hosts[2].get_disk().restore_files(&image);
+        cluster.start_node(2);
+        cluster.simulation.sleep(5 * SECOND).await;
+        restart_from_image(&cluster, &image);
+        cluster.wait_until_linked(&[0, 2]).await;
+        assert_eq!(cluster.get_disk_id(2), disk_id);
+    });
+}
+
+#[test]
+fn copied_directory_does_not_wait_for_a_node_that_never_became_a_member() {
+    let cluster = Cluster::new(1, 3, 1);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.hosts[1..].iter().for_each(|host| host.kill());
+        [1, 2].into_iter().for_each(|id| cluster.get_recovery(0).add_peer(id, &format!("host{id}:1")));
+        cluster.get_recovery(0).mark_members_complete();
+        cluster.hosts[2].get_disk().restore_files(&image);
+        cluster.start_node(2);
+        cluster.simulation.sleep(30 * SECOND).await;
+        assert!(cluster.get_node(2).is_none());
+        cluster.start_node(1);
+        cluster.wait_until_linked(&[0, 1, 2]).await;
+        assert_eq!(cluster.get_disk_id(2), disk_id);
+    });
+}

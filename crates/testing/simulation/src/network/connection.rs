@@ -80,7 +80,8 @@ impl Pipe {
             }
             state.last_arrival = state.last_arrival.max(state.busy_until + latency);
             let arrival = state.last_arrival;
-            if scheduler.sample_event(conditions.loss_probability) {
+            let is_too_large = conditions.max_frame_bytes.is_some_and(|max_bytes| frame.len() > max_bytes);
+            if is_too_large || scheduler.sample_event(conditions.loss_probability) {
                 continue;
             }
             if scheduler.sample_event(conditions.duplication_probability) {

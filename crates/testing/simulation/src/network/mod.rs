@@ -19,9 +19,9 @@ use crate::Host;
 use crate::process::Process;
 use crate::scheduler::Scheduler;
 
-/// The time between connection attempts to a host that does not answer, as for a TCP SYN.
+/// The time after the first connection attempt to a host that does not answer. It then doubles, as for a TCP SYN.
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_CONNECT_ATTEMPTS: u32 = 120;
+const MAX_CONNECT_ATTEMPTS: u32 = 7;
 const FIRST_EPHEMERAL_PORT: u16 = 32768;
 
 /// The indexes of the sending and the receiving host.
@@ -34,6 +34,8 @@ pub struct LinkConditions {
     pub latency: RangeInclusive<Duration>,
     /// The throughput of each connection, if it is limited.
     pub bytes_per_second: Option<u64>,
+    /// Larger frames are lost, as in an MTU black hole.
+    pub max_frame_bytes: Option<usize>,
     /// The probability that a frame is lost.
     pub loss_probability: f64,
     /// The probability that a frame arrives a second time, up to `max_reorder_delay` later.
@@ -49,6 +51,7 @@ impl Default for LinkConditions {
         Self {
             latency: Duration::from_micros(50)..=Duration::from_micros(500),
             bytes_per_second: None,
+            max_frame_bytes: None,
             loss_probability: 0.0,
             duplication_probability: 0.0,
             reorder_probability: 0.0,
@@ -200,13 +203,13 @@ impl SimulatedNetwork {
 
     async fn connect(&self, process: &Arc<Process>, address: &str) -> io::Result<Box<dyn Connection>> {
         let source = process.get_host_index();
-        for _ in 0..MAX_CONNECT_ATTEMPTS {
+        for attempt in 0..MAX_CONNECT_ATTEMPTS {
             let target = self.state.lock().listeners.get(address).map_or(source, |listener| listener.host_index);
             self.scheduler.sleep(self.sample_latency((source, target)) + self.sample_latency((target, source))).await;
             if self.is_answering((source, target)) {
                 return self.establish_connection(process, address).ok_or(io::ErrorKind::ConnectionRefused.into());
             }
-            self.scheduler.sleep(CONNECT_RETRY_INTERVAL).await;
+            self.scheduler.sleep(CONNECT_RETRY_INTERVAL * (1 << attempt)).await;
         }
         Err(io::ErrorKind::TimedOut.into())
     }

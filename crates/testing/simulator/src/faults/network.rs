@@ -47,6 +47,7 @@ impl FaultInjector<'_> {
         let conditions = {
             let generator = &mut *self.cluster.get_generator();
             LinkConditions {
+                max_frame_bytes: None,
                 latency: Duration::ZERO..=Duration::from_millis(choose(generator, &[1, 1, 10, 100])),
                 bytes_per_second: choose(generator, &[None, None, Some(20_000)]),
                 loss_probability: choose(generator, &[0.0, 0.01, 0.1, 0.3]),

@@ -1,0 +1,84 @@
+//! Notices that a replica commits or applies nothing, although heartbeats, which need neither a disk nor large packets,
+//! are answered.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use raftsearch_model::LogIndex;
+
+use super::{Context, Group};
+use crate::Member;
+
+/// A leader's uncommitted entries get the time that their transfer takes at this rate, before it resigns.
+const MIN_REPLICATION_BYTES_PER_SECOND: f64 = 1e6;
+
+/// Measures for how long an index has not advanced although it should.
+#[derive(Default)]
+struct StallTimer {
+    /// The index and the tick at which it began to wait.
+    start: Option<(LogIndex, u64)>,
+}
+
+impl StallTimer {
+    fn record_tick(&mut self, tick: u64, index: LogIndex, is_waiting: bool) {
+        let unchanged_start = self.start.filter(|&(start_index, _)| start_index == index);
+        self.start = is_waiting.then(|| unchanged_start.unwrap_or((index, tick)));
+    }
+
+    fn count_ticks(&self, context: &Context) -> u64 {
+        self.start.map_or(0, |(_, start_tick)| context.tick - start_tick)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    commit: StallTimer,
+    apply: StallTimer,
+    /// A leader that has resigned declines the leadership before this tick.
+    penalty_end_tick: u64,
+}
+
+impl Group {
+    pub(super) fn measure_stalls(&mut self, context: &Context) {
+        let (log, applied_index) = (&self.raft.raft_log, self.handle.get_applied_index());
+        let has_uncommitted_entries = self.is_leader() && log.committed < log.last_index();
+        self.stalls.commit.record_tick(context.tick, log.committed, has_uncommitted_entries);
+        self.stalls.apply.record_tick(context.tick, applied_index, applied_index < self.dispatched_index);
+        self.handle.is_commit_stalled.store(self.is_commit_stalled(context, 0), Relaxed);
+    }
+
+    /// Returns whether this leader has waited for a majority for `extra_ticks` beyond the timeout, which is just below
+    /// the 2 s within which a shard without a majority refuses writes. A sole voter waits for no other.
+    fn is_commit_stalled(&self, context: &Context, extra_ticks: u64) -> bool {
+        self.stalls.commit.count_ticks(context) >= context.quorum_ticks * 7 / 4 + extra_ticks
+            && self.configuration.iter_voters().count() > 1
+    }
+
+    /// Returns whether this replica should not lead. A follower's timeout is shorter, so that an entry which takes long
+    /// on every replica causes no transfer.
+    pub(super) fn is_stalled(&self, context: &Context) -> bool {
+        let timeout_ticks = if self.is_leader() { context.quorum_ticks } else { context.quorum_ticks / 2 };
+        self.stalls.apply.count_ticks(context) > timeout_ticks || context.tick < self.stalls.penalty_end_tick
+    }
+
+    /// Resigns if this leader commits nothing, while healthy followers are a quorum without it. Returns whether it did.
+    pub(super) fn resign_if_commit_is_stalled(&mut self, context: &mut Context) -> bool {
+        let transfer_seconds = context.shared.unapplied_bytes.load(Relaxed) as f64 / MIN_REPLICATION_BYTES_PER_SECOND;
+        let count_transfer_ticks = || context.shared.tuning.count_ticks(Duration::from_secs_f64(transfer_seconds));
+        let is_healthy_follower = |voter: &Member| {
+            self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
+                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+        };
+        let must_resign = self.handle.is_commit_stalled()
+            && self.is_commit_stalled(context, count_transfer_ticks())
+            && self.configuration.has_quorum(is_healthy_follower);
+        if must_resign {
+            tracing::warn!(group = %self.id, "resigning, because followers answer heartbeats but store no entries");
+            let successors = Vec::from_iter(self.configuration.voters.iter().copied().filter(is_healthy_follower));
+            let tuning = &context.shared.tuning;
+            self.stalls.penalty_end_tick = context.tick + tuning.count_ticks(tuning.slow_disk_penalty);
+            self.resign_to(context, &successors);
+        }
+        must_resign
+    }
+}

@@ -1,0 +1,109 @@
+//! Outdated disks that no watermark exposes, in elections and in the repair of two replicas.
+
+use raftsearch_multiraft::{ProposeError, Tuning};
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::DiskImage;
+
+use crate::harness::{Cluster, GROUP, milliseconds, run_cluster};
+
+/// Runs `test` on three nodes with [`GROUP`] on the first two, which node 1 leads.
+fn run_pair(test: impl AsyncFnOnce(&Cluster)) {
+    run_cluster(1, 3, Tuning::default(), async |cluster| {
+        cluster.create_group(GROUP, &[1, 2], 1);
+        cluster.write_many(GROUP, 10).await;
+        cluster.wait_until_converged(GROUP, &[1, 2]).await;
+        test(cluster).await;
+    });
+}
+
+/// Restarts `node` on `image` or on an empty disk, and returns the disk that it had.
+fn swap_disk(cluster: &Cluster, node: u64, image: Option<&DiskImage>) -> DiskImage {
+    cluster.get_host(node).kill();
+    let disk = cluster.get_host(node).get_disk();
+    let previous_image = disk.create_image();
+    image.map_or_else(|| disk.wipe(), |image| disk.restore_image(image));
+    cluster.start(node);
+    previous_image
+}
+
+async fn assert_stopped(cluster: &Cluster, node: u64) {
+    cluster.sleep(10_000).await;
+    assert_eq!(cluster.propose(node, GROUP, 8).await, Err(ProposeError::NoQuorum));
+    assert_eq!(cluster.get_replica(node, GROUP).get_configuration().index, 0);
+}
+
+#[test]
+fn a_rolled_back_voter_does_not_outvote_a_running_voter_that_forgot_its_watermark() {
+    for (rolled_back_node, is_file_copy) in [(1, true), (1, false), (2, true), (2, false)] {
+        run_cluster(1, 3, Tuning::default(), async |cluster| {
+            cluster.create_group(GROUP, &[1, 2, 3], rolled_back_node);
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+            cluster.get_host(3).kill();
+            cluster.sleep(2_000).await;
+            let disk = cluster.get_host(rolled_back_node).get_disk();
+            let image = disk.create_image();
+            cluster.write_many(GROUP, 1).await;
+            [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
+            if is_file_copy {
+                disk.restore_files(&image)
+            } else {
+                disk.restore_image(&image)
+            }
+            // The node with the write greets its peers at once, but starts its replicas last.
+            let latency = milliseconds(500)..=milliseconds(500);
+            cluster.get_host(3 - rolled_back_node).set_pool_latency(Pool::Disk, latency);
+            cluster.list_nodes().for_each(|node| cluster.start(node));
+            cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_survivor_that_kept_running_replaces_each_disk_of_a_pair() {
+    run_pair(async |cluster| {
+        for node in [1, 2, 2, 1] {
+            swap_disk(cluster, node, None);
+            cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
+            cluster.write_many(GROUP, 10).await;
+        }
+    });
+}
+
+#[test]
+fn a_repair_continues_after_a_restart_of_the_survivor() {
+    run_pair(async |cluster| {
+        cluster.get_host(2).set_pool_latency(Pool::Disk, milliseconds(500)..=milliseconds(500));
+        swap_disk(cluster, 2, None);
+        let has_learner = || !cluster.get_replica(1, GROUP).get_configuration().learners.is_empty();
+        cluster.wait_until("the empty disk is a learner", has_learner).await;
+        cluster.sleep(20).await;
+        assert!(has_learner());
+        cluster.start(1);
+        cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
+    });
+}
+
+#[test]
+fn a_rolled_back_disk_beside_an_empty_one_is_no_survivor() {
+    run_pair(async |cluster| {
+        cluster.get_host(3).kill();
+        let image = cluster.get_host(1).get_disk().create_image();
+        cluster.write_many(GROUP, 10).await;
+        swap_disk(cluster, 1, Some(&image));
+        swap_disk(cluster, 2, None);
+        assert_stopped(cluster, 1).await;
+    });
+}
+
+#[test]
+fn a_replaced_disk_that_returns_is_no_survivor() {
+    run_pair(async |cluster| {
+        let replaced_image = swap_disk(cluster, 2, None);
+        cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
+        cluster.write_many(GROUP, 10).await;
+        let current_images = [swap_disk(cluster, 1, None), swap_disk(cluster, 2, Some(&replaced_image))];
+        assert_stopped(cluster, 2).await;
+        (1..).zip(&current_images).for_each(|(node, image)| drop(swap_disk(cluster, node, Some(image))));
+        cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
+    });
+}

@@ -1,0 +1,108 @@
+//! Second processes with the ids of running nodes, and directories that move to other addresses.
+
+use raftsearch_recovery::{RecoveryConfig, RecoveryError};
+
+use crate::cluster::{Cluster, SECOND};
+
+/// The hosts of two founders and a joined node are followed by three hosts for their copies.
+const CLONE_OFFSET: usize = 3;
+
+async fn start_original(cluster: &Cluster) {
+    (0..CLONE_OFFSET).for_each(|id| cluster.start_node(id));
+    cluster.wait_until_linked(&[0, 1, 2]).await;
+    cluster.simulation.sleep(SECOND).await;
+}
+
+/// Starts a copy of node `id` whose settings name only the hosts of the copies.
+fn start_clone(cluster: &Cluster, id: usize, is_file_copy: bool) {
+    let (image, disk) = (cluster.hosts[id].get_disk().create_image(), cluster.hosts[CLONE_OFFSET + id].get_disk());
+    if is_file_copy {
+        disk.restore_files(&image)
+    } else {
+        disk.restore_image(&image)
+    }
+    let format_address = |id: usize| format!("host{}:1", CLONE_OFFSET + id);
+    let mut config = RecoveryConfig { advertise_address: Some(format_address(id)), ..cluster.create_config(id) };
+    config.initial_cluster.iter_mut().for_each(|(&id, address)| *address = format_address(id as usize));
+    config.join_addresses.fill(format_address(0));
+    cluster.start_with_config(CLONE_OFFSET + id, config);
+}
+
+/// Fails if a node of `ids` loses a connection to another one within 10 s.
+async fn assert_stay_connected(cluster: &Cluster, ids: &[usize]) {
+    let is_disconnected = |&id: &usize| {
+        let peers = cluster.get_recovery(id).get_transport().list_connected_peers();
+        !peers.into_iter().eq(ids.iter().filter(|&&other| other != id).map(|&other| other as u64))
+    };
+    assert!(!cluster.simulation.wait_until(10 * SECOND, || ids.iter().any(is_disconnected)).await);
+    cluster.wait_until_linked(ids).await;
+}
+
+#[test]
+fn cloned_cluster_and_its_running_original_ignore_each_other() {
+    for (is_file_copy, stopped_id) in [(false, None), (true, None), (true, Some(0)), (true, Some(2))] {
+        for order in [[0, 1, 2], [2, 1, 0]] {
+            let cluster = Cluster::new(1, 2, 4);
+            cluster.simulation.block_on(async {
+                start_original(&cluster).await;
+                let disk_ids = [0, 1, 2].map(|id| cluster.get_disk_id(id));
+                stopped_id.inspect(|&id: &usize| cluster.hosts[id].kill());
+                for id in order {
+                    start_clone(&cluster, id, is_file_copy);
+                    cluster.simulation.sleep(SECOND).await;
+                }
+                assert_stay_connected(&cluster, &Vec::from_iter((0..3).filter(|&id| Some(id) != stopped_id))).await;
+                assert_eq!(cluster.get_node(CLONE_OFFSET).unwrap().heard.lock().len(), 2);
+                assert_eq!([3, 4, 5].map(|index| cluster.get_disk_id(index)), disk_ids);
+                start_original(&cluster).await;
+                assert_eq!([0, 1, 2].map(|id| cluster.get_disk_id(id)), disk_ids);
+            });
+        }
+    }
+}
+
+#[test]
+fn second_process_with_a_founders_settings_does_not_displace_it() {
+    let cluster = Cluster::new(1, 2, 2);
+    cluster.simulation.block_on(async {
+        start_original(&cluster).await;
+        cluster.start_with_config(3, cluster.create_config(1));
+        assert_stay_connected(&cluster, &[0, 1, 2]).await;
+        assert!(cluster.get_node(3).is_none());
+    });
+}
+
+#[test]
+fn directory_of_another_cluster_than_the_configured_one_is_refused() {
+    let cluster = Cluster::new(1, 2, 2);
+    cluster.simulation.block_on(async {
+        start_original(&cluster).await;
+        let initial_cluster = [(0, "host3:1".to_owned())].into();
+        cluster.start_with_config(3, RecoveryConfig { initial_cluster, ..cluster.create_config(0) });
+        cluster.wait_until_linked(&[3]).await;
+        let join_addresses = vec!["host3:1".to_owned()];
+        cluster.start_with_config(2, RecoveryConfig { join_addresses, ..cluster.create_config(2) });
+        assert!(matches!(cluster.wait_for_error(2).await, RecoveryError::WrongCluster { .. }));
+    });
+}
+
+#[test]
+fn running_process_yields_to_a_copy_only_if_most_peers_have_chosen_the_copy() {
+    for is_chosen_by_all in [false, true] {
+        let cluster = Cluster::new(1, 2, 2);
+        cluster.simulation.block_on(async {
+            start_original(&cluster).await;
+            cluster.hosts[2].pause();
+            if !is_chosen_by_all {
+                cluster.simulation.get_network().partition(&cluster.hosts[1..2], &cluster.hosts[3..]);
+            }
+            cluster.hosts[3].get_disk().restore_image(&cluster.hosts[2].get_disk().create_image());
+            cluster.start_with_config(3, RecoveryConfig { node_id: 2, ..cluster.create_config(3) });
+            cluster.simulation.sleep(10 * SECOND).await;
+            assert!(cluster.get_recovery(3).get_transport().is_connected(0));
+            cluster.hosts[2].resume();
+            cluster.simulation.sleep(10 * SECOND).await;
+            assert_eq!(cluster.get_recovery(2).create_watermark(1).is_none(), is_chosen_by_all);
+        });
+    }
+}
