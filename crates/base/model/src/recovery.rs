@@ -44,7 +44,7 @@ pub struct GroupRecovery {
     /// The node whose replica is kept.
     #[schema(value_type = u64)]
     pub node: NodeId,
-    /// The end of that replica's log. Any write with a higher version is lost.
+    /// Every acknowledged write up to this version is kept. Any write with a higher version may be lost.
     #[schema(value_type = u64)]
     pub last_kept_index: LogIndex,
     /// The new recovery epoch. Tokens of earlier epochs become invalid.

@@ -1,4 +1,4 @@
-//! The messages of [`crate::services::RECOVERY_SERVICE`], which have not changed since version 1.
+//! The messages of [`crate::services::RECOVERY_SERVICE`]. Earlier releases do not answer [`Call::GetProgress`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,6 +37,24 @@ pub struct Inventory {
     pub replicas: BTreeMap<GroupId, ReplicaInventory>,
 }
 
+/// What one replica knows about its log.
+#[derive(Serialize, Deserialize)]
+pub struct ReplicaProgress {
+    /// The last entry that it knows to be committed.
+    pub commit_index: LogIndex,
+    /// See [`raftsearch_multiraft::ReplicaHandle::is_confirmed_current`].
+    pub is_confirmed_current: bool,
+}
+
+/// What version 3 adds to an [`Inventory`].
+#[derive(Serialize, Deserialize)]
+pub struct Progress {
+    /// The node's replicas.
+    pub replicas: BTreeMap<GroupId, ReplicaProgress>,
+    /// [`raftsearch_model::Lineage::import_indexes`] of all collections in the node's metadata.
+    pub import_indexes: BTreeMap<GroupId, LogIndex>,
+}
+
 /// A request to one node.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Call {
@@ -60,6 +78,8 @@ pub enum Call {
         /// The membership that the group then moves to.
         target: Target,
     },
+    /// Returns a [`Progress`].
+    GetProgress,
 }
 
 /// The response to a [`Call`].
@@ -69,4 +89,6 @@ pub enum Reply {
     Inventory(Inventory),
     /// The last index that was kept, or the reason of a failure.
     Recovered(Result<LogIndex, String>),
+    /// The response to [`Call::GetProgress`].
+    Progress(Progress),
 }

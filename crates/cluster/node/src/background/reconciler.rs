@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
-use raftsearch_model::{NodeId, ShardId};
+use raftsearch_model::{NodeId, ShardId, get_epoch};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
 use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
@@ -32,7 +32,11 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
         if is_caught_up {
             member.multiraft.get_recovery().mark_members_complete();
         }
-        if let Some(handle) = &handle {
+        // A target from before a forced recovery of the metadata can have a higher version than all later ones.
+        let has_catalog_epoch = |handle: &&Arc<ReplicaHandle>| {
+            get_epoch(handle.get_configuration().index) <= get_epoch(snapshot.state.index)
+        };
+        if let Some(handle) = handle.as_ref().filter(has_catalog_epoch) {
             follow_metadata_group(member, handle, &snapshot.state.metadata_target);
         }
         let next_state = async {

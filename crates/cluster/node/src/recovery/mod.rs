@@ -2,20 +2,22 @@
 //!
 //! It must work without the metadata group, so it asks every node for its replicas directly.
 
+mod inventory;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use raftsearch_metadata::{ClusterState, Command};
-use raftsearch_model::{Error, ErrorCode, NodeId, RecoveryReport, RecoveryRequest, Result};
-use raftsearch_protocol::recovery::{Call, Inventory, ReplicaInventory, Reply};
+use raftsearch_metadata::Command;
+use raftsearch_model::{Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_protocol::recovery::{Call, Inventory, Progress, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 
-use self::plan::plan_recovery;
+use self::inventory::{create_inventory, create_progress};
+use self::plan::{Plan, plan_recovery};
 use crate::member::Member;
 
 pub(crate) fn register_service(member: &Arc<Member>) {
@@ -33,33 +35,14 @@ pub(crate) fn register_service(member: &Arc<Member>) {
 async fn handle_call(member: &Member, call: Call) -> Reply {
     let multiraft = &member.multiraft;
     let result = match call {
-        Call::GetInventory => return Reply::Inventory(create_inventory(member)),
+        Call::GetInventory => return Reply::Inventory(create_inventory(member).await),
+        Call::GetProgress => return Reply::Progress(create_progress(member).await),
         Call::Recover { group, epoch } => multiraft.force_recovery(group, epoch).await,
         Call::Recreate { group, epoch, descriptor, target } => {
             multiraft.recreate_group(group, epoch, descriptor, target).await
         }
     };
     Reply::Recovered(result.map_err(|error| error.to_string()))
-}
-
-fn create_inventory(member: &Member) -> Inventory {
-    let multiraft = &member.multiraft;
-    let handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
-    let replicas = handles.map(|handle| {
-        let (last_term, last_index) = handle.get_last_term_and_index();
-        let inventory = ReplicaInventory {
-            replica: handle.get_replica_id(),
-            configuration: handle.get_configuration(),
-            last_term,
-            last_index,
-            is_halted: handle.is_halted(),
-            is_damaged: handle.is_damaged(),
-        };
-        (handle.get_group(), inventory)
-    });
-    // The API keys can exceed the size of a message.
-    let state = Arc::new(ClusterState { api_keys: Arc::default(), ..ClusterState::clone(&member.catalog.get_state()) });
-    Inventory { disk: multiraft.get_recovery().get_disk_id(), state, replicas: replicas.collect() }
 }
 
 async fn call_node(member: &Member, node: NodeId, call: Call, deadline: Instant) -> Option<Reply> {
@@ -74,16 +57,33 @@ async fn call_node(member: &Member, node: NodeId, call: Call, deadline: Instant)
     postcard::from_bytes(&reply.ok()?).ok()
 }
 
-async fn collect_inventories(member: &Member, deadline: Instant) -> BTreeMap<NodeId, Inventory> {
+async fn call_all_nodes(member: &Member, call: Call, deadline: Instant) -> Vec<(NodeId, Reply)> {
     let mut nodes = BTreeSet::from_iter(member.multiraft.get_transport().list_connected_peers());
     nodes.insert(member.config.id);
-    let calls = nodes.into_iter().map(|node| async move {
-        match call_node(member, node, Call::GetInventory, deadline).await? {
-            Reply::Inventory(inventory) => Some((node, inventory)),
-            Reply::Recovered(_) => None,
-        }
-    });
+    let call = &call;
+    let calls = nodes
+        .into_iter()
+        .map(|node| async move { Some((node, call_node(member, node, call.clone(), deadline).await?)) });
     join_all(calls).await.into_iter().flatten().collect()
+}
+
+async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Instant) -> Result<Plan> {
+    let (mut progresses, mut inventories) = (BTreeMap::new(), BTreeMap::new());
+    // The first call waits for the nodes' replays, so that the inventories are of one moment.
+    for call in [Call::GetProgress, Call::GetInventory] {
+        for (node, reply) in call_all_nodes(member, call, deadline).await {
+            match reply {
+                Reply::Progress(progress) => _ = progresses.insert(node, progress),
+                Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
+                Reply::Recovered(_) => {}
+            }
+        }
+    }
+    if member.runtime.now() >= deadline {
+        let message = "a running node has not reported its replicas before the timeout; repeat the request";
+        return Err(Error::new(ErrorCode::NoQuorum, message));
+    }
+    plan_recovery(request, &inventories, &progresses)
 }
 
 /// Plans the recovery and, if `request` accepts data loss, carries it out. Repeating it after a failure is safe.
@@ -92,29 +92,49 @@ pub(crate) async fn recover_groups(
     request: &RecoveryRequest,
     deadline: Instant,
 ) -> Result<RecoveryReport> {
-    let steps = plan_recovery(request, &collect_inventories(member, deadline).await)?;
+    let plan = create_plan(member, request, deadline).await?;
     if !request.accept_data_loss {
-        return Ok(RecoveryReport { executed: false, groups: steps.into_iter().map(|(group, _)| group).collect() });
+        let steps = plan.metadata_step.into_iter().chain(plan.shard_steps);
+        return Ok(RecoveryReport { executed: false, groups: steps.map(|(group, _)| group).collect() });
     }
-    let executions = steps.into_iter().map(|(mut group, call)| async move {
-        let cause = match call_node(member, group.node, call, deadline).await {
-            Some(Reply::Recovered(Ok(last_kept_index))) => {
-                group.last_kept_index = last_kept_index;
-                return Ok(group);
-            }
-            Some(Reply::Recovered(Err(cause))) => cause,
-            _ => "the node did not answer".to_owned(),
-        };
-        let message = format!(
-            "the recovery of {} on node {} is incomplete: {cause}; repeat the request",
-            plan::format_group(&group),
-            group.node
-        );
-        Err(Error::new(ErrorCode::OutcomeUnknown, message))
-    });
-    let groups = join_all(executions).await.into_iter().collect::<Result<Vec<_>>>()?;
-    if !groups.is_empty() {
+    let groups = execute_plan(member, request, plan, deadline).await.map_err(|error| {
+        let message = format!("the recovery is incomplete: {}; repeat the request", error.message);
+        Error::new(ErrorCode::OutcomeUnknown, message)
+    })?;
+    Ok(RecoveryReport { executed: true, groups })
+}
+
+async fn execute_plan(
+    member: &Member,
+    request: &RecoveryRequest,
+    mut plan: Plan,
+    deadline: Instant,
+) -> Result<Vec<GroupRecovery>> {
+    let mut groups = Vec::new();
+    if let Some(step) = plan.metadata_step {
+        groups.push(execute_step(member, step, deadline).await?);
+        // That has applied the uncommitted end of the metadata log, which can add collections and nodes.
+        plan = create_plan(member, request, deadline).await?;
+    }
+    for result in join_all(plan.shard_steps.into_iter().map(|step| execute_step(member, step, deadline))).await {
+        groups.push(result?);
+    }
+    if !groups.is_empty() || plan.is_unfinished {
         member.propose_command(Command::FinishRecovery, deadline).await?;
     }
-    Ok(RecoveryReport { executed: true, groups })
+    Ok(groups)
+}
+
+async fn execute_step(
+    member: &Member,
+    (group, call): (GroupRecovery, Call),
+    deadline: Instant,
+) -> Result<GroupRecovery> {
+    let cause = match call_node(member, group.node, call, deadline).await {
+        Some(Reply::Recovered(Ok(_))) => return Ok(group),
+        Some(Reply::Recovered(Err(cause))) => cause,
+        _ => "the node did not answer".to_owned(),
+    };
+    let message = format!("{} was not recovered on node {}: {cause}", plan::format_group(&group), group.node);
+    Err(Error::new(ErrorCode::OutcomeUnknown, message))
 }

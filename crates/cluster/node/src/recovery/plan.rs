@@ -3,17 +3,30 @@
 use std::collections::BTreeMap;
 
 use raftsearch_metadata::{ClusterState, Collection, ShardPlacement};
-use raftsearch_model::{Error, GroupRecovery, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch};
-use raftsearch_multiraft::{DiskId, GroupId};
+use raftsearch_model::{
+    Error, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+};
+use raftsearch_multiraft::{Configuration, DiskId, GroupId, Member};
 
-use super::{Call, Inventory, ReplicaInventory};
+use super::{Call, Inventory, Progress, ReplicaInventory};
 use crate::catalog::create_descriptor;
+
+/// Each step is an affected group, with the call that recovers it on its `node`.
+#[derive(Default)]
+pub(super) struct Plan {
+    pub metadata_step: Option<(GroupRecovery, Call)>,
+    pub shard_steps: Vec<(GroupRecovery, Call)>,
+    /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
+    pub is_unfinished: bool,
+}
 
 struct Planner<'a> {
     request: &'a RecoveryRequest,
     state: &'a ClusterState,
     /// The nodes that answered.
     inventories: &'a BTreeMap<NodeId, Inventory>,
+    /// It lacks the nodes that run an earlier release.
+    progresses: &'a BTreeMap<NodeId, Progress>,
 }
 
 pub(super) fn format_group(group: &GroupRecovery) -> String {
@@ -23,13 +36,13 @@ pub(super) fn format_group(group: &GroupRecovery) -> String {
     }
 }
 
-/// Returns each affected group, with the call that recovers it on its `node`.
 pub(super) fn plan_recovery(
     request: &RecoveryRequest,
     inventories: &BTreeMap<NodeId, Inventory>,
-) -> Result<Vec<(GroupRecovery, Call)>> {
+    progresses: &BTreeMap<NodeId, Progress>,
+) -> Result<Plan> {
     let states = inventories.values().map(|inventory| &inventory.state);
-    let Some(state) = states.max_by_key(|state| state.index) else { return Ok(Vec::new()) };
+    let Some(state) = states.max_by_key(|state| state.index) else { return Ok(Plan::default()) };
     if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
         return Err(Error::invalid_request(format!("`source_node` is {node}, which is not a running node")));
     }
@@ -46,19 +59,54 @@ pub(super) fn plan_recovery(
             "the nodes {undecided_nodes:?} do not answer; start them, or list them in `lost_nodes` if their disks never return"
         )));
     }
-    let planner = Planner { request, state, inventories };
-    let mut steps = Vec::from_iter(planner.plan_group(GroupId::METADATA, None)?);
+    let planner = Planner { request, state, inventories, progresses };
+    let (metadata_step, mut shard_steps) = (planner.plan_group(GroupId::METADATA, None)?, Vec::new());
     for collection in state.collections.values() {
         for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
-            steps.extend(planner.plan_group(group, Some((collection, shard, placement)))?);
+            shard_steps.extend(planner.plan_group(group, Some((collection, shard, placement)))?);
         }
     }
-    Ok(steps)
+    Ok(Plan { metadata_step, shard_steps, is_unfinished: get_epoch(state.next_group) < get_epoch(state.index) })
 }
 
 impl Planner<'_> {
     fn has_disk(&self, node: NodeId, disk: DiskId) -> bool {
         self.inventories.get(&node).is_some_and(|inventory| inventory.disk == disk)
+    }
+
+    /// Returns whether the running `replicas` of `group` can elect a leader under `configuration`, as a majority or as the
+    /// survivor of a pair. While `is_initial`, a voter that lacks its replica still creates it.
+    fn can_elect_leader(
+        &self,
+        group: GroupId,
+        configuration: &Configuration,
+        replicas: &[(NodeId, &ReplicaInventory)],
+        is_initial: bool,
+    ) -> bool {
+        let can_vote = |voter: &Member| {
+            self.has_disk(voter.node, voter.disk)
+                && (is_initial || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
+        };
+        let is_confirmed = |voter: &Member| {
+            let progress = self.progresses.get(&voter.node).and_then(|progress| progress.replicas.get(&group));
+            can_vote(voter) && progress.is_some_and(|progress| progress.is_confirmed_current)
+        };
+        let find_disk = |node| self.inventories.get(&node).map(|inventory| inventory.disk);
+        let lost_voters = configuration.list_lost_voters(find_disk, || configuration.iter_voters().any(is_confirmed));
+        let has_intact_replica = replicas.iter().any(|(_, replica)| !replica.is_damaged);
+        configuration.has_quorum(can_vote)
+            || (has_intact_replica && configuration.has_survivor_quorum(lost_voters, can_vote))
+    }
+
+    /// Returns the version up to which `replica` on `node` has every acknowledged write of `group`.
+    fn find_last_kept_index(&self, group: GroupId, node: NodeId, replica: &ReplicaInventory) -> LogIndex {
+        // Another leader may have committed other entries at the indexes of the uncommitted ones.
+        let progress = self.progresses.get(&node).and_then(|progress| progress.replicas.get(&group));
+        let commit_index = progress.map_or(0, |progress| progress.commit_index);
+        // A reindex copies documents with their earlier versions.
+        let import_index = self.progresses.values().filter_map(|progress| progress.import_indexes.get(&group)).max();
+        // A halted replica has diverged, or an interrupted recovery has committed its whole log.
+        if replica.is_halted || import_index.is_some_and(|&index| commit_index < index) { 0 } else { commit_index }
     }
 
     fn plan_group(
@@ -103,7 +151,9 @@ impl Planner<'_> {
         let is_halted = |(_, replica): &(NodeId, &ReplicaInventory)| {
             replica.is_halted && !configuration.is_removed(replica.replica)
         };
-        let cause = if !configuration.has_quorum(|voter| self.has_disk(voter.node, voter.disk)) {
+        let is_initial =
+            configuration.index == 0 && shard.is_none_or(|(_, _, placement)| placement.configuration_index == 0);
+        let cause = if !self.can_elect_leader(group, configuration, &replicas, is_initial) {
             RecoveryCause::MajorityLost
         } else if replicas.iter().any(is_halted) {
             RecoveryCause::Diverged
@@ -124,6 +174,9 @@ impl Planner<'_> {
                 "every remaining replica of {name} is damaged; to give up its data, empty the data directory of node {node}"
             )));
         };
-        Ok(Some((describe(cause, node, replica.last_index), Call::Recover { group, epoch })))
+        Ok(Some((
+            describe(cause, node, self.find_last_kept_index(group, node, replica)),
+            Call::Recover { group, epoch },
+        )))
     }
 }

@@ -6,6 +6,7 @@ mod access;
 mod bulk;
 mod damage;
 mod durability;
+mod forced_recovery;
 mod full_disks;
 mod harness;
 mod health;

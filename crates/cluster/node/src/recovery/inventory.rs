@@ -1,0 +1,68 @@
+//! What one node reports to the planner of a forced recovery.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_metadata::{ClusterState, MetadataReader};
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
+use raftsearch_protocol::recovery::{Inventory, Progress, ReplicaInventory, ReplicaProgress};
+
+use crate::member::Member;
+
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns the metadata with every entry that the local replica knows to be committed. After a start, the catalog lacks
+/// those, and it does not follow a halted replica.
+async fn load_replayed_state(member: &Member) -> Arc<ClusterState> {
+    loop {
+        let mut states = vec![member.catalog.get_state(), member.initial_state.clone()];
+        if let Some(handle) = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| !handle.is_damaged()) {
+            let commit_index = handle.get_commit_index();
+            let reader = handle.get_reader().and_then(|reader| reader.downcast_ref::<MetadataReader>());
+            // `wait_until_applied` fails on a halted replica.
+            let Some(reader) = reader.filter(|_| handle.get_applied_index() >= commit_index) else {
+                member.runtime.sleep(REPLAY_POLL_INTERVAL).await;
+                continue;
+            };
+            states.push(reader.get_state());
+        }
+        return states.into_iter().max_by_key(|state| state.index).expect("the list has two or three states");
+    }
+}
+
+fn describe_replicas<T>(member: &Member, describe: impl Fn(&ReplicaHandle) -> T) -> BTreeMap<GroupId, T> {
+    let handles = member.multiraft.list_groups().into_iter().filter_map(|group| member.multiraft.get_replica(group));
+    handles.map(|handle| (handle.get_group(), describe(&handle))).collect()
+}
+
+pub(super) async fn create_inventory(member: &Member) -> Inventory {
+    // The API keys can exceed the size of a message.
+    let state = ClusterState { api_keys: Arc::default(), ..ClusterState::clone(&*load_replayed_state(member).await) };
+    let replicas = describe_replicas(member, |handle| {
+        let (last_term, last_index) = handle.get_last_term_and_index();
+        ReplicaInventory {
+            replica: handle.get_replica_id(),
+            configuration: handle.get_configuration(),
+            last_term,
+            last_index,
+            is_halted: handle.is_halted(),
+            is_damaged: handle.is_damaged(),
+        }
+    });
+    Inventory { disk: member.multiraft.get_recovery().get_disk_id(), state: Arc::new(state), replicas }
+}
+
+pub(super) async fn create_progress(member: &Member) -> Progress {
+    let state = load_replayed_state(member).await;
+    let mut import_indexes = BTreeMap::new();
+    for (name, lineage) in &state.extension.lineages {
+        let groups = state.find_live_collection(name).into_iter().flat_map(|collection| collection.iter_groups());
+        import_indexes.extend(groups.map(|(group, _)| group).zip(lineage.import_indexes.iter().copied()));
+    }
+    let replicas = describe_replicas(member, |handle| ReplicaProgress {
+        commit_index: handle.get_commit_index(),
+        is_confirmed_current: handle.is_confirmed_current(member.multiraft.get_recovery()),
+    });
+    Progress { replicas, import_indexes }
+}

@@ -1,0 +1,122 @@
+//! What a forced recovery plans and reports.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::{ErrorCode, NodeId, RecoveryReport, RecoveryRequest, Result, WriteOptions, get_epoch};
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::{Node, Tuning};
+use raftsearch_runtime::Pool;
+use raftsearch_simulator::{Cluster, Member};
+
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn recover_groups(member: &Member, lost_nodes: &[NodeId], accept_data_loss: bool) -> Result<RecoveryReport> {
+    let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, source_node: None };
+    member.call(TIMEOUT, |node: Node| async move { node.force_recovery(&request).await }).await.unwrap()
+}
+
+impl Harness<'_> {
+    /// Sends the request while `member` waits for its peers.
+    async fn restart_and_recover(&self, member: &Member, lost_nodes: &[NodeId]) -> Result<RecoveryReport> {
+        member.start();
+        self.sleep_millis(1_000).await;
+        recover_groups(member, lost_nodes, true).await
+    }
+
+    /// Kills `members`, and keeps them stopped during `future`.
+    async fn kill_during<T>(&self, members: [&Member; 2], future: impl Future<Output = T>) -> T {
+        members.iter().for_each(|member| member.host.kill());
+        self.cluster.keep_stopped(members[0], self.cluster.keep_stopped(members[1], future)).await
+    }
+}
+
+#[test]
+fn starting_founder_waits_for_the_nodes_that_joined_it() {
+    let create_cluster = |simulation| Cluster::new(simulation, 1, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 1), async |harness| {
+        let (founder, joined) = (harness.cluster.get_member(1), [(); 2].map(|()| harness.cluster.join_node()));
+        harness.converge().await;
+        let result = harness.kill_during([&joined[0], &joined[1]], harness.restart_and_recover(&founder, &[])).await;
+        let error = result.unwrap_err();
+        assert!(error.code == ErrorCode::InvalidRequest && error.message.contains("[2, 3]"), "{error:?}");
+    });
+}
+
+#[test]
+fn starting_node_recovers_every_group() {
+    run_scenario(0..2, (4, 3), async |harness| {
+        let [survivor, second, third] = harness.list_roles().await;
+        harness.sleep_millis(500).await;
+        let lost_nodes = [second.id, third.id];
+        let report = harness.kill_during([&second, &third], harness.restart_and_recover(&survivor, &lost_nodes)).await;
+        assert_eq!(report.unwrap().groups.len(), 5);
+    });
+}
+
+#[test]
+fn report_does_not_count_an_uncommitted_tail_as_kept() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, second, third] = harness.list_roles().await;
+        let kept_token = harness.commit(&leader, [create_put(0, "open")]).await;
+        harness.cluster.isolate_member(&leader);
+        join_all((0..20).map(|id| harness.write(&leader, create_put(id, "open"), WriteOptions::default()))).await;
+        let report = recover_groups(&leader, &[second.id, third.id], false).await.unwrap();
+        assert_eq!(report.groups[1].last_kept_index, kept_token.index);
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn pair_that_repairs_itself_keeps_its_epoch() {
+    run_scenario(0..2, (1, 2), async |harness| {
+        let [emptied, other, _] = harness.list_roles().await;
+        emptied.host.kill();
+        emptied.host.get_disk().wipe();
+        emptied.host.set_pool_latency(Pool::Disk, Duration::from_secs(1)..=Duration::from_secs(1));
+        let recover = async || recover_groups(&other, &[], true).await.map_err(|error| error.to_string());
+        assert_eq!(harness.cluster.wait_until(TIMEOUT, recover).await.unwrap().groups, []);
+        emptied.host.set_pool_latency(Pool::Disk, Duration::ZERO..=Duration::ZERO);
+        harness.converge().await;
+        assert_eq!(get_epoch(harness.commit(&other, [create_put(0, "open")]).await.index), 0);
+    });
+}
+
+#[test]
+fn pair_whose_survivor_restarted_is_recovered() {
+    run_scenario(0..2, (1, 2), async |harness| {
+        let [emptied, other, _] = harness.list_roles().await;
+        harness.cluster.list_hosts().iter().for_each(|host| host.kill());
+        emptied.host.get_disk().wipe();
+        harness.sleep_millis(10_000).await;
+        assert_eq!(recover_groups(&other, &[], true).await.unwrap().groups.len(), 1);
+    });
+}
+
+#[test]
+fn voter_whose_replica_has_moved_away_is_no_part_of_a_majority() {
+    let create_cluster = |simulation| Cluster::new(simulation, 4, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+        let cluster = harness.cluster;
+        let find_replica = |node| cluster.get_multiraft(node).unwrap().get_replica(GroupId(1));
+        let mut members = cluster.list_members();
+        members.sort_by_key(|member| find_replica(member.id).is_none());
+        let [outdated, removed, lost, added] = &members[..] else { unreachable!() };
+        cluster.isolate_member(outdated);
+        let voters = vec![outdated.id, lost.id, added.id];
+        let target = raftsearch_multiraft::Target { version: 1, voters, ..Default::default() };
+        [removed, lost]
+            .into_iter()
+            .for_each(|member| cluster.get_multiraft(member.id).unwrap().set_target(GroupId(1), target.clone()));
+        assert!(cluster.simulation.wait_until(TIMEOUT, || find_replica(removed.id).is_none()).await);
+        harness.sleep_millis(5_000).await;
+        let plan = async {
+            cluster.simulation.get_network().heal();
+            harness.sleep_millis(3_000).await;
+            recover_groups(removed, &[lost.id, added.id], true).await.unwrap()
+        };
+        assert!(harness.kill_during([lost, added], plan).await.groups.iter().any(|group| group.shard == Some(0)));
+    });
+}
