@@ -116,6 +116,15 @@ def test_client_fails_over_when_a_node_dies(private_cluster: LocalCluster, name:
             assert len(session.search("ticket", limit=50).hits) == number + 1
 
 
+@pytest.mark.parametrize("tenant", ["acme", "acme/eu #1"])
+def test_deleting_a_tenant_removes_its_synonyms(client: Client, name: str, tenant: str) -> None:
+    client.create_collection(name, 2, shards=1, multi_tenant=True)
+    collection = client.open_collection(name)
+    collection.set_synonyms([{"terms": ["refund", "repayment"]}], tenant=tenant)
+    collection.delete_tenant(tenant)
+    assert collection.get_synonyms(tenant=tenant) == []
+
+
 def test_integers_are_accepted_as_ids_and_tenants(client: Client, name: str) -> None:
     client.create_collection(name, 2, shards=1, multi_tenant=True)
     session = client.open_collection(name).start_session()

@@ -351,10 +351,11 @@ class CollectionCalls:
         return (yield from self._record_deletion(self._query("delete_by_query", body, _DELETION_TIMEOUT_MS, True)))
 
     def _delete_tenant(self, tenant: Identifier) -> Call[int]:
-        """Delete all documents of `tenant`, and return how many the last attempt deleted."""
+        """Delete the documents and synonyms of `tenant`, and return how many documents the last attempt deleted."""
         tenant = _require_identifier("tenant", tenant)
         if not is_path_safe(tenant):
-            return self._delete_by_query(tenant=tenant, filter={})
+            call = self._send("POST", "delete_tenant", _DELETION_TIMEOUT_MS, is_mutation=True, tenant=tenant)
+            return self._record_deletion(call)
         path = f"{self._path}/tenants/{escape_segment('tenant', tenant)}"
         request = Request("DELETE", path, _DELETION_TIMEOUT_MS / 1000, resource="tenant")
         return self._record_deletion(self._cluster.send_mutation(request))

@@ -72,16 +72,14 @@ impl Collection {
         deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
     }
 
-    /// Deletes all documents of `tenant`.
+    /// Deletes all documents and the synonyms of `tenant`.
     pub async fn delete_tenant(&self, tenant: &str) -> Result<Deletion> {
-        if !tenant.is_empty() && !is_path_safe(tenant) {
-            let filter = json::decode_filter("{}").ok();
-            return self
-                .delete_by_query(SearchRequest { tenant: tenant.to_owned(), filter, ..SearchRequest::default() })
-                .await;
-        }
-        let route = format!("tenants/{}", escape(tenant));
-        let deletion = self.call(Method::DELETE, &route, Vec::new(), DEFAULT_DELETION_TIMEOUT, json::decode_deletion);
+        let (method, route) = match tenant.is_empty() || is_path_safe(tenant) {
+            true => (Method::DELETE, format!("tenants/{}", escape(tenant))),
+            false => (Method::POST, format!("delete_tenant?tenant={}", escape(tenant))),
+        };
+        let request = Request::new(method, format!("{}/{route}", self.path), Vec::new(), DEFAULT_DELETION_TIMEOUT);
+        let deletion = self.send_request(&request, true, json::decode_deletion);
         deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
     }
 

@@ -146,7 +146,7 @@ async fn no_path_holds_a_value_that_a_proxy_would_normalize() {
         collection.delete_tenant(value).await.unwrap_err();
         client.drop_collection(value).await.unwrap_err();
         client.remove_alias(value).await.unwrap_err();
-        let expected = ["bulk", "mget", "delete_by_query"].map(|route| format!("/v1/collections/tickets/{route}"));
+        let expected = ["bulk", "mget", "delete_tenant"].map(|route| format!("/v1/collections/tickets/{route}"));
         assert_eq!(std::mem::take(&mut *node.paths.lock()), expected);
     }
     collection.delete_tenant("").await.unwrap_err();

@@ -37,6 +37,7 @@ impl DeletionProgress {
     /// was applied.
     pub fn describe_failure(&self, cause: Error) -> Error {
         let Some(deleted_count) = self.get_deleted_count() else { return cause };
+        let cause = cause.to_string().replace("; the write was not applied", "");
         let message =
             format!("the deletion stopped after at least {deleted_count} documents, and a retry continues it: {cause}");
         Error::new(ErrorCode::OutcomeUnknown, message)

@@ -1,13 +1,11 @@
-//! Reads and deletions of many documents.
+//! Reads of many documents, and purges.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_coordinator::DeletionProgress;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    ChangesPage, ChangesRequest, Deletion, DeletionRequest, Document, DocumentKey, Error, ErrorCode, ExportPage,
-    FeedStart, Filter, Result, SearchRequest, ShardId, Token,
+    ChangesPage, ChangesRequest, Document, DocumentKey, Error, ErrorCode, ExportPage, FeedStart, Result, ShardId, Token,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -85,22 +83,6 @@ impl Node {
         context.run_on_collection(collection, |_| false, read).await
     }
 
-    /// Deletes the documents that match the tenant, text and filter of `request`.
-    pub async fn delete_by_query(&self, collection: &str, request: DeletionRequest) -> Result<Deletion> {
-        let request @ DeletionRequest { selection, .. } = &request;
-        let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, selection.timeout).await?;
-        let _permit = member.admission.admit_bulk_request()?;
-        let progress = &DeletionProgress::default();
-        let delete = |entry: Arc<CollectionEntry>| async move {
-            entry.routes.settings.check_search(selection)?;
-            member
-                .coordinator
-                .delete_by_query(&entry.routes, request, progress, || std::future::ready(Ok(())), deadline)
-                .await
-        };
-        context.run_on_collection(collection, |_| false, delete).await.map_err(|error| progress.describe_failure(error))
-    }
-
     /// Returns once no node's files hold a document of the collection that was deleted or replaced before the call.
     pub async fn purge(&self, collection: &str, timeout: Duration) -> Result<()> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, timeout).await?;
@@ -121,13 +103,5 @@ impl Node {
             member.coordinator.purge(routes, nodes, deadline).await
         };
         context.run_on_collection(collection, |_| false, purge).await
-    }
-
-    /// Deletes all documents of `tenant`.
-    pub async fn delete_tenant(&self, collection: &str, tenant: String, timeout: Duration) -> Result<Deletion> {
-        let filter = Some(Filter::And(Vec::new()));
-        let selection = SearchRequest { tenant: tenant.clone(), filter, timeout, ..SearchRequest::default() };
-        let deletion = self.delete_by_query(collection, DeletionRequest { selection, is_dry_run: false }).await?;
-        self.remove_synonyms(collection, &tenant).await.map(|()| deletion)
     }
 }

@@ -5,6 +5,7 @@ mod capacity;
 mod cluster;
 mod collections;
 mod data;
+mod deletions;
 mod documents;
 mod keys;
 mod reindex;

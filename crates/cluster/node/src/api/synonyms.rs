@@ -55,14 +55,6 @@ impl Node {
         let id = check_request.await;
         context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await
     }
-
-    /// Removes the synonyms of `tenant`.
-    pub(super) async fn remove_synonyms(&self, collection: &str, tenant: &str) -> Result<()> {
-        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        context.try_sync_catalog().await;
-        let entry = context.find_tenant_collection(collection, tenant)?;
-        context.remove_synonyms(entry.routes.id, tenant).await
-    }
 }
 
 /// Returns the command that gives `tenant` the synonyms `set` in the collection that has or had the generation `id`,

@@ -87,7 +87,11 @@ impl SecureCluster {
         let mut routes = Vec::new();
         for (template, operations) in document["paths"].as_object().unwrap() {
             let path = template.replace("{collection}", "tickets").replace("{tenant}", tenant).replace("{id}", "3");
-            let query = if path.contains("/documents/") { format!("?tenant={tenant}") } else { String::new() };
+            let query = if path.contains("/documents/") || path.ends_with("/delete_tenant") {
+                format!("?tenant={tenant}")
+            } else {
+                String::new()
+            };
             let methods = operations.as_object().unwrap().keys().map(|method| method.to_uppercase().parse().unwrap());
             routes.extend(methods.map(|method| (method, path.replace(['{', '}'], "") + &query)));
         }

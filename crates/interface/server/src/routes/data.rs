@@ -53,6 +53,18 @@ pub(super) struct DeletionQuery {
     timeout_ms: Option<u64>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TenantDeletionQuery {
+    /// The tenant's name.
+    #[serde(default)]
+    #[param(required = true)]
+    tenant: String,
+    /// The deadline in milliseconds; by default 60000.
+    timeout_ms: Option<u64>,
+}
+
 impl DeletionQuery {
     fn parse_timeout(&self) -> Result<Duration> {
         self.timeout_ms.map_or(Ok(DEFAULT_DELETION_TIMEOUT), json::parse_timeout)
@@ -132,7 +144,7 @@ pub(super) async fn list_tenants(
     Ok(JsonBody::encode(&TenantListJson { tenants, next }))
 }
 
-/// Deletes all documents of a tenant. It is not atomic; after an error, a retry continues it.
+/// Deletes all documents and the synonyms of a tenant. It is not atomic; after an error, a retry continues it.
 #[utoipa::path(delete, path = "/v1/collections/{collection}/tenants/{tenant}", tag = "tenants",
     params(TenantPath, DeletionQuery),
     responses((status = 200, description = "The tenant has no document left.", body = DeletionJson)))]
@@ -148,6 +160,25 @@ pub(super) async fn delete_tenant(
     check_empty_body(&body)?;
     let deletion = state.node.delete_tenant(&collection, tenant, query.parse_timeout()?).await?;
     Ok(JsonBody::encode(&DeletionJson::from(deletion)))
+}
+
+/// Deletes a tenant as `DELETE` does. Its name may have characters that a proxy would change in a path, such as `/`.
+#[utoipa::path(post, path = "/v1/collections/{collection}/delete_tenant", tag = "tenants",
+    params(CollectionPath, TenantDeletionQuery),
+    responses((status = 200, description = "The tenant has no document left.", body = DeletionJson)))]
+pub(super) async fn post_tenant_deletion(
+    state: SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(TenantDeletionQuery { tenant, timeout_ms }): QueryParameters<TenantDeletionQuery>,
+    body: RequestBody,
+) -> ApiResult {
+    if tenant.is_empty() {
+        check_empty_body(&body)?;
+        return Err(Error::invalid_request("`tenant` is empty, but it must name the tenant to delete").into());
+    }
+    let (path, query) = (TenantPath { collection, tenant }, DeletionQuery { timeout_ms });
+    delete_tenant(state, caller, PathParameters(path), QueryParameters(query), body).await
 }
 
 /// Removes deleted and replaced documents from the disks of all nodes, including their logs.

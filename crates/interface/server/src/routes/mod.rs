@@ -84,6 +84,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(data::purge_collection))
         .routes(routes!(data::list_tenants))
         .routes(routes!(data::delete_tenant))
+        .routes(routes!(data::post_tenant_deletion))
         .routes(routes!(aliases::list_aliases))
         .routes(routes!(aliases::set_alias, aliases::remove_alias))
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use raftsearch_analyzer::{Analyzer, Spelling};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
+use raftsearch_runtime::should_stop;
 
 use self::boundaries::FieldText;
 use self::candidates::list_necessary_patterns;
@@ -113,6 +114,9 @@ impl TextSelection {
 
     /// Returns whether the document with `content` is selected. It reads the text and the language.
     pub fn matches(&self, content: &Content) -> bool {
+        if should_stop(100 * (self.words.patterns.len() + self.conditions.len())) {
+            return false;
+        }
         let analyzer =
             self.analyzer.find_document_language(&content.metadata).map_or(self.analyzer, |found| found.analyzer);
         let mut matcher = FieldMatcher::new(analyzer, &self.words);

@@ -5,6 +5,7 @@
 mod access;
 mod bulk;
 mod damage;
+mod deletions;
 mod durability;
 mod forced_recovery;
 mod full_disks;

@@ -1,0 +1,85 @@
+//! Deletions of many documents. All steps of one act on the same collection, whatever happens to its name or alias.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raftsearch_coordinator::{DeletionProgress, is_fenced};
+use raftsearch_model::{CollectionId, Deletion, DeletionRequest, Filter, Result, SearchRequest};
+
+use super::{Access, Context, create_not_found_error};
+use crate::Node;
+use crate::catalog::CollectionEntry;
+
+impl Node {
+    /// Deletes the documents that match the tenant, text and filter of `request`.
+    pub async fn delete_by_query(&self, collection: &str, request: DeletionRequest) -> Result<Deletion> {
+        self.run_deletion(collection, request, false).await
+    }
+
+    /// Deletes all documents of `tenant`, and then its synonyms.
+    pub async fn delete_tenant(&self, collection: &str, tenant: String, timeout: Duration) -> Result<Deletion> {
+        let selection =
+            SearchRequest { tenant, filter: Some(Filter::And(Vec::new())), timeout, ..SearchRequest::default() };
+        self.run_deletion(collection, DeletionRequest { selection, is_dry_run: false }, true).await
+    }
+
+    async fn run_deletion(
+        &self,
+        collection: &str,
+        request: DeletionRequest,
+        removes_synonyms: bool,
+    ) -> Result<Deletion> {
+        let context = self.begin_request(Access::Write, request.selection.timeout).await?;
+        let _permit = context.member.admission.admit_bulk_request()?;
+        let progress = DeletionProgress::default();
+        let run_steps = async {
+            let (id, deletion) = context.delete_documents(collection, &request, &progress).await?;
+            if removes_synonyms {
+                context.remove_synonyms(id, &request.selection.tenant).await?;
+            }
+            Ok(deletion)
+        };
+        run_steps.await.map_err(|error| progress.describe_failure(error))
+    }
+}
+
+impl Context<'_> {
+    /// Deletes from the collection that `name` stands for at the first write, across its reindexes. Returns a
+    /// generation of that collection.
+    async fn delete_documents(
+        &self,
+        name: &str,
+        request: &DeletionRequest,
+        progress: &DeletionProgress,
+    ) -> Result<(CollectionId, Deletion)> {
+        let Self { member, deadline, .. } = *self;
+        loop {
+            let target = &self.run_on_collection(name, |_| false, async |entry| Ok(entry)).await?.routes;
+            let is_dropped = || member.catalog.get_state().find_successor(target.id).is_none();
+            let delete = |entry: Arc<CollectionEntry>| async move {
+                if is_dropped() {
+                    return Ok(None);
+                }
+                entry.routes.settings.check_search(&request.selection)?;
+                let confirm_page = || std::future::ready(Ok(()));
+                member
+                    .coordinator
+                    .delete_by_query(&entry.routes, request, progress, confirm_page, deadline)
+                    .await
+                    .map(Some)
+            };
+            match self.run_on_collection(&target.name, |_| false, delete).await {
+                Ok(Some(deletion)) => return Ok((target.id, deletion)),
+                result if is_fenced(&result) && is_dropped() => {}
+                result => drop(result?),
+            }
+            // The drop has deleted the rest. After an error, a client would repeat the request in another collection.
+            if let Some(deleted_count) = progress.get_deleted_count() {
+                return Ok((target.id, Deletion { deleted_count, ..Deletion::default() }));
+            }
+            self.sync_catalog().await?;
+            let next = member.catalog.find_by_name_or_alias(name).filter(|entry| entry.routes.id != target.id);
+            next.ok_or_else(|| create_not_found_error(name))?;
+        }
+    }
+}
