@@ -25,7 +25,7 @@ pub(crate) struct ReadIndexRounds {
 impl Coordinator {
     /// Returns, for each of `shards`, a log index that covers every write acknowledged before this call, or `None` if
     /// the shard has no leader with a majority.
-    pub(crate) async fn get_read_indexes(
+    pub async fn get_read_indexes(
         &self,
         routes: &CollectionRoutes,
         shards: &[ShardId],

@@ -112,15 +112,24 @@ pub(crate) struct RetiredTables {
     pub idempotency: KeyTable,
 }
 
+/// What a retired shard answers to a write.
+pub struct RetiredAnswer {
+    /// The output that the shard remembers, or else a refusal.
+    pub output: Bytes,
+    /// Whether `output` comes from an earlier request with the same idempotency key. It then holds only if the shard was
+    /// not dropped before this request, because the collection's name may have been reused.
+    pub is_from_earlier_request: bool,
+}
+
 impl RetiredTables {
-    /// Returns the output that the shard remembers for `write`, or else a refusal.
-    pub fn answer_write(&self, write: &DecodedWrite) -> anyhow::Result<Bytes> {
-        let output = match (self.attempts.get_state(&write.attempt), write.compute_identity()) {
-            (AttemptState::Applied(output), _) => Some(output),
-            (AttemptState::Abandoned, _) => Some(Output::Abandoned.encode()),
-            (AttemptState::New, Some((key, fingerprint))) => self.idempotency.find_output(&key, fingerprint)?,
-            (AttemptState::New, None) => None,
+    pub fn answer_write(&self, write: &DecodedWrite) -> anyhow::Result<RetiredAnswer> {
+        let (output, is_keyed) = match (self.attempts.get_state(&write.attempt), write.compute_identity()) {
+            (AttemptState::Applied(output), _) => (Some(output), false),
+            (AttemptState::Abandoned, _) => (Some(Output::Abandoned.encode()), false),
+            (AttemptState::New, Some((key, fingerprint))) => (self.idempotency.find_output(&key, fingerprint)?, true),
+            (AttemptState::New, None) => (None, false),
         };
-        Ok(output.unwrap_or_else(|| Output::Dropped.encode()))
+        let is_from_earlier_request = is_keyed && output.is_some();
+        Ok(RetiredAnswer { output: output.unwrap_or_else(|| Output::Dropped.encode()), is_from_earlier_request })
     }
 }

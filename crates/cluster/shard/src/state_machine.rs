@@ -28,7 +28,7 @@ use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
-use crate::reindex::{Fence, Import, ReindexState, RetiredTables};
+use crate::reindex::{Fence, Import, ReindexState, RetiredAnswer, RetiredTables};
 use crate::running_hash::RunningHash;
 use crate::{ShardDescriptor, feed};
 
@@ -47,6 +47,7 @@ pub struct ShardReader {
     descriptor: ShardDescriptor,
     index: IndexReader,
     is_dropped: AtomicBool,
+    has_drop_entry: AtomicBool,
     recent_writes: Mutex<RecentWrites>,
     /// It covers the entries since the switch to version 2.
     running_hash: Mutex<RunningHash>,
@@ -71,16 +72,22 @@ impl ShardReader {
         self.is_dropped.load(Ordering::Acquire)
     }
 
+    /// Like [`ShardReader::is_dropped`], but a retirement does not count.
+    pub fn has_drop_entry(&self) -> bool {
+        self.has_drop_entry.load(Ordering::Acquire)
+    }
+
     /// Returns the fence. A view that is taken afterwards includes the entry that set it.
     pub fn get_fence(&self) -> Fence {
         *self.fence.lock()
     }
 
     /// Returns the output of `entry` if it is a write and the shard is retired, so that it need not be proposed.
-    pub fn answer_retired_write(&self, entry: &[u8]) -> Option<anyhow::Result<Bytes>> {
+    pub fn answer_retired_write(&self, entry: &[u8]) -> Option<anyhow::Result<RetiredAnswer>> {
         let tables = self.retired_tables.get()?;
         let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
-        Some(write.decode().map_or_else(|_| Ok(Output::Malformed.encode()), |write| tables.answer_write(&write)))
+        let refuse = |_| Ok(RetiredAnswer { output: Output::Malformed.encode(), is_from_earlier_request: false });
+        Some(write.decode().map_or_else(refuse, |write| tables.answer_write(&write)))
     }
 
     /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
@@ -239,6 +246,7 @@ impl ShardStateMachine {
             descriptor,
             index: index.get_reader(),
             is_dropped: (manifest.is_dropped || reindex.fence == Fence::Retired).into(),
+            has_drop_entry: manifest.is_dropped.into(),
             recent_writes: Mutex::default(),
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),
@@ -471,7 +479,7 @@ impl StateMachine for ShardStateMachine {
         }
         let output = match entry {
             Entry::Write(write) => match self.reader.answer_retired_write(data) {
-                Some(output) => output?,
+                Some(answer) => answer?.output,
                 None => self.apply_write(log_index, &write)?,
             },
             Entry::Import(_) if self.is_dropped || self.reindex.fence == Fence::Retired => Output::Dropped.encode(),
@@ -539,6 +547,7 @@ impl StateMachine for ShardStateMachine {
         self.unpublished_work_bytes = 0;
         if self.is_dropped || self.reindex.fence == Fence::Retired {
             self.reader.is_dropped.store(true, Ordering::Release);
+            self.reader.has_drop_entry.store(self.is_dropped, Ordering::Release);
         }
         self.index.publish(applied_index);
         self.charge_key_memory();

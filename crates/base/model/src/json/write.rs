@@ -14,7 +14,7 @@ use super::text::{TextJson, TextSchema};
 use super::value::check_value_count;
 use super::vector::VectorJson;
 use crate::limits::{MAX_BULK_LINES, check_limit};
-use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult};
+use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult, get_epoch};
 
 /// The kind of a bulk line.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -201,7 +201,8 @@ pub fn decode_bulk_request(body: &[u8]) -> Result<Vec<Result<Operation>>> {
 pub fn encode_bulk_response(outcomes: Vec<Result<WriteResult>>) -> Vec<u8> {
     let mut newest_tokens = BTreeMap::new();
     for WriteResult { token, .. } in outcomes.iter().flatten() {
-        let newest = newest_tokens.entry(token.shard).or_insert(*token);
+        // Across a reindex or a forced recovery, one shard number has tokens that do not stand for each other.
+        let newest = newest_tokens.entry((token.shard, get_epoch(token.index), token.collection)).or_insert(*token);
         newest.index = newest.index.max(token.index);
     }
     let errors = outcomes.iter().any(Result::is_err);

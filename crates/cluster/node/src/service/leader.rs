@@ -7,7 +7,7 @@ use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Respo
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::ShardReader;
+use raftsearch_shard::{RetiredAnswer, ShardReader};
 
 use super::{DroppedError, Service};
 use crate::catalog::LocalReplica;
@@ -28,8 +28,14 @@ impl Service {
         };
         let response = async {
             match action {
-                LeaderAction::Propose(entry) => Ok(self.propose_entry(&handle, entry).await),
-                LeaderAction::FindOutput(entry) => Ok(find_output(&handle, &entry).ok_or(Refusal::NotLeader(None))),
+                LeaderAction::Propose(entry) => match find_output(&handle, &entry) {
+                    Some(answer) => confirm_answer(handle, answer).await,
+                    None => Ok(self.propose_entry(&handle, entry).await),
+                },
+                LeaderAction::FindOutput(entry) => match find_output(&handle, &entry) {
+                    Some(answer) => confirm_answer(handle, answer).await,
+                    None => Ok(Err(Refusal::NotLeader(None))),
+                },
                 LeaderAction::ReadIndex => Ok(get_read_index(&handle).await.map(create_reply)),
                 LeaderAction::Get(key) => get_document(handle, &key).await,
             }
@@ -39,9 +45,6 @@ impl Service {
     }
 
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
-        if let Some(reply) = find_output(handle, &entry) {
-            return Ok(reply);
-        }
         if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, &self.runtime.memory)) {
             return Err(Refusal::Overloaded);
         }
@@ -70,14 +73,34 @@ fn get_shard_reader(handle: &ReplicaHandle) -> Option<&ShardReader> {
 }
 
 /// Answers a write if the replica is retired.
-fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<LeaderReply> {
-    let output = get_shard_reader(handle)?.answer_retired_write(entry)?;
+fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<RetiredAnswer> {
+    let answer = get_shard_reader(handle)?.answer_retired_write(entry)?;
     let report_error = |error: &_| {
         tracing::error!(group = %handle.get_group(), "cannot read the replica: {error:#}");
         handle.report_corruption();
     };
-    let output = output.inspect_err(report_error).ok()?;
-    Some(LeaderReply { output, ..create_reply(handle.get_applied_index()) })
+    answer.inspect_err(report_error).ok()
+}
+
+async fn confirm_answer(
+    handle: Arc<ReplicaHandle>,
+    answer: RetiredAnswer,
+) -> Result<Result<LeaderReply, Refusal>, DroppedError> {
+    let reply = LeaderReply { output: answer.output, ..create_reply(handle.get_applied_index()) };
+    if !answer.is_from_earlier_request {
+        return Ok(Ok(reply));
+    }
+    match reach_read_index(handle).await {
+        Ok((replica, _)) if replica.reader.has_drop_entry() => Err(DroppedError),
+        result => Ok(result.map(|_| reply)),
+    }
+}
+
+/// Waits until the replica has applied every entry that was committed before the call.
+async fn reach_read_index(handle: Arc<ReplicaHandle>) -> Result<(LocalReplica, LogIndex), Refusal> {
+    let index = get_read_index(&handle).await?;
+    let is_applied = handle.wait_until_applied(index).await.is_ok();
+    Ok((LocalReplica::new(handle).filter(|_| is_applied).ok_or(Refusal::NotLeader(None))?, index))
 }
 
 fn create_reply(index: LogIndex) -> LeaderReply {
@@ -95,13 +118,10 @@ async fn get_document(
     handle: Arc<ReplicaHandle>,
     key: &DocumentKey,
 ) -> Result<Result<LeaderReply, Refusal>, DroppedError> {
-    const RETRY: Result<LeaderReply, Refusal> = Err(Refusal::NotLeader(None));
-    let index = match get_read_index(&handle).await {
-        Ok(index) => index,
+    let (replica, index) = match reach_read_index(handle).await {
+        Ok(current) => current,
         Err(refusal) => return Ok(Err(refusal)),
     };
-    let is_applied = handle.wait_until_applied(index).await.is_ok();
-    let Some(replica) = LocalReplica::new(handle).filter(|_| is_applied) else { return Ok(RETRY) };
     let view = replica.reader.get_view();
     if replica.reader.is_dropped() {
         return Err(DroppedError);
@@ -110,7 +130,7 @@ async fn get_document(
         Ok(document) => Ok(LeaderReply { document: document.map(Box::new), ..create_reply(index) }),
         Err(error) => {
             replica.report_error(&error);
-            RETRY
+            Err(Refusal::NotLeader(None))
         }
     })
 }

@@ -185,3 +185,47 @@ fn the_replica_count_changes_in_place_and_a_removal_takes_the_replica_of_a_down_
         harness.assert_tickets(0..60).await;
     });
 }
+
+#[test]
+fn a_reindex_does_not_switch_while_a_new_shard_has_no_majority() {
+    run_scenario(0..3, (1, 1), async |harness| {
+        let [member, stopped, _] = harness.list_roles().await;
+        // An empty collection causes no import, which would notice the lost shard.
+        harness.begin_reindex(&request_shards(3)).await.unwrap();
+        let check_source = async {
+            harness.sleep_millis(10_000).await;
+            assert_eq!(harness.find_hits(&member, create_search(Consistency::Linearizable)).await, []);
+            harness.commit(&member, (0..10).map(|id| create_put(id, "open"))).await;
+        };
+        harness.cluster.keep_stopped(&stopped, check_source).await;
+        harness.finish_reindex(&request_shards(3), TIMEOUT).await.unwrap();
+        harness.assert_tickets(0..10).await;
+    });
+}
+
+#[test]
+fn a_retired_shard_of_a_dropped_collection_acknowledges_no_write() {
+    run_scenario(0..3, (1, 3), async |harness| {
+        use crate::bulk::{COLLECTION, create_collection};
+        let [member, stale] = create_collection(harness).await;
+        let write = |node: Node| async move {
+            let options = WriteOptions { idempotency_key: Some("row".into()), ..WriteOptions::default() };
+            node.write(COLLECTION, create_put(0, "open"), options).await
+        };
+        let first_result = stale.call(TIMEOUT, write).await.unwrap().unwrap();
+        let reindex = |node: Node| async move { node.begin_reindex(COLLECTION, request_shards(2)).await };
+        member.call(TIMEOUT, reindex).await.unwrap().unwrap();
+        harness.sleep_millis(10_000).await;
+        assert_eq!(member.call(TIMEOUT, reindex).await.unwrap().unwrap().1, None);
+        assert_eq!(stale.call(TIMEOUT, write).await.unwrap(), Ok(first_result));
+        harness.cluster.isolate_member(&stale);
+        harness.sleep_millis(3000).await;
+        member
+            .call(TIMEOUT, |node: Node| async move { node.drop_collection(COLLECTION).await })
+            .await
+            .unwrap()
+            .unwrap();
+        assert_eq!(stale.call(TIMEOUT, write).await.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+        harness.cluster.simulation.get_network().heal();
+    });
+}

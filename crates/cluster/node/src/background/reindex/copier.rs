@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use raftsearch_metadata::{Phase, ProgressReport, Reindex, ShardProgress};
 use raftsearch_model::{
-    ChangeQuery, CollectionId, DocumentChange, FeedPosition, FormatVersion, LogIndex, ShardChanges, ShardId,
+    ChangeQuery, CollectionId, DocumentChange, FeedPosition, FormatVersion, LogIndex, ShardChanges, ShardId, get_epoch,
 };
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{Command, Fence, Import};
@@ -25,6 +25,7 @@ const MAX_PAGE_VERSIONS: usize = 4096;
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait between two reads of a shard that has no further change. Its changes are the work of the switch.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_BACKOFF: Duration = Duration::from_millis(20);
 /// The throttle delays a batch for at most this long, so that the copy ends under any load.
 const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(500);
@@ -140,8 +141,12 @@ impl<'a> Copier<'a> {
                 false => PageOutcome::Failed,
             },
         };
-        let is_copying = matches!(phase, Phase::Copying { .. });
-        let is_finished = outcome == PageOutcome::Complete && (!is_copying || self.has_settled(target));
+        let is_finished = outcome == PageOutcome::Complete
+            && match phase {
+                Phase::Copying { .. } => self.has_settled(target) && self.confirm_majorities(reindex, target).await,
+                Phase::Freezing { .. } => was_finished || self.confirm_majorities(reindex, target).await,
+                Phase::Retiring => true,
+            };
         progress.finished_phase = is_finished.then_some(phase);
         if outcome == PageOutcome::Expired {
             self.report_progress(None, true);
@@ -252,6 +257,16 @@ impl<'a> Copier<'a> {
             }
             Ok(None) | Err(_) => Err(PageOutcome::Failed),
         }
+    }
+
+    /// Returns whether this copier's share of the shards of `target` each have a leader with a majority, in the epoch of
+    /// their imports. An import may be minutes old, and a switch to a lost shard would lose its documents.
+    async fn confirm_majorities(&self, reindex: &Reindex, target: &CollectionEntry) -> bool {
+        let shards = Vec::from_iter((self.shard..target.routes.settings.shards).step_by(reindex.shards.len()));
+        let deadline = self.member.runtime.now() + CONFIRMATION_TIMEOUT;
+        let indexes = self.member.coordinator.get_read_indexes(&target.routes, &shards, deadline).await;
+        let expected_epoch = Some(get_epoch(reindex.import_indexes[0]));
+        indexes.is_ok_and(|indexes| indexes.into_iter().all(|index| index.map(get_epoch) == expected_epoch))
     }
 
     /// Returns whether the local replicas of `target` would serve searches as fast as they will later.
