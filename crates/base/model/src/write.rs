@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Content, DocumentKey, Edit, Error, FormatVersion, LogIndex, Result, Token};
+use crate::{Content, DocumentKey, Edit, Error, FormatVersion, LogIndex, Result, Text, Token};
 
 /// The metadata key that holds a document's external version.
 pub const EXTERNAL_VERSION_KEY: &str = "_external_version";
@@ -78,11 +78,17 @@ impl Change {
     }
 
     /// Fails if a cluster of `version` cannot apply the change.
-    pub fn check_version(&self, version: FormatVersion) -> Result<()> {
+    fn check_version(&self, version: FormatVersion) -> Result<()> {
         let feature = match self {
             Self::Edit(edit) if !edit.removed_fields.is_empty() => "removing a field of `text`",
             Self::Edit(_) => "a patch with `append`, `add`, `remove` or `remove_vector`",
             Self::Versioned { .. } => "`external_version`",
+            Self::Patch(Content { text: Some(Text::Fields(_)), .. }) => "a patch of named fields of `text`",
+            Self::Put(content) | Self::Patch(content)
+                if version == FormatVersion::V1 && content.metadata.has_wide_integer() =>
+            {
+                "an integer beyond 64 bits in `metadata`"
+            }
             _ => return Ok(()),
         };
         version.check_feature(FormatVersion::V2, feature)
@@ -98,6 +104,31 @@ pub struct Operation {
     pub change: Change,
     /// The version that the document must have, where 0 means that it must not exist.
     pub if_version: Option<LogIndex>,
+}
+
+impl Operation {
+    /// Fails if a shard would not give the operation its documented meaning in a cluster of `version`. An earlier release
+    /// or a later version may accept what this refuses.
+    pub fn check_meaning(&self, version: FormatVersion) -> Result<()> {
+        self.change.check_version(version)?;
+        let (content, appended_text) = match &self.change {
+            Change::Patch(content) => (content, None),
+            Change::Edit(edit) if edit.removed_fields.is_empty() => (&edit.content, edit.appended_text.as_ref()),
+            _ => return Ok(()),
+        };
+        let sets_text = content.text.as_ref().is_some_and(|text| *text != Text::Fields(Vec::new()));
+        let appends_text = appended_text.is_some_and(|text| match text {
+            Text::Plain(text) => !text.is_empty(),
+            Text::Fields(fields) => fields.iter().any(|(_, text)| !text.is_empty()),
+        });
+        let has_empty_text = (content.text.is_some() || appended_text.is_some()) && !sets_text && !appends_text;
+        if has_empty_text && content.vector.is_some() && self.if_version.is_none() {
+            return Err(Error::invalid_request(
+                "a patch of `vector` with an empty `text` or `append` requires `if_version`",
+            ));
+        }
+        Ok(())
+    }
 }
 
 /// The options of a single or bulk write.

@@ -181,6 +181,32 @@ fn bulk_response_has_the_newest_token_of_each_shard() {
 }
 
 #[test]
+fn bulk_response_keeps_the_tokens_of_each_generation_and_epoch() {
+    let (old, recovered) = (create_token(1, 9), create_token(1, 1 << raftsearch_model::EPOCH_SHIFT));
+    let tokens = [old, recovered, Token { collection: old.collection + 1, ..recovered }];
+    let outcomes = tokens.map(|token| Ok(WriteResult { token, effect: WriteEffect::Created }));
+    let value: Value = decode(&encode_bulk_response(outcomes.into())).unwrap();
+    assert_eq!(value["tokens"], json!(tokens.map(|token| token.to_string())));
+}
+
+#[test]
+fn an_empty_text_does_not_let_a_vector_change_without_if_version() {
+    let is_accepted = |fields: &str, if_version| {
+        let change = decode_patch(format!(r#"{{"vector": [1], {fields}}}"#).as_bytes()).unwrap();
+        let operation = Operation { key: DocumentKey::new("", "1"), change, if_version };
+        operation.check_meaning(raftsearch_model::FormatVersion::LATEST).is_ok()
+    };
+    for fields in
+        [r#""text": {}"#, r#""append": {}"#, r#""append": {"a": null}"#, r#""append": {"a": ""}"#, r#""append": """#]
+    {
+        assert!(!is_accepted(fields, None) && is_accepted(fields, Some(7)), "{fields}");
+    }
+    for fields in [r#""text": """#, r#""text": {"a": null}"#, r#""text": {}, "append": {"a": "b"}"#] {
+        assert!(is_accepted(fields, None), "{fields}");
+    }
+}
+
+#[test]
 fn errors_name_the_field_and_the_value() {
     let cases: [(&str, &[&str]); 13] = [
         (r#"{"vector": [1, NaN]}"#, &["vector[1]", "NaN"]),

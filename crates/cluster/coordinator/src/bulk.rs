@@ -10,7 +10,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes};
+use raftsearch_shard::{
+    Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes, create_placeholder,
+};
 
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
@@ -77,11 +79,10 @@ impl Coordinator {
         let is_throttled = operations.len() > MAX_UNTHROTTLED_OPERATIONS && !routes.generation.is_retired;
         let start = self.runtime.now();
         let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
-        let version = self.get_cluster_version();
         let mut results = Vec::with_capacity(operations.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
         for (line, &operation) in operations.iter().enumerate() {
-            match check_operation(operation).and_then(|()| operation.change.check_version(version)) {
+            match check_operation(operation) {
                 Ok(()) => {
                     let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
                     batch.0.push(line);
@@ -91,11 +92,7 @@ impl Coordinator {
             }
         }
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            let mut shard_results = Vec::with_capacity(lines.len());
-            if let Err(error) = write.commit_batch(shard, operations, &mut shard_results).await {
-                shard_results.resize(lines.len(), Err(error));
-            }
-            lines.into_iter().zip(shard_results)
+            lines.into_iter().zip(write.write_batch(shard, &operations).await)
         });
         results.extend(join_all(writes).await.into_iter().flatten());
         results.sort_unstable_by_key(|&(line, _)| line);
@@ -115,7 +112,29 @@ fn count_fitting_operations(operations: &[&Operation], dimensions: u32) -> usize
 }
 
 impl BulkWrite<'_> {
-    /// Appends the result of each operation to `results`, or returns the error of all that have none yet.
+    /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::check_meaning`] refuses may differ
+    /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
+    async fn write_batch(&self, shard: ShardId, lines: &[&Operation]) -> Vec<Result<WriteResult>> {
+        let version = self.coordinator.get_cluster_version();
+        let refusals = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
+            Some((index, line.check_meaning(version).err()?, create_placeholder(&line.key)))
+        }));
+        let (mut operations, mut results) = (lines.to_vec(), Vec::with_capacity(lines.len()));
+        refusals.iter().for_each(|(index, _, placeholder)| operations[*index] = placeholder);
+        let fingerprint = (!refusals.is_empty()).then(|| compute_fingerprint(lines));
+        if let Err(error) = self.commit_batch(shard, operations, fingerprint, &mut results).await {
+            results.resize(lines.len(), Err(error));
+        }
+        for (index, refusal, _) in refusals {
+            if results[index].as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
+                results[index] = Err(refusal);
+            }
+        }
+        results
+    }
+
+    /// Appends the result of each operation to `results`, or returns the error of all that have none yet. `fingerprint`
+    /// replaces that of `operations`.
     ///
     /// Attempts with one idempotency key may differ in whether they split. The output of the key's first entry shows
     /// what the first attempt did, and every attempt continues from there.
@@ -123,13 +142,14 @@ impl BulkWrite<'_> {
         &self,
         shard: ShardId,
         operations: Vec<&Operation>,
+        mut fingerprint: Option<u64>,
         results: &mut Vec<Result<WriteResult>>,
     ) -> Result<()> {
         let Self { coordinator, routes, deadline, .. } = *self;
         let total_count = operations.len();
         let part_size = total_count.div_ceil(MAX_PART_COUNT).max(MIN_PART_OPERATIONS);
         let is_split = deadline - self.start >= MIN_SPLITTING_TIME && !coordinator.bulk_throttle.has_room(total_count);
-        let mut fingerprint = None;
+        let has_placeholders = fingerprint.is_some();
         while results.len() < total_count {
             let offset = results.len();
             let mut end = if is_split || offset > 0 { total_count.min(offset + part_size) } else { total_count };
@@ -139,7 +159,7 @@ impl BulkWrite<'_> {
             let idempotency = self.idempotency_key.map(|key| {
                 let mut get_fingerprint = || *fingerprint.get_or_insert_with(|| compute_fingerprint(&operations));
                 let scope = match offset {
-                    0 if end == total_count => IdempotencyScope::Shard,
+                    0 if end == total_count && !has_placeholders => IdempotencyScope::Shard,
                     0 => IdempotencyScope::FirstPart { fingerprint: get_fingerprint() },
                     _ => IdempotencyScope::LaterPart { fingerprint: get_fingerprint(), offset: offset as u64 },
                 };

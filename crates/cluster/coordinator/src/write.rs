@@ -17,7 +17,7 @@ impl Coordinator {
         idempotency_key: Option<&str>,
         deadline: Instant,
     ) -> Result<WriteResult> {
-        operation.change.check_version(self.get_cluster_version())?;
+        operation.check_meaning(self.get_cluster_version())?;
         // A retry of a write from before a reindex gets the result that the old shard remembers.
         for retired in routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some()) {
             let result = Box::pin(self.write_document(retired, &operation, idempotency_key, deadline)).await;

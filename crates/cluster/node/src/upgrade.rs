@@ -100,7 +100,8 @@ impl Member {
         }
         // The disk's version is ahead of this node's cluster version, so a lagging catalog hides no replica.
         let disk_version = recovery.get_disk_version();
-        let views = self.catalog.list_local_replicas().into_iter().map(|replica| replica.reader.get_view());
+        let replicas = self.catalog.list_local_replicas().into_iter().filter(|replica| !replica.reader.is_dropped());
+        let views = replicas.map(|replica| replica.reader.get_view());
         let outdated_views =
             views.filter(|view| view.get_format_version() < disk_version || view.get_outdated_segment_count() > 0);
         let versions = NodeVersions {

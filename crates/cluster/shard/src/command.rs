@@ -249,6 +249,9 @@ pub(crate) struct DecodedWrite {
     pub(crate) attempt: AttemptId,
     /// The client's key, and a hash of the operations.
     pub(crate) idempotency: Option<(Idempotency, u64)>,
+    /// Whether a record of the key stands for this write whatever its hash. The scoped key of a later part covers all
+    /// lines, and where the part ends depends on the cluster version.
+    pub(crate) accepts_any_fingerprint: bool,
     pub(crate) operations: Vec<Operation>,
 }
 
@@ -300,6 +303,8 @@ impl EncodedWrite<'_> {
         };
         Ok(DecodedWrite {
             attempt,
+            accepts_any_fingerprint: self.version >= FormatVersion::V3
+                && matches!(idempotency, Some(Idempotency { scope: IdempotencyScope::LaterPart { .. }, .. })),
             idempotency: idempotency.map(add_fingerprint),
             operations: postcard::from_bytes(operations)?,
         })

@@ -56,6 +56,12 @@ impl Draft {
         std::mem::take(&mut self.loaded_bytes)
     }
 
+    /// Returns the size of the loaded parts.
+    pub(crate) fn get_byte_count(&self) -> usize {
+        let vector_bytes = size_of_val(self.vector.as_deref().unwrap_or_default());
+        self.metadata.get_byte_count() + self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes
+    }
+
     pub(crate) fn is_changed(&self) -> bool {
         self.is_changed
     }

@@ -5,8 +5,8 @@
 use raftsearch_columns::DocumentFilter;
 use raftsearch_index::{Result, RowAddress, View};
 use raftsearch_model::{
-    ChangeOrder, ChangeQuery, DocumentChange, DocumentKey, FeedExpiry, FeedPosition, FormatVersion, LogIndex, Metadata,
-    ShardChanges, get_epoch,
+    ChangeOrder, ChangeQuery, DocumentChange, DocumentKey, FeedExpiry, FeedPosition, LogIndex, Metadata, ShardChanges,
+    get_epoch,
 };
 
 use crate::chunk::convert_load_error;
@@ -52,7 +52,7 @@ pub(crate) fn read_changes(
         let start = Some(get_start(after, view)).filter(|&start| start >= version).unwrap_or(0);
         FeedPosition { version, key_hash: Some(key_hash), start }
     };
-    let filter = query.filter.as_ref().map(|filter| DocumentFilter::new(filter, FormatVersion::V2));
+    let filter = query.filter.as_ref().map(|filter| DocumentFilter::new(filter, view.get_format_version()));
     let (mut changes, mut byte_count, mut tested_bytes, mut last_order) = (Vec::new(), 0, 0, after.get_order());
     for (order, candidate) in candidates {
         if final_version.is_some_and(|version| order.0 > version) {

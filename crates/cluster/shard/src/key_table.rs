@@ -108,10 +108,10 @@ impl KeyTable {
         }
     }
 
-    /// Returns the output of the first write with `key`, or a conflict if that had another `fingerprint`. It fails if a
-    /// file is damaged.
-    pub fn find_output(&self, key: &ScopedKey, fingerprint: u64) -> anyhow::Result<Option<Bytes>> {
-        let get_output = |record: Record<'_>| match record.fingerprint == fingerprint {
+    /// Returns the output of the first write with `key`, or a conflict if that differs from a given `fingerprint`. It
+    /// fails if a file is damaged.
+    pub fn find_output(&self, key: &ScopedKey, fingerprint: Option<u64>) -> anyhow::Result<Option<Bytes>> {
+        let get_output = |record: Record<'_>| match fingerprint.is_none_or(|given| given == record.fingerprint) {
             true => Bytes::copy_from_slice(record.output),
             false => Output::IdempotencyConflict.encode(),
         };
@@ -241,14 +241,14 @@ mod tests {
             }
             for key in (minute..6000).step_by(97).map(create_key) {
                 let expected = reference.find_record(&key).map(|record| record.output);
-                assert_eq!(table.find_output(&key, 7).unwrap().as_deref(), expected, "minute {minute}");
+                assert_eq!(table.find_output(&key, Some(7)).unwrap().as_deref(), expected, "minute {minute}");
             }
             assert_eq!(table.create_manifest().chunk_files, reference.create_manifest().chunk_files);
             if minute == 30 {
                 let key = create_key(20 * KEYS_PER_MINUTE);
-                assert_eq!(table.find_output(&key, 8).unwrap(), Some(Output::IdempotencyConflict.encode()));
+                assert_eq!(table.find_output(&key, Some(8)).unwrap(), Some(Output::IdempotencyConflict.encode()));
                 host.get_disk().set_failing_operation(Some(raftsearch_simulation::DiskOperation::Read));
-                assert!(table.find_output(&key, 7).is_err());
+                assert!(table.find_output(&key, Some(7)).is_err());
                 host.get_disk().set_failing_operation(None);
             }
         }

@@ -36,7 +36,7 @@ pub use descriptor::ShardDescriptor;
 pub use entry_class::classify_entry;
 pub use external_versions::DeletedVersion;
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
-pub use output::decode_output;
+pub use output::{create_placeholder, decode_output};
 pub use raftsearch_index::verify_file;
 pub use reindex::{Fence, Import, RetiredAnswer};
 pub use state_machine::{MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes};

@@ -19,6 +19,8 @@ use crate::output::Outcome;
 /// An entry of version 2 ends with the operation at which its work reaches this. Its output then has fewer outcomes than
 /// it has operations, and the proposer sends the others again.
 pub const MAX_ENTRY_WORK_BYTES: usize = 8 << 20;
+/// In an entry of up to this many operations, only patches count the documents that they read.
+const MAX_ATOMIC_OPERATIONS: usize = 32;
 /// What a row or a patch takes besides its content.
 const OPERATION_BYTES: usize = 256;
 /// From this work on, the patches of one document are written to the index together. A smaller entry leaves the same
@@ -138,12 +140,12 @@ impl<'a> EntryWriter<'a> {
         {
             draft.load_row(self.index, &key)?;
         }
-        let previous_version = draft.get_external_version();
+        let (previous_version, document_bytes) = (draft.get_external_version(), draft.get_byte_count());
         let outcome = draft.apply_edit(edit, if_version.is_some(), self.entry.version)?;
         if self.shard_version >= FormatVersion::V3 && previous_version > draft.get_external_version() {
             self.retain_external_version(&key, previous_version)?;
         }
-        self.release_draft(key, draft)?;
+        self.release_draft(key, draft, document_bytes)?;
         Ok(outcome)
     }
 
@@ -180,7 +182,9 @@ impl<'a> EntryWriter<'a> {
         let mut stored = self.deleted_versions.lock().find_version(&key)?;
         if let Some(draft) = self.take_draft(&key)? {
             stored = stored.max(draft.get_external_version());
-            self.release_draft(key.clone(), draft)?;
+            let max_work_bytes =
+                if self.entry.iter_key_hashes().len() <= MAX_ATOMIC_OPERATIONS { 0 } else { usize::MAX };
+            self.release_draft(key.clone(), draft, max_work_bytes)?;
         }
         if let Some(stored) = stored.filter(|&stored| stored >= given) {
             return Ok(Outcome::ExternalVersionConflict { given, stored });
@@ -201,9 +205,11 @@ impl<'a> EntryWriter<'a> {
         Ok(self.drafts.remove(key).map_or_else(|| Draft::load(self.index, key), |draft| Ok(Some(draft)))?)
     }
 
-    /// Stores `draft`, or keeps it for a later operation of the entry.
-    fn release_draft(&mut self, key: DocumentKey, mut draft: Draft) -> Result<()> {
-        self.work_bytes += draft.take_loaded_bytes();
+    /// Stores `draft`, or keeps it for a later operation of the entry. From version 3 on, what it has loaded and copied counts
+    /// as at most `max_work_bytes`.
+    fn release_draft(&mut self, key: DocumentKey, mut draft: Draft, max_work_bytes: usize) -> Result<()> {
+        let max_work_bytes = if self.entry.version >= FormatVersion::V3 { max_work_bytes } else { usize::MAX };
+        self.work_bytes += draft.take_loaded_bytes().min(max_work_bytes);
         if self.work_bytes >= MIN_COALESCING_WORK_BYTES && self.entry.is_key_repeated(key.compute_hash()) {
             self.drafts.insert(key, draft);
         } else {

@@ -4,8 +4,19 @@
 
 use bytes::Bytes;
 use raftsearch_model::limits::{MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
-use raftsearch_model::{Error, ErrorCode, LogIndex, Result, Token, WriteEffect, WriteResult};
+use raftsearch_model::{
+    Change, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result, Token, WriteEffect, WriteResult,
+};
 use serde::{Deserialize, Serialize};
+
+/// An `if_version` that no document has.
+const PLACEHOLDER_VERSION: LogIndex = 0xffff_ffff_9e37_79b9;
+
+/// Returns an operation without effect that stands for a refused line of a bulk request, so that the output which its
+/// idempotency key remembers has an outcome for every line.
+pub fn create_placeholder(key: &DocumentKey) -> Operation {
+    Operation { key: key.clone(), change: Change::Delete, if_version: Some(PLACEHOLDER_VERSION) }
+}
 
 /// Variants are only ever appended, here and in [`Outcome`], because checkpoints store outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +79,9 @@ pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
 fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
     Err(match outcome {
         Outcome::Written(effect) => return Ok(WriteResult { token, effect }),
+        Outcome::VersionConflict { expected: PLACEHOLDER_VERSION, .. } => Error::invalid_request(
+            "the line was refused at the cluster version of the first request with this `Idempotency-Key`; use a new key",
+        ),
         Outcome::VersionConflict { expected, actual: 0 } => Error::new(
             ErrorCode::VersionConflict,
             format!("`if_version` is {expected}, but the document does not exist"),

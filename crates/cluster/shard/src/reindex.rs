@@ -126,7 +126,9 @@ impl RetiredTables {
         let (output, is_keyed) = match (self.attempts.get_state(&write.attempt), write.compute_identity()) {
             (AttemptState::Applied(output), _) => (Some(output), false),
             (AttemptState::Abandoned, _) => (Some(Output::Abandoned.encode()), false),
-            (AttemptState::New, Some((key, fingerprint))) => (self.idempotency.find_output(&key, fingerprint)?, true),
+            (AttemptState::New, Some((key, fingerprint))) => {
+                (self.idempotency.find_output(&key, (!write.accepts_any_fingerprint).then_some(fingerprint))?, true)
+            }
             (AttemptState::New, None) => (None, false),
         };
         let is_from_earlier_request = is_keyed && output.is_some();

@@ -320,7 +320,8 @@ impl ShardStateMachine {
     ) -> anyhow::Result<Bytes> {
         let identity = write.compute_identity();
         if let Some((key, fingerprint)) = identity
-            && let Some(output) = self.idempotency.find_output(&key, fingerprint)?
+            && let Some(output) =
+                self.idempotency.find_output(&key, (!write.accepts_any_fingerprint).then_some(fingerprint))?
         {
             self.deduplicated_writes.increment(1);
             return Ok(output);

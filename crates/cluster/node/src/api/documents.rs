@@ -5,8 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use raftsearch_coordinator::is_fenced;
 use raftsearch_model::{
-    Change, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result, SearchRequest, SearchResponse,
-    WriteOptions, WriteResult,
+    Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
+    WriteResult,
 };
 
 use super::{Access, Context, depends_on_collection};
@@ -28,7 +28,7 @@ impl Node {
         let _permit = context.admit_request(collection, &operation.key.tenant).await?;
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
-            context.check_operation(&entry, operation)?;
+            entry.routes.settings.check_operation(operation)?;
             member.coordinator.write(&entry.routes, operation.clone(), key, deadline).await
         };
         context.run_on_collection(collection, |_| false, write).await
@@ -52,7 +52,7 @@ impl Node {
             let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
             let lines: Vec<_> = (0..operations.len()).filter(is_due).collect();
             let due_operations = Vec::from_iter(lines.iter().map(|&line| &operations[line]));
-            let check = |operation: &Operation| context.check_operation(&entry, operation);
+            let check = |operation: &Operation| entry.routes.settings.check_operation(operation);
             let outcomes = member.coordinator.write_bulk(&entry.routes, &due_operations, check, key, deadline).await;
             if results.is_empty() {
                 results = outcomes;
@@ -114,16 +114,4 @@ impl Node {
 fn is_refusal(error: &Error) -> bool {
     use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, Overloaded};
     matches!(error.code, CollectionNotFound | NoQuorum | Overloaded | DiskFull)
-}
-
-impl Context<'_> {
-    fn check_operation(&self, entry: &Entry, operation: &Operation) -> Result<()> {
-        let version = self.member.coordinator.get_cluster_version();
-        if let (FormatVersion::V1, Change::Put(content) | Change::Patch(content)) = (version, &operation.change)
-            && content.metadata.has_wide_integer()
-        {
-            version.check_feature(FormatVersion::V2, "an integer beyond 64 bits in `metadata`")?;
-        }
-        entry.routes.settings.check_operation(operation)
-    }
 }

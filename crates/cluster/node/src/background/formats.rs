@@ -43,18 +43,24 @@ pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
     }
 }
 
-/// Switches the shards that this node leads to the cluster version, and rewrites their segments one at a time.
+/// Switches the shards that this node leads to the cluster version, and rewrites segments one at a time. Two releases
+/// may have sealed different segments, so a follower also asks for its own, after those of the local leaders.
 pub(super) async fn upgrade_shards(member: &Member) -> Infallible {
     let mut pause = CHECK_INTERVAL;
     loop {
         member.runtime.sleep(std::mem::replace(&mut pause, CHECK_INTERVAL)).await;
         let version = member.catalog.get_cluster_version();
         let mut replicas = member.catalog.list_local_replicas();
-        replicas.retain(|replica| replica.handle.is_leader() && !replica.reader.is_dropped());
-        let unswitched = replicas.iter().filter(|replica| replica.reader.get_view().get_format_version() < version);
+        replicas.retain(|replica| replica.is_ready() && !replica.reader.is_dropped());
+        let unswitched = replicas
+            .iter()
+            .filter(|replica| replica.handle.is_leader() && replica.reader.get_view().get_format_version() < version);
         join_all(unswitched.map(|replica| propose_command(member, replica, Command::SwitchFormat(version)))).await;
 
         replicas.retain(|replica| replica.reader.get_view().get_outdated_segment_count() > 0);
+        if replicas.iter().any(|replica| replica.handle.is_leader()) {
+            replicas.retain(|replica| replica.handle.is_leader());
+        }
         // The choice is random, so that a shard that refuses proposals does not hold up the others.
         if !replicas.is_empty() {
             let replica = replicas.swap_remove(member.runtime.random.generate_u64() as usize % replicas.len());
@@ -75,6 +81,9 @@ async fn rewrite_segment(member: &Member, replica: &LocalReplica) {
 
 /// A failed proposal is repeated as long as the replica's view calls for it.
 async fn propose_command(member: &Member, replica: &LocalReplica, command: Command) {
-    let proposal = member.service.propose_entry(&replica.handle, command.encode());
-    member.runtime.timeout_at(member.runtime.now() + PROPOSAL_TIMEOUT, proposal).await.ok();
+    let (snapshot, descriptor) = (member.catalog.snapshot.load_full(), replica.reader.get_descriptor());
+    if let Some(entry) = snapshot.find_by_id(descriptor.collection) {
+        let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
+        member.coordinator.commit_command(&entry.routes, descriptor.shard, &command, deadline).await.ok();
+    }
 }

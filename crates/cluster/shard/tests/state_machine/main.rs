@@ -19,7 +19,7 @@ use raftsearch_multiraft::{Checkpoint, StateMachine};
 use raftsearch_runtime::Runtime;
 use raftsearch_shard::{
     AttemptId, Command, Idempotency, IdempotencyScope, ShardDescriptor, ShardReader, ShardStateMachine, Stamper,
-    decode_output, may_write_key, verify_file,
+    decode_output, encode_write, may_write_key, verify_file,
 };
 use raftsearch_simulation::{Host, Simulation};
 use rand::Rng;
@@ -85,6 +85,16 @@ impl<'a> Replica<'a> {
             result.map(|result| (result.effect, result.token.index)).map_err(|error| error.code)
         };
         Ok(results.map_err(|error| error.code)?.into_iter().map(summarize).collect())
+    }
+
+    fn write_at_version(
+        &mut self,
+        version: FormatVersion,
+        key: Option<&Idempotency>,
+        operations: &[Operation],
+    ) -> Result<Vec<Result<WriteResult>>> {
+        let attempt = AttemptId { node: 1, session: 77, sequence: self.log_index, floor: self.log_index };
+        decode_output(&self.apply_entry(&encode_write(version, attempt, key, operations)))
     }
 
     fn write_one(&mut self, key: Option<&str>, operation: Operation) -> Summary {
@@ -282,6 +292,39 @@ fn idempotency_keys_survive_a_restart_and_then_expire_with_their_files() {
     replica.restart_from_checkpoint();
     let remaining_files = replica.runtime.disk.list_directory(Path::new(DIRECTORY)).unwrap();
     assert!(!remaining_files.iter().any(|name| name.starts_with("idempotency")), "{remaining_files:?}");
+}
+
+#[test]
+fn a_later_part_is_deduplicated_wherever_it_ends() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::with_version(&simulation, "a", FormatVersion::V1);
+    let scope = IdempotencyScope::LaterPart { fingerprint: 5, offset: 32 };
+    let (key, lines) = (Idempotency { key: "k".into(), scope }, [create_put("1", "a"), create_put("2", "b")]);
+    let results = replica.write_at_version(FormatVersion::V1, Some(&key), &lines);
+    assert_eq!(replica.write_at_version(FormatVersion::V3, Some(&key), &lines[..1]), results);
+}
+
+#[test]
+fn an_entry_of_32_lines_counts_each_patched_document_once() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::new(&simulation, "a");
+    let padding = " ".repeat(120 << 10);
+    let edit = Change::Edit(Box::new(raftsearch_model::Edit {
+        appended_text: Some(Text::Plain("closed".into())),
+        added_values: Metadata::from_stored_json(r#"{"tags":[1]}"#.into()),
+        ..Default::default()
+    }));
+    let versioned = Change::Versioned { external_version: 1, content: None };
+    for (padding, change, expected_count) in
+        [(&padding, &edit, 32), (&padding.repeat(3), &edit, 12), (&padding.repeat(3), &versioned, 32)]
+    {
+        let content = create_content(Some(padding), None, &format!(r#"{{"a":"{padding}"}}"#));
+        let lines = Vec::from_iter((0..32).map(|id| create_operation(&id.to_string(), change.clone(), None)));
+        for line in &lines {
+            replica.write_one(None, Operation { change: Change::Put(content.clone()), ..line.clone() }).unwrap();
+        }
+        assert_eq!(replica.write_at_version(FormatVersion::V3, None, &lines).unwrap().len(), expected_count);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! For every command at every version, a replica that reopens a checkpoint behaves like one that never stopped.
 
 use raftsearch_model::{Document, DocumentChange, Edit, FeedPosition};
-use raftsearch_shard::{Fence, Import, encode_write};
+use raftsearch_shard::{Fence, Import};
 
 use super::*;
 

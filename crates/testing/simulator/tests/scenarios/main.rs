@@ -21,4 +21,5 @@ mod readiness;
 mod reindex;
 mod shared_tenant;
 mod time_slots;
+mod upgrade;
 mod visibility;

@@ -1,0 +1,62 @@
+//! Requests and reindexes across a rise of the cluster version.
+
+use std::time::Duration;
+
+use raftsearch_model::{Change, Content, ErrorCode, FormatVersion, Operation, ReindexRequest, Text, WriteOptions};
+use raftsearch_node::{Node, Tuning};
+use raftsearch_simulator::Cluster;
+
+use crate::bulk::{COLLECTION, create_collection};
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(40);
+
+fn run_held_scenario(version: FormatVersion, scenario: impl AsyncFn(&Harness)) {
+    let create_cluster =
+        |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(version));
+    run_scenario_on(0..2, create_cluster, (1, 3), scenario);
+}
+
+#[test]
+fn a_patch_of_named_fields_is_refused_at_version_1_and_its_bulk_request_keeps_its_results() {
+    run_held_scenario(FormatVersion::V1, async |harness| {
+        let [member, _] = create_collection(harness).await;
+        let create_patch = || {
+            let text = Some(Text::Fields(vec![("subject".into(), "Refund".into())]));
+            Operation {
+                change: Change::Patch(Content { text, vector: Some(vec![1.0; 2]), ..Content::default() }),
+                ..create_delete(0)
+            }
+        };
+        let write_bulk = move |node: Node| async move {
+            let options = WriteOptions { idempotency_key: Some("key".into()), ..WriteOptions::default() };
+            let lines = vec![
+                Operation { change: Change::Put(Content::default()), ..create_delete(0) },
+                create_patch(),
+                create_put(1, "open"),
+            ];
+            let results = node.write_bulk(COLLECTION, lines, options).await.unwrap();
+            Vec::from_iter(results.into_iter().map(|result| result.map_err(|error| error.code)))
+        };
+        let patch =
+            move |node: Node| async move { node.write(COLLECTION, create_patch(), WriteOptions::default()).await };
+        let results = member.call(TIMEOUT, write_bulk).await.unwrap();
+        assert!(matches!(results[..], [Ok(_), Err(ErrorCode::InvalidRequest), Ok(_)]), "{results:?}");
+        assert!(member.call(TIMEOUT, patch).await.unwrap().unwrap_err().message.contains("cluster version 2"));
+        harness.cluster.wait_until_upgraded().await.unwrap();
+        assert_eq!(member.call(TIMEOUT, write_bulk).await.unwrap(), results);
+        member.call(TIMEOUT, patch).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn retired_shards_do_not_delay_the_end_of_an_upgrade() {
+    run_held_scenario(FormatVersion::V2, async |harness| {
+        harness.commit(&harness.cluster.get_member(1), (0..10).map(|id| create_put(id, "open"))).await;
+        let request = ReindexRequest { shards: Some(2), ..ReindexRequest::default() };
+        harness.begin_reindex(&request).await.unwrap();
+        harness.finish_reindex(&request, TIMEOUT).await.unwrap();
+        harness.cluster.wait_until_upgraded().await.unwrap();
+        harness.assert_tickets(0..10).await;
+    });
+}

@@ -1,0 +1,45 @@
+"""Rolling upgrades from each earlier release."""
+
+import pytest
+
+from support.cluster import Cluster
+from support.requests import encode_lines
+from support.system import get_release_binary, wait_until
+
+
+def wait_until_upgraded(cluster):
+    def is_upgraded():
+        status = cluster.read_json("/v1/cluster/upgrade")
+        counts = [node.get("versions", {}).get("outdated_replicas") for node in status.get("nodes", [])]
+        return status.get("cluster_version") == 3 and counts == [0] * len(cluster.nodes)
+
+    wait_until(is_upgraded, describe=lambda: cluster.read_json("/v1/cluster/upgrade"))
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
+    with Cluster(binary=get_release_binary(version)) as cluster:
+        collection = cluster.create_collection(shards=3)
+        other_collection = cluster.create_collection("articles", shards=1)
+        lines = [{"id": str(index), "text": {"body": "new"}} for index in range(800)]
+        body = encode_lines([*lines, {"op": "patch", "id": "799", "text": {"body": "patched"}}])
+
+        def send_keyed_bulk():
+            return cluster.send_checked(1, "POST", f"{collection}/bulk", body, headers={"Idempotency-Key": "key"})
+
+        response = wait_until(lambda: (result := send_keyed_bulk())["errors"] is False and result)
+        for node in (1, 2):
+            cluster.replace_binary(node)
+        assert send_keyed_bulk() == response
+
+        # The first release writes a row for each patch, and so seals a segment that the later ones lack.
+        text = "revision " * 150
+        cluster.write_bulk(collection, [{"op": "patch", "id": str(index % 400), "text": text} for index in range(7200)])
+        # A purge makes every group checkpoint.
+        cluster.write_bulk(other_collection, [{"id": "1"}])
+        cluster.send_checked(1, "POST", f"{other_collection}/purge")
+        cluster.replace_binary(3)
+        wait_until_upgraded(cluster)
+        assert send_keyed_bulk() == response
+        search = {"text": "patched", "tokens": response["tokens"]}
+        assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
