@@ -6,8 +6,10 @@ use crate::{Error, ErrorCode, Result};
 
 /// The size of a request body.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
-/// The array elements and object entries of a request body or bulk line, which bound the memory of its parsed form.
+/// The array elements and object entries of a request body, which bound the memory of its parsed form.
 pub const MAX_JSON_VALUES: usize = 200_000;
+/// Those of a bulk line. Every document that patches can build has fewer, so it can be restored.
+pub const MAX_BULK_LINE_VALUES: usize = 750_000;
 /// The size of the documents in one response.
 pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The non-blank lines of a bulk request.

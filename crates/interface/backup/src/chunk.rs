@@ -1,8 +1,8 @@
 //! The content of objects. Every function here computes for long.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -13,13 +13,15 @@ use crate::repository::compute_checksum;
 
 /// A chunk is closed at this size before compression.
 const CHUNK_BYTES: usize = 8 << 20;
-/// Above any chunk that a page of the largest documents can end.
-const MAX_CHUNK_BYTES: u64 = 128 << 20;
 /// Level 1 has no entropy coding, which the digits of vectors need.
 const COMPRESSION_LEVEL: u32 = 2;
 
 pub(crate) fn get_fingerprint(document: &Document) -> Fingerprint {
     compute_fingerprint(&document.key.tenant, &document.key.id, document.version)
+}
+
+pub(crate) fn compute_content_hash(document: &Document) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&json::encode_document(document))
 }
 
 /// An object that is ready to be stored.
@@ -71,11 +73,9 @@ impl ChunkBuilder {
     }
 }
 
+/// A chunk has no size limit, because earlier releases closed it only after a whole page.
 pub(crate) fn decode_chunk(content: &[u8]) -> Result<Vec<Document>> {
-    let mut lines = Vec::new();
-    GzDecoder::new(content).take(MAX_CHUNK_BYTES + 1).read_to_end(&mut lines)?;
-    ensure!(lines.len() as u64 <= MAX_CHUNK_BYTES, "a chunk exceeds {MAX_CHUNK_BYTES} bytes");
-    Ok(lines.split_inclusive(|&byte| byte == b'\n').map(json::decode_document).collect::<Result<_, _>>()?)
+    BufReader::new(GzDecoder::new(content)).split(b'\n').map(|line| Ok(json::decode_document(&line?)?)).collect()
 }
 
 pub(crate) fn encode_fingerprints(mut fingerprints: Vec<Fingerprint>) -> EncodedObject {

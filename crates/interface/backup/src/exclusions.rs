@@ -41,16 +41,27 @@ impl Repository {
 
     /// Undoes [`Repository::exclude_tenant`]. Returns whether `tenant` was excluded.
     pub async fn include_tenant(&self, tenant: &str) -> Result<bool> {
-        let was_excluded = self.read_excluded_tenants().await?.contains_tenant(tenant);
-        if was_excluded {
-            self.store.delete(&get_exclusion_path(tenant)).await?;
+        let mut was_excluded = false;
+        for series in self.iterate_series() {
+            if series.list_directory(EXCLUSIONS).await?.contains(&compute_checksum(tenant.as_bytes())) {
+                series.store.delete(&get_exclusion_path(tenant)).await?;
+                was_excluded = true;
+            }
         }
         Ok(was_excluded)
     }
 
     /// Returns the tenants of [`Repository::exclude_tenant`].
     pub async fn read_excluded_tenants(&self) -> Result<ExcludedTenants> {
-        Ok(ExcludedTenants(self.list_directory(EXCLUSIONS).await?.into_keys().collect()))
+        let mut excluded = ExcludedTenants::default();
+        for series in self.iterate_series() {
+            excluded.0.extend(series.list_directory(EXCLUSIONS).await?);
+        }
+        Ok(excluded)
+    }
+
+    fn iterate_series(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.other_series.as_deref())
     }
 }
 

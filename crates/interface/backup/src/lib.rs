@@ -2,13 +2,15 @@
 //!
 //! A backup holds documents, not index files, so it fits any shard count and any later release. For each shard it names
 //! chunks of documents and the fingerprints of the versions that were live at one log position. An incremental backup
-//! names the previous backup's chunks and adds the documents written since; a restore skips every stored version that
+//! names the previous backup's chunks and adds the documents that they lack; a restore skips every stored version that
 //! is not live.
 //!
 //! ```text
 //! manifests/<id>.json       one backup
 //! objects/<SHA-256>         gzipped JSON Lines of documents, sorted fingerprints, or synonyms
 //! excluded-tenants/<SHA-256> a tenant that restores leave out
+//! unfinished-restores/<SHA-256> a collection that a restore is filling
+//! lock                      held by the running backup
 //! ```
 //!
 //! Invariants:
@@ -23,23 +25,27 @@
 mod chunk;
 mod create;
 mod exclusions;
+mod lock;
 mod manifest;
 mod read;
 mod repository;
 mod restore;
+mod shard_writer;
 mod synonyms;
+mod unfinished;
 
 use std::collections::BTreeMap;
 
 use raftsearch_client::Client;
 use raftsearch_client::model::ErrorCode;
 
-pub use create::{BackupOptions, create_backup};
+pub use create::{BackupOptions, BackupResult, create_backup};
 pub use exclusions::ExcludedTenants;
 pub use manifest::{CollectionBackup, Manifest};
 pub use read::check_backup;
 pub use repository::Repository;
-pub use restore::{RestoreCounts, RestoreOptions, restore_aliases, restore_collection};
+pub use restore::{RestoreOptions, RestoreResult, restore_aliases, restore_collection};
+pub use unfinished::UnfinishedRestore;
 
 /// Receives the number of documents that have just been processed.
 pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);
@@ -57,4 +63,8 @@ async fn list_aliases(client: &Client) -> anyhow::Result<Option<BTreeMap<String,
         Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => Ok(None),
         result => Ok(Some(result?)),
     }
+}
+
+fn get_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
+    error.downcast_ref::<raftsearch_client::ClientError>()?.get_code()
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use raftsearch_client::model::{CollectionSettings, Token};
+use raftsearch_client::model::{CollectionSettings, Token, get_epoch};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -24,7 +24,7 @@ pub(crate) struct ObjectReference {
 pub(crate) struct Chunk {
     pub object: ObjectReference,
     pub document_count: u64,
-    /// The lowest and the highest tenant, which let a tenant's restore skip the chunk.
+    /// The lowest and the highest tenant, which earlier releases read.
     pub tenants: (String, String),
 }
 
@@ -57,9 +57,19 @@ pub struct CollectionBackup {
     #[serde(default)]
     pub(crate) synonyms: Option<ObjectReference>,
     pub(crate) shards: Vec<ShardBackup>,
+    /// The id of the backup in which the collection took the name of a dropped one. Earlier backups are not its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) first_backup: Option<String>,
 }
 
 impl CollectionBackup {
+    /// Returns whether the collection is that of `earlier`, or can have replaced it by a reindex or a restore. One that
+    /// only reuses the name starts at epoch 0.
+    pub(crate) fn continues_backup(&self, earlier: &Self) -> bool {
+        let (position, earlier) = (self.shards[0].position, earlier.shards[0].position);
+        position.collection == earlier.collection || get_epoch(position.index) > 0
+    }
+
     /// Returns the live documents of all tenants.
     pub fn get_document_count(&self) -> u64 {
         self.shards.iter().map(|shard| shard.document_count).sum()
@@ -98,7 +108,11 @@ impl Manifest {
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
         let backup = serde_json::value::to_raw_value(self)?;
         let checksum = compute_checksum(backup.get().as_bytes());
-        Ok(serde_json::to_vec(&ManifestFile { format_version: FORMAT_VERSION, checksum, backup })?)
+        // A cluster at version 1 can return to the first release, whose command must then read the location.
+        let is_version_1 =
+            |backup: &CollectionBackup| backup.settings.analyzer_version == 1 && backup.synonyms.is_none();
+        let format_version = if self.collections.values().all(is_version_1) { 1 } else { FORMAT_VERSION };
+        Ok(serde_json::to_vec(&ManifestFile { format_version, checksum, backup })?)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {

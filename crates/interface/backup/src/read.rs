@@ -52,29 +52,28 @@ async fn read_shard(
     let content = repository.read_object(&shard.fingerprints).await?;
     let fingerprints: &[Fingerprint] = content.as_chunks().0;
     let mut is_found = vec![false; fingerprints.len()];
-    let may_hold_tenant = |chunk: &&Chunk| {
-        tenant.is_none_or(|tenant| (chunk.tenants.0.as_str()..=chunk.tenants.1.as_str()).contains(&tenant))
-    };
-    let read_chunk = async |chunk: &Chunk| {
-        let content = repository.read_object(&chunk.object).await?;
-        run_blocking(move || decode_chunk(&content)).await
-    };
-    let chunks = shard.chunks.iter().filter(may_hold_tenant);
-    let mut chunks = std::pin::pin!(stream::iter(chunks).map(read_chunk).buffered(CONCURRENT_CHUNKS));
-    let mut document_count = 0;
+    let read_chunk = |chunk| read_chunk(repository, chunk);
+    let mut chunks = std::pin::pin!(stream::iter(&shard.chunks).map(read_chunk).buffered(CONCURRENT_CHUNKS));
+    let (mut document_count, mut selected_count) = (0, 0);
     while let Some(mut documents) = chunks.try_next().await? {
         documents.retain(|document| {
-            tenant.is_none_or(|tenant| document.key.tenant == tenant)
-                && fingerprints.binary_search(&get_fingerprint(document)).map(|index| is_found[index] = true).is_ok()
+            fingerprints.binary_search(&get_fingerprint(document)).map(|index| is_found[index] = true).is_ok()
         });
         document_count += documents.len() as u64;
+        documents.retain(|document| tenant.is_none_or(|tenant| document.key.tenant == tenant));
+        selected_count += documents.len() as u64;
         consume(documents).await?;
     }
     ensure!(
-        tenant.is_some() || (document_count == shard.document_count && is_found.iter().all(|&is_found| is_found)),
+        document_count == shard.document_count && is_found.iter().all(|&is_found| is_found),
         "the backup is damaged: shard {} does not hold exactly its {} live documents",
         shard.position.shard,
         shard.document_count,
     );
-    Ok(document_count)
+    Ok(selected_count)
+}
+
+pub(crate) async fn read_chunk(repository: &Repository, chunk: &Chunk) -> Result<Vec<Document>> {
+    let content = repository.read_object(&chunk.object).await?;
+    run_blocking(move || decode_chunk(&content)).await
 }

@@ -1,6 +1,8 @@
 //! The directory or S3 prefix that holds backups.
 
 use std::collections::{BTreeSet, HashMap};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,32 +13,45 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::Manifest;
 use crate::manifest::ObjectReference;
 
 const MANIFESTS: &str = "manifests";
-const OBJECTS: &str = "objects";
+pub(crate) const OBJECTS: &str = "objects";
 const MANIFEST_SUFFIX: &str = ".json";
+/// `LocalFileSystem` writes a file as `NAME#N` before it renames it.
+const TEMPORARY_MARK: char = '#';
 const CHECKSUM_LENGTH: usize = 64;
 /// The default of `AWS_TIMEOUT`, which bounds the transfer of a whole object. TCP detects a dead server much sooner.
 const S3_REQUEST_TIMEOUT: &str = "30m";
 /// The time after a request's first attempt within which it is retried.
 const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Short, so that the lock is renewed soon after an outage.
+const S3_MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Returns the SHA-256 of `bytes` in hexadecimal.
 pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
     ring::digest::digest(&ring::digest::SHA256, bytes).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-/// The place of a series of backups. Only one process at a time may add or delete backups there.
+/// The place of a series of backups. Backups are added and deleted only within [`Repository::run_exclusively`].
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
     location: String,
+    /// Absent for S3.
+    pub(crate) directory: Option<PathBuf>,
+    /// The other spelling of an S3 prefix, whose exclusions count too.
+    pub(crate) other_series: Option<Box<Self>>,
+    pub(crate) lock_owner: u64,
 }
 
 impl Repository {
+    fn new(store: Arc<dyn ObjectStore>, location: &str, directory: Option<PathBuf>) -> Self {
+        Self { store, location: location.to_owned(), directory, other_series: None, lock_owner: rand::random() }
+    }
+
     /// Opens `s3://BUCKET/PREFIX`, with the settings of the `AWS_*` environment variables, or else a directory. With
     /// `should_create`, a missing directory is created, for its owner alone.
     pub async fn open(location: &str, should_create: bool) -> Result<Self> {
@@ -51,7 +66,7 @@ impl Repository {
                 }
                 ensure!(std::path::Path::new(location).is_dir(), "{location} is not a directory");
                 let store = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
-                Ok(Self { store, location: location.to_owned() })
+                Ok(Self::new(store, location, Some(location.into())))
             }
         }
     }
@@ -61,23 +76,33 @@ impl Repository {
         Arc::unwrap_or_clone(raftsearch_runtime::system::create_crypto_provider()).install_default().ok();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         let timeout = std::env::var("AWS_TIMEOUT").unwrap_or_else(|_| S3_REQUEST_TIMEOUT.to_owned());
-        let bucket = AmazonS3Builder::from_env()
+        let builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
-            .with_retry(RetryConfig { retry_timeout: S3_RETRY_TIMEOUT, ..RetryConfig::default() })
-            .build()?;
-        let open_prefix = |prefix: Path| Self {
-            store: Arc::new(PrefixStore::new(bucket.clone(), prefix)),
-            location: location.to_owned(),
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout);
+        let open_prefix = |prefix: &Path, retry: RetryConfig| -> Result<Self> {
+            let store = PrefixStore::new(builder.clone().with_retry(retry).build()?, prefix.clone());
+            Ok(Self::new(Arc::new(store), location, None))
         };
+        // The first requests have few retries, so that a wrong endpoint fails soon.
+        let has_backups =
+            async |prefix| anyhow::Ok(!open_prefix(prefix, RetryConfig::default())?.list_backups().await?.is_empty());
         // Format version 1 percent-encoded the prefix. A series that it began continues there.
-        let encoded = open_prefix(Path::from(prefix));
-        Ok(if encoded.list_backups().await?.is_empty() { open_prefix(Path::parse(prefix)?) } else { encoded })
+        let (encoded, literal) = (Path::from(prefix), Path::parse(prefix));
+        let is_encoded = has_backups(&encoded).await?;
+        let (prefix, other_prefix) = match literal {
+            Ok(ref literal) if is_encoded && !has_backups(literal).await? => (encoded.clone(), literal.clone()),
+            Err(_) if is_encoded => (encoded.clone(), encoded.clone()),
+            ref literal => (literal.as_ref().map_err(|error| anyhow::anyhow!("{error}"))?.clone(), encoded.clone()),
+        };
+        let backoff = BackoffConfig { max_backoff: S3_MAX_BACKOFF, ..BackoffConfig::default() };
+        let retry = RetryConfig { retry_timeout: S3_RETRY_TIMEOUT, max_retries: usize::MAX, backoff };
+        let other_series = (other_prefix != prefix).then(|| open_prefix(&other_prefix, retry.clone())).transpose()?;
+        Ok(Self { other_series: other_series.map(Box::new), ..open_prefix(&prefix, retry)? })
     }
 
     /// Returns the ids of the backups, oldest first.
     pub async fn list_backups(&self) -> Result<Vec<String>> {
-        let names = self.list_directory(MANIFESTS).await?.into_keys();
+        let names = self.list_directory(MANIFESTS).await?.into_iter();
         let mut ids: Vec<_> = names.filter_map(|name| Some(name.strip_suffix(MANIFEST_SUFFIX)?.to_owned())).collect();
         ids.retain(|id| parse_sequence_number(id).is_some());
         ids.sort();
@@ -111,11 +136,12 @@ impl Repository {
         read.await.with_context(|| format!("cannot read the manifest of backup {id}"))
     }
 
-    /// Removes each of `collections` from all but the newest `kept_count` backups that hold it. Then deletes the
+    /// Removes each collection of `newest` from all but the newest `kept_count` backups that hold it. Then deletes the
     /// backups that hold nothing and the objects that no backup needs. Returns how many backups it deleted.
-    pub async fn delete_old_backups(&self, collections: &[String], kept_count: usize) -> Result<usize> {
-        let mut unused_names: BTreeSet<String> = self.list_objects().await?.into_keys().collect();
-        let mut backup_counts: HashMap<&String, usize> = collections.iter().map(|name| (name, 0)).collect();
+    pub async fn delete_old_backups(&self, newest: &Manifest, kept_count: usize) -> Result<usize> {
+        let mut unused_names = BTreeSet::from_iter(self.list_directory(OBJECTS).await?);
+        unused_names.retain(|name| name.len() == CHECKSUM_LENGTH && name.bytes().all(|byte| byte.is_ascii_hexdigit()));
+        let mut backup_counts: HashMap<&String, usize> = newest.collections.keys().map(|name| (name, 0)).collect();
         let (mut reduced_manifests, mut empty_paths) = (Vec::new(), Vec::new());
         for (age, id) in self.list_backups().await?.iter().rev().enumerate() {
             let mut manifest = self.read_manifest(id).await?;
@@ -123,7 +149,7 @@ impl Repository {
             manifest.collections.retain(|name, _| {
                 backup_counts.get_mut(name).is_none_or(|count| {
                     *count += 1;
-                    *count <= kept_count
+                    *count <= kept_count || Some(id) < newest.collections[name].first_backup.as_ref()
                 })
             });
             manifest.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
@@ -138,20 +164,16 @@ impl Repository {
         }
         let deleted_count = empty_paths.len();
         self.delete_paths(empty_paths).await?;
+        self.delete_paths(self.read_restores().await?.1).await?;
+        self.delete_temporary_files()?;
         self.delete_paths(unused_names.iter().map(|name| get_object_path(name)).collect()).await?;
         Ok(deleted_count)
     }
 
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
+        self.check_lock().await?;
         self.store.put(&get_manifest_path(&manifest.id), manifest.encode()?.into()).await?;
         Ok(())
-    }
-
-    /// Returns the size of each object, by name.
-    pub(crate) async fn list_objects(&self) -> Result<HashMap<String, u64>> {
-        let mut objects = self.list_directory(OBJECTS).await?;
-        objects.retain(|name, _| name.len() == CHECKSUM_LENGTH && name.bytes().all(|byte| byte.is_ascii_hexdigit()));
-        Ok(objects)
     }
 
     pub(crate) async fn write_object(&self, name: &str, content: Vec<u8>) -> Result<()> {
@@ -162,10 +184,8 @@ impl Repository {
     /// Returns the verified content of `object`.
     pub(crate) async fn read_object(&self, object: &ObjectReference) -> Result<Bytes> {
         let (path, expected) = (get_object_path(&object.name), object.name.clone());
-        let content = match self.store.get(&path).await {
-            Err(object_store::Error::NotFound { .. }) => bail!("the backup is damaged: {path} is missing"),
-            result => result?.bytes().await?,
-        };
+        let content =
+            self.read_file(&path).await?.with_context(|| format!("the backup is damaged: {path} is missing"))?;
         crate::run_blocking(move || {
             ensure!(
                 compute_checksum(&content) == expected,
@@ -176,15 +196,50 @@ impl Repository {
         .await
     }
 
-    pub(crate) async fn list_directory(&self, name: &str) -> Result<HashMap<String, u64>> {
+    pub(crate) async fn read_file(&self, path: &Path) -> Result<Option<Bytes>> {
+        match self.store.get(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            result => Ok(Some(result?.bytes().await?)),
+        }
+    }
+
+    /// Returns the names of the complete files in the directory `name`.
+    pub(crate) async fn list_directory(&self, name: &str) -> Result<Vec<String>> {
+        // `LocalFileSystem` omits the entries that it fails to read.
+        if let Some(directory) = &self.directory {
+            let names = list_local_files(&directory.join(name))?;
+            return Ok(names.into_iter().filter(|name| !name.contains(TEMPORARY_MARK)).collect());
+        }
         let listing = self.store.list_with_delimiter(Some(&name.into())).await;
         let objects = listing.with_context(|| format!("cannot list {}", self.location))?.objects;
-        Ok(objects.iter().filter_map(|object| Some((object.location.filename()?.to_owned(), object.size))).collect())
+        Ok(objects.iter().filter_map(|object| Some(object.location.filename()?.to_owned())).collect())
+    }
+
+    /// Deletes the objects that interrupted backups were writing.
+    fn delete_temporary_files(&self) -> Result<()> {
+        let Some(directory) = self.directory.as_ref().map(|directory| directory.join(OBJECTS)) else { return Ok(()) };
+        for name in
+            list_local_files(&directory)?.iter().filter(|name| name.find(TEMPORARY_MARK) == Some(CHECKSUM_LENGTH))
+        {
+            std::fs::remove_file(directory.join(name)).with_context(|| format!("cannot delete {OBJECTS}/{name}"))?;
+        }
+        Ok(())
     }
 
     async fn delete_paths(&self, paths: Vec<Path>) -> Result<()> {
+        self.check_lock().await?;
         Ok(self.store.delete_stream(stream::iter(paths).map(Ok).boxed()).try_for_each(async |_| Ok(())).await?)
     }
+}
+
+fn list_local_files(directory: &std::path::Path) -> Result<Vec<String>> {
+    match std::fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => {
+            entries.and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect())
+        }
+    }
+    .with_context(|| format!("cannot list {}", directory.display()))
 }
 
 /// Returns the id of a backup that begins now and follows `ids`.

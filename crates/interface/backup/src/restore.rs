@@ -1,16 +1,19 @@
 //! Restoring a collection or a tenant.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use raftsearch_client::model::{
-    Change, CollectionRequest, CollectionSettings, Document, ErrorCode, Operation, WriteOptions, get_epoch, json,
+    Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, WriteOptions, get_epoch, json,
 };
-use raftsearch_client::{Client, Collection};
+use raftsearch_client::{Client, ClientError};
 
 use crate::read::read_collection;
-use crate::synonyms::restore_synonyms;
+use crate::synonyms::{read_synonyms, restore_synonyms};
+use crate::unfinished::{UnfinishedRestore, read_collection_id};
 use crate::{CollectionBackup, ExcludedTenants, Progress, Repository, list_aliases, run_blocking};
 
 /// A bulk request ends before it would exceed this size, unless it has only one document.
@@ -20,6 +23,8 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(60);
 /// How to restore a collection.
 #[derive(Clone, Debug)]
 pub struct RestoreOptions {
+    /// The id of the backup.
+    pub backup_id: String,
     /// The only tenant to restore.
     pub tenant: Option<String>,
     /// The tenants to leave out.
@@ -34,13 +39,17 @@ pub struct RestoreOptions {
     pub concurrency: usize,
 }
 
-/// The documents of a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RestoreCounts {
-    /// Those that were written.
+/// What the restore of a collection has done.
+#[derive(Debug, Default)]
+pub struct RestoreResult {
+    /// The documents that were written.
     pub restored: u64,
-    /// Those of excluded tenants.
+    /// The documents of excluded tenants.
     pub excluded: u64,
+    /// The synonym entries in which the collection's analyzer finds no word.
+    pub omitted_synonym_count: usize,
+    /// Why the repository did not record the restore, such as being read-only.
+    pub record_error: Option<anyhow::Error>,
 }
 
 /// Writes the documents and synonyms of `backup` to the collection `name`, which is created in a later epoch than the
@@ -52,12 +61,13 @@ pub async fn restore_collection(
     name: &str,
     options: &RestoreOptions,
     progress: Progress<'_>,
-) -> Result<RestoreCounts> {
+) -> Result<RestoreResult> {
     let tenant = options.tenant.as_deref();
     ensure!(tenant.is_none() || backup.settings.multi_tenant, "the collection is not multi-tenant");
     if let Some(tenant) = tenant.filter(|tenant| options.excluded_tenants.contains_tenant(tenant)) {
         bail!("tenant \"{tenant}\" is excluded from restores; `exclude-tenant --undo` allows it again");
     }
+    let mut record_error = None;
     match client.get_collection(name).await {
         Ok(_) if !options.may_merge => bail!("it exists; drop it, restore under another name, or pass --merge"),
         Ok(existing) => {
@@ -79,27 +89,34 @@ pub async fn restore_collection(
             }
         }
         Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
-            client.create_collection(name, &create_request(client, backup, options).await?).await?;
+            record_error = create_collection(client, repository, backup, name, options).await?;
         }
         Err(error) => return Err(error.into()),
     }
-    let collection = client.open_collection(name);
-    let excluded_count = AtomicU64::new(0);
+    let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
     let write = async |mut documents: Vec<Document>| {
         let excluded = options.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
         let removed = documents.extract_if(.., |document| excluded.contains(&document.key.tenant));
         excluded_count.fetch_add(removed.count() as u64, Ordering::Relaxed);
-        write_documents(&collection, documents, progress).await
+        for refusal in write_documents(client, name, documents, progress).await? {
+            refused_count.fetch_add(1, Ordering::Relaxed);
+            first_refusal.get_or_init(|| refusal);
+        }
+        Ok(())
     };
     let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
     let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
-    if let Some(tenant) = tenant {
-        ensure!(document_count > 0, "the backup has no document of tenant \"{tenant}\"");
+    if let Some(tenant) = tenant.filter(|_| document_count == 0) {
+        let has_synonyms = read_synonyms(repository, backup).await?.contains_key(tenant);
+        ensure!(has_synonyms, "the backup has no document of tenant \"{tenant}\"");
     }
-    let result = restore_synonyms(&collection, repository, backup, options).await;
-    result.context("the documents are complete, but not the synonyms")?;
+    let result = restore_synonyms(client, name, repository, backup, options).await;
+    if let Some(refusal) = first_refusal.get() {
+        bail!("all but {} documents were restored; the cluster refused {refusal}", refused_count.into_inner());
+    }
+    let omitted_synonym_count = result.context("the documents are complete, but not the synonyms")?;
     let excluded = excluded_count.into_inner();
-    Ok(RestoreCounts { restored: document_count - excluded, excluded })
+    Ok(RestoreResult { restored: document_count - excluded, excluded, omitted_synonym_count, record_error })
 }
 
 /// Points the aliases of `backup` to the collection `name`. Returns those that it left alone, because they name
@@ -116,6 +133,29 @@ pub async fn restore_aliases<'a>(client: &Client, backup: &'a CollectionBackup, 
     Ok(taken)
 }
 
+/// Creates the collection under a record of the unfinished restore. Returns the error of a repository that refuses that.
+async fn create_collection(
+    client: &Client,
+    repository: &Repository,
+    backup: &CollectionBackup,
+    name: &str,
+    options: &RestoreOptions,
+) -> Result<Option<anyhow::Error>> {
+    let request = create_request(client, backup, options).await?;
+    let (backup_id, tenant) = (options.backup_id.clone(), options.tenant.clone());
+    let record = UnfinishedRestore { backup: backup_id, name: name.to_owned(), tenant, collection: None };
+    let record_error = repository.record_restore(&record).await.err();
+    let creation = client.create_collection(name, &request).await;
+    if record_error.is_none() && !creation.as_ref().is_err_and(|error| error.is_transient()) {
+        if creation.is_ok() {
+            let collection = Some(read_collection_id(client, name, request.multi_tenant).await?);
+            repository.record_restore(&UnfinishedRestore { collection, ..record.clone() }).await?;
+        }
+        repository.finish_restore(&record).await?;
+    }
+    Ok(creation.map(|_| record_error)?)
+}
+
 async fn create_request(
     client: &Client,
     backup: &CollectionBackup,
@@ -123,7 +163,10 @@ async fn create_request(
 ) -> Result<CollectionRequest> {
     let CollectionSettings { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights, .. } =
         backup.settings.clone();
-    let node_count = client.get_nodes().await?.len() as u32;
+    let node_count = match client.get_nodes().await {
+        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => replicas,
+        result => result?.len() as u32,
+    };
     let last_epoch = backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0);
     Ok(CollectionRequest {
         dimensions,
@@ -137,16 +180,46 @@ async fn create_request(
     })
 }
 
-async fn write_documents(collection: &Collection, documents: Vec<Document>, progress: Progress<'_>) -> Result<()> {
-    let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: None };
-    // Nodes of the first release refuse the parameter, so it is sent only where it is needed.
+/// Returns a description of each document that the cluster refuses for good.
+async fn write_documents(
+    client: &Client,
+    name: &str,
+    documents: Vec<Document>,
+    progress: Progress<'_>,
+) -> Result<Vec<String>> {
     let has_dot_segments = documents.iter().any(|document| document.key.find_dot_segment().is_some());
-    let collection = if has_dot_segments { &collection.allow_dot_segments() } else { collection };
-    for body in run_blocking(|| Ok(encode_bulk_bodies(documents))).await? {
-        let outcomes = collection.write_bulk_lines(body.into(), &options).await?;
-        progress(outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len() as u64);
+    let mut keys = Vec::from_iter(documents.iter().map(|document| document.key.clone())).into_iter();
+    let mut refusals = Vec::new();
+    for body in run_blocking(|| Ok(encode_bulk_bodies(documents))).await?.into_iter().map(Bytes::from) {
+        let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: Some(rand::random::<u128>().to_string()) };
+        // Later releases need the parameter `allow_dot_segments`, which the first one refuses.
+        let write_dot_segments = async |node: &Client| {
+            let collection = node.open_collection(name);
+            match collection.allow_dot_segments().write_bulk_lines(body.clone(), &options).await {
+                Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {
+                    collection.write_bulk_lines(body.clone(), &options).await
+                }
+                result => result,
+            }
+            .and_then(require_final_outcomes)
+        };
+        let outcomes = match has_dot_segments {
+            true => client.run_on_one_node(write_dot_segments).await?,
+            false => {
+                require_final_outcomes(client.open_collection(name).write_bulk_lines(body.clone(), &options).await?)?
+            }
+        };
+        progress(outcomes.len() as u64);
+        for (outcome, key) in outcomes.into_iter().zip(keys.by_ref()) {
+            refusals.extend(outcome.err().map(|error| format!("id {:?} of tenant {:?}: {error}", key.id, key.tenant)));
+        }
     }
-    Ok(())
+    Ok(refusals)
+}
+
+fn require_final_outcomes<T>(outcomes: Vec<Result<T, Error>>) -> Result<Vec<Result<T, Error>>, ClientError> {
+    let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err().cloned());
+    errors.map(ClientError::Api).find(ClientError::is_transient).map_or(Ok(outcomes), Err)
 }
 
 fn encode_bulk_bodies(documents: Vec<Document>) -> Vec<Vec<u8>> {

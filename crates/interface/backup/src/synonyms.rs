@@ -1,19 +1,24 @@
 //! The synonyms of a collection's tenants, which are one JSON object of a backup.
 
 use anyhow::{Result, bail};
-use raftsearch_client::Collection;
-use raftsearch_client::model::{ErrorCode, TenantSynonyms};
+use raftsearch_analyzer::Analyzer;
+use raftsearch_client::Client;
+use raftsearch_client::model::{ErrorCode, SynonymRule, SynonymSet, TenantSynonyms};
+use raftsearch_textquery::SynonymMap;
 
 use crate::chunk::EncodedObject;
 use crate::{CollectionBackup, Repository, RestoreOptions};
 
 /// Returns `None` if no tenant has synonyms.
-pub(crate) async fn export_synonyms(collection: &Collection) -> Result<Option<EncodedObject>> {
-    let synonyms = match collection.export_synonyms().await {
-        // A node of the first release lacks the route, and its cluster has no synonyms.
-        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => return Ok(None),
-        result => result?,
+pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Option<EncodedObject>> {
+    let export = async |node: &Client| match node.open_collection(name).export_synonyms().await {
+        // A node of the first release lacks the route. If it serves the collection, the cluster has no synonyms.
+        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+            node.get_collection(name).await.map(|_| TenantSynonyms::new())
+        }
+        result => result,
     };
+    let synonyms = client.run_on_one_node(export).await?;
     Ok((!synonyms.is_empty()).then(|| serde_json::to_vec(&synonyms)).transpose()?.map(EncodedObject::new))
 }
 
@@ -23,19 +28,28 @@ pub(crate) async fn read_synonyms(repository: &Repository, backup: &CollectionBa
 }
 
 /// Replaces the synonyms of each restored tenant that has any in `backup`. An invalid set does not stop the others.
+/// Returns the number of entries that were left out because the collection's analyzer finds no word in them.
 pub(crate) async fn restore_synonyms(
-    collection: &Collection,
+    client: &Client,
+    name: &str,
     repository: &Repository,
     backup: &CollectionBackup,
     options: &RestoreOptions,
-) -> Result<()> {
+) -> Result<usize> {
     let mut synonyms = read_synonyms(repository, backup).await?;
     synonyms.retain(|tenant, _| {
         options.tenant.as_ref().is_none_or(|only| only == tenant) && !options.excluded_tenants.contains_tenant(tenant)
     });
-    let mut refusals = Vec::new();
+    let settings = client.get_collection(name).await?.settings;
+    let analyzer = Analyzer::new(&settings.analyzer, settings.analyzer_version)?;
+    let (mut refusals, mut omitted_count) = (Vec::new(), 0);
     for (tenant, set) in &synonyms {
-        match collection.set_synonyms(tenant, set).await {
+        let mut set = SynonymSet::clone(set);
+        for entries in set.rules.iter_mut().flat_map(|rule| [&mut rule.terms, &mut rule.also_finds]) {
+            omitted_count += entries.extract_if(.., |entry| !is_accepted(analyzer, entry)).count();
+        }
+        set.rules.retain(|rule| !rule.terms.is_empty() && rule.iterate_entries().count() > 1);
+        match client.open_collection(name).set_synonyms(tenant, &set).await {
             Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => refusals.push((tenant, error)),
             result => result?,
         }
@@ -43,5 +57,10 @@ pub(crate) async fn restore_synonyms(
     if let Some((tenant, error)) = refusals.first() {
         bail!("those of {} tenants were refused, first of tenant \"{tenant}\": {error}", refusals.len());
     }
-    Ok(())
+    Ok(omitted_count)
+}
+
+fn is_accepted(analyzer: Analyzer, entry: &str) -> bool {
+    let rule = SynonymRule { terms: vec![entry.to_owned()], also_finds: Vec::new() };
+    SynonymMap::check_entries(analyzer, &SynonymSet { rules: vec![rule] }).is_ok()
 }

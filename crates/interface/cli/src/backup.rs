@@ -3,13 +3,14 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use raftsearch_backup::{
-    BackupOptions, Manifest, Repository, RestoreCounts, RestoreOptions, check_backup, create_backup, restore_aliases,
-    restore_collection,
+    BackupOptions, BackupResult, CollectionBackup, Manifest, Repository, RestoreOptions, check_backup, create_backup,
+    restore_aliases, restore_collection,
 };
+use raftsearch_client::Client;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_table, print_line};
@@ -99,29 +100,29 @@ pub struct ExclusionArguments {
     undo: bool,
 }
 
-impl CheckArguments {
-    async fn open_backup(&self, collection: Option<&str>) -> Result<(Repository, Manifest)> {
-        let repository = Repository::open(&self.transfer.repository.location, false).await?;
-        let manifest = repository.find_backup(self.backup.as_deref(), collection).await?;
-        Ok((repository, manifest))
-    }
-}
-
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let BackupArguments { transfer, collection: collections, full: is_full, keep, connection } = arguments;
     let client = connection.create_client(RETRY_TIMEOUT)?;
     let repository = Repository::open(&transfer.repository.location, true).await?;
     let options = BackupOptions { collections, is_full, concurrency: transfer.concurrency.get() };
-    let progress_bar = create_progress_bar()?;
-    let manifest = create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
-    drop(progress_bar);
-    print_line(format_backups([&manifest]))?;
-    if let Some(kept_count) = keep {
-        let names = Vec::from_iter(manifest.collections.into_keys());
-        let deleted_count = repository.delete_old_backups(&names, kept_count.get()).await?;
-        print_line(format_args!("Deleted {deleted_count} older backups."))?;
-    }
-    Ok(())
+    let back_up = async {
+        let progress_bar = create_progress_bar()?;
+        let BackupResult { manifest, unfinished_restores } =
+            create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
+        drop(progress_bar);
+        print_line(format_backups(&manifest))?;
+        if let Some((manifest, kept_count)) = manifest.zip(keep) {
+            let deleted_count = repository.delete_old_backups(&manifest, kept_count.get()).await?;
+            print_line(format_args!("Deleted {deleted_count} older backups."))?;
+        }
+        let names = Vec::from_iter(unfinished_restores.into_iter().map(|restore| restore.name));
+        ensure!(
+            names.is_empty(),
+            "left out the collections {names:?}, whose restore has not finished; complete it with `restore --merge`, or drop them"
+        );
+        Ok(())
+    };
+    repository.run_exclusively(back_up).await
 }
 
 pub async fn run_list(arguments: ListArguments) -> Result<()> {
@@ -138,7 +139,8 @@ pub async fn run_list(arguments: ListArguments) -> Result<()> {
 }
 
 pub async fn run_check(arguments: CheckArguments) -> Result<()> {
-    let (repository, manifest) = arguments.open_backup(None).await?;
+    let repository = Repository::open(&arguments.transfer.repository.location, false).await?;
+    let manifest = repository.find_backup(arguments.backup.as_deref(), None).await?;
     let progress_bar = create_progress_bar()?;
     check_backup(&repository, &manifest, arguments.transfer.concurrency.get(), &|count| progress_bar.inc(count))
         .await?;
@@ -159,12 +161,26 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         merge: may_merge,
         connection,
     } = arguments;
-    let (repository, mut manifest) = source.open_backup(collection.as_deref()).await?;
-    manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
+    let repository = Repository::open(&source.transfer.repository.location, false).await?;
     let client = connection.create_client(RETRY_TIMEOUT)?;
+    let target_name = new_name.as_deref().or(collection.as_deref());
+    let mut selection = source.backup;
+    if may_merge && selection.is_none() {
+        // An interrupted restore continues with its own backup, whichever were added since.
+        for restore in repository.find_restores(&client, target_name).await? {
+            if target_name.is_some()
+                || repository.read_manifest(&restore.backup).await?.collections.contains_key(&restore.name)
+            {
+                selection = selection.max(Some(restore.backup));
+            }
+        }
+    }
+    let mut manifest = repository.find_backup(selection.as_deref(), collection.as_deref()).await?;
+    manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
     let mut excluded_tenants = repository.read_excluded_tenants().await?;
     exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
     let options = RestoreOptions {
+        backup_id: manifest.id.clone(),
         tenant,
         excluded_tenants,
         shards,
@@ -172,23 +188,55 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         may_merge,
         concurrency: source.transfer.concurrency.get(),
     };
+    let mut errors = Vec::new();
     for (name, backup) in &manifest.collections {
-        let (name, progress_bar) = (new_name.as_ref().unwrap_or(name), create_progress_bar()?);
-        let RestoreCounts { restored: document_count, excluded } =
-            restore_collection(&client, &repository, backup, name, &options, &|count| progress_bar.inc(count))
-                .await
-                .with_context(|| format!("cannot restore collection \"{name}\""))?;
-        drop(progress_bar);
-        print_line(format_args!("Restored {document_count} documents of backup {} to \"{name}\".", manifest.id))?;
-        if excluded > 0 {
-            print_line(format_args!("Left out {excluded} documents of excluded tenants."))?;
+        let (name, has_own_name) = (new_name.as_ref().unwrap_or(name), new_name.is_none());
+        let result = restore_and_report(&client, &repository, backup, name, has_own_name, &options).await;
+        errors.extend(result.with_context(|| format!("cannot restore collection \"{name}\"")).err());
+    }
+    if !errors.is_empty() {
+        bail!(Vec::from_iter(errors.iter().map(crate::describe_error)).join("\n"));
+    }
+    Ok(())
+}
+
+async fn restore_and_report(
+    client: &Client,
+    repository: &Repository,
+    backup: &CollectionBackup,
+    name: &str,
+    has_own_name: bool,
+    options: &RestoreOptions,
+) -> Result<()> {
+    let progress_bar = create_progress_bar()?;
+    let result =
+        restore_collection(client, repository, backup, name, options, &|count| progress_bar.inc(count)).await?;
+    drop(progress_bar);
+    print_line(format_args!("Restored {} documents of backup {} to \"{name}\".", result.restored, options.backup_id))?;
+    if result.excluded > 0 {
+        print_line(format_args!("Left out {} documents of excluded tenants.", result.excluded))?;
+    }
+    if result.omitted_synonym_count > 0 {
+        print_line(format_args!(
+            "Left out {} synonym entries without a searchable word.",
+            result.omitted_synonym_count
+        ))?;
+    }
+    if has_own_name && options.tenant.is_none() {
+        for alias in restore_aliases(client, backup, name).await? {
+            print_line(format_args!(
+                "Alias \"{alias}\" was not restored: it names another collection, or the API key may not manage aliases."
+            ))?;
         }
-        if new_name.is_none() && options.tenant.is_none() {
-            for alias in restore_aliases(&client, backup, name).await? {
-                print_line(format_args!(
-                    "Alias \"{alias}\" was not restored: it names another collection, or the API key may not manage aliases."
-                ))?;
-            }
+    }
+    if let Some(error) = result.record_error {
+        print_line(format_args!(
+            "A backup that ran meanwhile may be incomplete, since the location is not writable: {error}"
+        ))?;
+    }
+    for restore in repository.find_restores(client, Some(name)).await? {
+        if options.tenant.is_none() || options.tenant == restore.tenant {
+            repository.finish_restore(&restore).await?;
         }
     }
     Ok(())

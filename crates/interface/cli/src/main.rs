@@ -80,11 +80,13 @@ enum Command {
 
 fn main() -> ExitCode {
     let exit_code = match run_command() {
-        Err(error) if !is_closed_output(&error) => {
+        Ok(()) => ExitCode::SUCCESS,
+        // The status of a process that SIGPIPE has ended.
+        Err(error) if is_closed_output(&error) => ExitCode::from(141),
+        Err(error) => {
             LogOutput::open().write_line(format!("error: {}\n", describe_error(&error)).into());
             ExitCode::FAILURE
         }
-        _ => ExitCode::SUCCESS,
     };
     LogOutput::drain_queue();
     exit_code
@@ -96,8 +98,8 @@ fn run_command() -> Result<()> {
         // A node has workers of its own, and needs this runtime only to accept connections and signals.
         Command::Node(arguments) => run_on_this_thread(node::run(arguments)),
         Command::LocalCluster(arguments) => run_async(local_cluster::run(arguments)),
-        Command::Bench(arguments) => raftsearch_bench::run(*arguments),
-        Command::Verify(arguments) => raftsearch_verify::run(&arguments),
+        Command::Bench(arguments) => ignore_closed_output(raftsearch_bench::run(*arguments)),
+        Command::Verify(arguments) => ignore_closed_output(raftsearch_verify::run(&arguments)),
         Command::Demo => run_async(demo::run()),
         Command::CreateCredentials(arguments) => credentials::run(arguments),
         Command::RotateAdminKey(arguments) => credentials::run_rotation(arguments),
@@ -135,6 +137,11 @@ fn run_on_runtime(runtime: std::io::Result<Runtime>, command: impl Future<Output
 fn describe_error(error: &anyhow::Error) -> String {
     let causes = error.chain().skip(1).map(ToString::to_string);
     causes.fold(error.to_string(), |text, cause| if text.ends_with(&cause) { text } else { format!("{text}: {cause}") })
+}
+
+/// For a command that reports a closed output only after it has otherwise succeeded.
+fn ignore_closed_output(result: Result<()>) -> Result<()> {
+    result.or_else(|error| if is_closed_output(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Returns whether the reader of the standard output has stopped reading, as `head` does.

@@ -8,9 +8,12 @@ use raftsearch_model::{Hit, Text};
 const MAX_TEXT_CHARACTERS: usize = 70;
 const MAX_METADATA_CHARACTERS: usize = 50;
 
-/// Prints `text` and a line break. Unlike `println!`, it returns an error if the output is closed.
+/// Prints `text` and a line break. A closed output is no error, so that the command finishes its work.
 pub fn print_line(text: impl std::fmt::Display) -> io::Result<()> {
-    writeln!(io::stdout(), "{text}")
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result,
+    }
 }
 
 /// Formats a table. Control characters in cells become spaces, so that stored text cannot drive the terminal.

@@ -64,6 +64,27 @@ impl Client {
         Ok(Self { transport: Arc::new(Transport::new(urls.into_iter(), options)?) })
     }
 
+    /// Returns a client without retries for each node.
+    pub fn split_by_node(&self) -> impl Iterator<Item = Self> {
+        self.transport.split_by_node().map(|transport| Self { transport: Arc::new(transport) })
+    }
+
+    /// Runs `calls` with the client of one node, and after a transient error with that of the next.
+    pub async fn run_on_one_node<T>(&self, calls: impl AsyncFn(&Self) -> Result<T>) -> Result<T> {
+        let deadline = std::time::Instant::now() + self.transport.options.retry_timeout;
+        loop {
+            let mut nodes = self.split_by_node().peekable();
+            while let Some(node) = nodes.next() {
+                let is_last = nodes.peek().is_none() && std::time::Instant::now() >= deadline;
+                match calls(&node).await {
+                    Err(error) if error.is_transient() && !is_last => {}
+                    result => return result,
+                }
+            }
+            tokio::time::sleep(crate::retry::MAX_DELAY).await;
+        }
+    }
+
     /// Returns a handle for the documents of the collection `name`, without checking that it exists.
     pub fn open_collection(&self, name: &str) -> Collection {
         Collection::new(self.transport.clone(), format_collection_path(name))

@@ -8,7 +8,7 @@ use crate::transport::{DecodeBody, Failure, Request, Transport};
 use crate::{ClientError, Result};
 
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
-const MAX_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_DELAY: Duration = Duration::from_secs(1);
 
 /// Exponential backoff with jitter, up to the client's `retry_timeout`.
 struct Backoff {

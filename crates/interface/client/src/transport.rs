@@ -86,6 +86,17 @@ impl Transport {
         Ok(Self { http, authorization, endpoints, next_endpoint: AtomicUsize::new(0), options })
     }
 
+    /// Returns a transport without retries for each node, on the same connections.
+    pub fn split_by_node(&self) -> impl Iterator<Item = Self> {
+        self.endpoints.iter().map(|endpoint| Self {
+            http: self.http.clone(),
+            authorization: self.authorization.clone(),
+            endpoints: vec![Endpoint { url: endpoint.url.clone(), failed_at: Mutex::new(None) }],
+            next_endpoint: AtomicUsize::new(0),
+            options: ClientOptions { retry_timeout: Duration::ZERO, ..self.options.clone() },
+        })
+    }
+
     pub fn get_node_count(&self) -> usize {
         self.endpoints.len()
     }

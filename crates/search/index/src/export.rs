@@ -44,7 +44,9 @@ impl View {
                 let document = snapshot.read_document(row, true)?;
                 let content = &document.content;
                 byte_count += JSON_BYTES_PER_DOCUMENT
+                    + document.key.tenant.len()
                     + document.key.id.len()
+                    + content.text.as_ref().map_or(0, count_name_bytes)
                     + content.metadata.as_json().len()
                     + content.text.as_ref().map_or(0, |text| text.get_byte_count())
                     + content.vector.as_ref().map_or(0, |vector| vector.len() * JSON_BYTES_PER_DIMENSION);
@@ -53,4 +55,9 @@ impl View {
         }
         Ok((documents, None))
     }
+}
+
+fn count_name_bytes(text: &raftsearch_model::Text) -> usize {
+    let raftsearch_model::Text::Fields(fields) = text else { return 0 };
+    fields.iter().map(|(name, _)| name.len()).sum()
 }

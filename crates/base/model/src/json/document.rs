@@ -11,7 +11,7 @@ use super::text::{TextJson, TextSchema};
 use super::value::decode_bounded_object;
 use super::vector::VectorJson;
 use crate::json_tree::DuplicateKeys;
-use crate::limits::MAX_METADATA_BYTES;
+use crate::limits::{MAX_METADATA_BYTES, check_limit};
 use crate::{Content, Document, DocumentKey, Metadata, Result};
 
 /// The text, vector and metadata of a document. Each is optional.
@@ -90,7 +90,13 @@ pub(super) fn borrow_metadata(metadata: &Metadata) -> &RawValue {
 
 /// Decodes and normalizes the value of a `metadata` field.
 pub fn decode_metadata(json: &str) -> Result<Metadata> {
-    Ok(Metadata::from_tree(&decode_bounded_object("metadata", json, MAX_METADATA_BYTES, DuplicateKeys::KeepLast)?))
+    // An escape takes up to 6 bytes for one that is stored.
+    let max_bytes = if json.len() <= 6 * MAX_METADATA_BYTES { json.len() } else { MAX_METADATA_BYTES };
+    let metadata = Metadata::from_tree(&decode_bounded_object("metadata", json, max_bytes, DuplicateKeys::KeepLast)?);
+    if json.len() > MAX_METADATA_BYTES {
+        check_limit("the byte length of `metadata`", metadata.as_json().len(), MAX_METADATA_BYTES)?;
+    }
+    Ok(metadata)
 }
 
 /// Encodes the body of a put or patch.

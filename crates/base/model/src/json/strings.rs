@@ -47,8 +47,8 @@ impl<'de> Deserialize<'de> for Identifier {
             return Err(D::Error::custom(format_args!("it is `{json:.40}`, expected a string or an integer")));
         }
         // Replacing a character could make two identifiers equal.
-        let text =
-            serde_json::from_str(json).ok().filter(|_| !(json.contains('\\') && json.contains(REPLACEMENT_ESCAPE)));
+        let has_replacement = json.contains('\\') && json.split(r"\\").any(|part| part.contains(REPLACEMENT_ESCAPE));
+        let text = serde_json::from_str(json).ok().filter(|_| !has_replacement);
         text.map(Self).ok_or_else(|| D::Error::custom("an identifier must not contain half of a surrogate pair"))
     }
 }

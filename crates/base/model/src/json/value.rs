@@ -24,11 +24,15 @@ pub(super) fn decode_bounded_object(
 
 /// Refuses a request whose parsed form would be many times larger than its text.
 pub fn check_value_count(json: &[u8]) -> Result<()> {
-    if json.len() <= MAX_JSON_VALUES {
+    limit_value_count(json, MAX_JSON_VALUES)
+}
+
+pub(super) fn limit_value_count(json: &[u8], limit: usize) -> Result<()> {
+    if json.len() <= limit {
         return Ok(());
     }
     let value_count = iterate_structure(json).filter(|(_, byte)| b",[{".contains(byte)).count();
-    check_limit("the number of values in the JSON", value_count, MAX_JSON_VALUES)
+    check_limit("the number of values in the JSON", value_count, limit)
 }
 
 /// Returns the greatest nesting depth of arrays and objects in `json`.

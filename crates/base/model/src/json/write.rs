@@ -11,7 +11,7 @@ use super::error::ErrorResponseJson;
 use super::parse::{append, decode, format_tenant, parse_tenant, strip_byte_order_mark};
 use super::patch::PatchJson;
 use super::text::{TextJson, TextSchema};
-use super::value::check_value_count;
+use super::value::limit_value_count;
 use super::vector::VectorJson;
 use crate::limits::{MAX_BULK_LINES, check_limit};
 use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult, get_epoch};
@@ -150,7 +150,7 @@ pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
 
 /// Decodes one line of a bulk request.
 pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
-    check_value_count(line)?;
+    limit_value_count(line, crate::limits::MAX_BULK_LINE_VALUES)?;
     let line = &*super::replace_lone_surrogates(line);
     let BulkLineJson {
         op,

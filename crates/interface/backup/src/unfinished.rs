@@ -1,0 +1,93 @@
+//! The records of unfinished restores, which keep an incomplete collection from becoming the newest backup.
+
+use anyhow::{Context, Result};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use raftsearch_client::Client;
+use raftsearch_client::model::{Change, CollectionId, DocumentKey, ErrorCode, Operation, WriteOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::Repository;
+use crate::repository::compute_checksum;
+
+const RESTORES: &str = "unfinished-restores";
+
+/// A collection that a restore has created and not completed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnfinishedRestore {
+    /// The id of the backup.
+    pub backup: String,
+    /// The name of the collection in the cluster.
+    pub name: String,
+    /// The only tenant of the restore.
+    pub tenant: Option<String>,
+    /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
+    pub(crate) collection: Option<CollectionId>,
+}
+
+impl UnfinishedRestore {
+    pub(crate) fn matches_collection(&self, name: &str, id: CollectionId, document_count: u64) -> bool {
+        self.collection.map_or(self.name == name && document_count == 0, |recorded| recorded == id)
+    }
+
+    fn get_path(&self) -> Result<Path> {
+        Ok(Path::from_iter([RESTORES, &compute_checksum(&serde_json::to_vec(self)?)]))
+    }
+}
+
+impl Repository {
+    pub(crate) async fn record_restore(&self, restore: &UnfinishedRestore) -> Result<()> {
+        Ok(self.store.put(&restore.get_path()?, serde_json::to_vec(restore)?.into()).await.map(drop)?)
+    }
+
+    /// Removes the record of `restore`.
+    pub async fn finish_restore(&self, restore: &UnfinishedRestore) -> Result<()> {
+        let path = restore.get_path()?;
+        self.store.put(&path, Vec::new().into()).await.with_context(|| format!("cannot clear {path}"))?;
+        Ok(())
+    }
+
+    /// Returns the records, and the paths of the cleared ones. A restore needs no permission to delete.
+    pub(crate) async fn read_restores(&self) -> Result<(Vec<UnfinishedRestore>, Vec<Path>)> {
+        let (mut restores, mut cleared_paths) = (Vec::new(), Vec::new());
+        for name in self.list_directory(RESTORES).await? {
+            let path = Path::from_iter([RESTORES, &name]);
+            match self.read_file(&path).await?.filter(|content| !content.is_empty()) {
+                Some(content) => {
+                    restores.push(serde_json::from_slice(&content).with_context(|| format!("{path} is damaged"))?)
+                }
+                None => cleared_paths.push(path),
+            }
+        }
+        Ok((restores, cleared_paths))
+    }
+
+    /// Returns the unfinished restores into the cluster of `client`, or only those of its collection `name`.
+    pub async fn find_restores(&self, client: &Client, name: Option<&str>) -> Result<Vec<UnfinishedRestore>> {
+        let mut found = Vec::new();
+        for restore in self.read_restores().await?.0 {
+            if name.is_some_and(|name| name != restore.name) {
+                continue;
+            }
+            let info = match client.get_collection(&restore.name).await {
+                Err(error)
+                    if matches!(error.get_code(), Some(ErrorCode::CollectionNotFound | ErrorCode::Forbidden)) =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
+            let id = read_collection_id(client, &restore.name, info.settings.multi_tenant).await?;
+            found.extend(restore.matches_collection(&restore.name, id, info.document_count).then_some(restore));
+        }
+        Ok(found)
+    }
+}
+
+/// Returns the id in the token of a write that changes nothing. The key of a restore may not read.
+pub(crate) async fn read_collection_id(client: &Client, name: &str, is_multi_tenant: bool) -> Result<CollectionId> {
+    let absent_id = format!("{:032x}", rand::random::<u128>());
+    let key = DocumentKey::new(if is_multi_tenant { absent_id.as_str() } else { "" }, absent_id.as_str());
+    let operation = Operation { key, change: Change::Delete, if_version: Some(0) };
+    Ok(client.open_collection(name).write(&operation, &WriteOptions::default()).await?.token.collection)
+}

@@ -1,0 +1,319 @@
+"""Backups and restores of unusual documents, and under faults."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from support.cluster import Cluster
+from support.disks import copy_directory, flip_byte
+from support.proxy import Proxy, ProxyResponse
+from support.s3 import MockS3
+from support.system import get_release_binary, require_programs, run_checked_command, run_command
+
+HELD_AT_VERSION_1 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}
+SYNONYMS = {"rules": [{"terms": ["refund", "money back"], "also_finds": []}]}
+
+
+@pytest.fixture
+def cluster():
+    with Cluster(1) as cluster:
+        yield cluster
+
+
+def create_error(status, code):
+    return ProxyResponse(status, json.dumps({"error": {"code": code, "message": "scripted"}}).encode())
+
+
+def write_tickets(cluster, collection, text="refund", count=20, **fields):
+    cluster.write_bulk(collection, [{"id": str(index), "text": text, **fields} for index in range(count)])
+
+
+def create_tickets(cluster, name="tickets", **settings):
+    collection = cluster.create_collection(name, **settings)
+    write_tickets(cluster, collection)
+    return collection
+
+
+def read_contents(cluster, collection):
+    return {id: document | {"version": 0} for id, document in cluster.scroll_documents(collection).items()}
+
+
+def back_up(cluster, location, *options, **keywords):
+    run_checked_command("backup", location, "--url", cluster.get_url(), *options, **keywords)
+
+
+def drop_and_restore(cluster, location, *options, **keywords):
+    for name in cluster.read_json("/v1/collections")["collections"]:
+        cluster.send_checked(1, "DELETE", f"/v1/collections/{name}")
+    run_checked_command("restore", location, "--url", cluster.get_url(), *options, **keywords)
+
+
+def check_round_trip(cluster, collection, location):
+    expected = read_contents(cluster, collection)
+    back_up(cluster, location, "--keep=1")
+    drop_and_restore(cluster, location)
+    assert read_contents(cluster, collection) == expected
+
+
+def start_hook_proxy(cluster, path_part, hook):
+    """Return a proxy that calls `hook` before the first request whose path has `path_part`."""
+    hooks = [hook]
+
+    def handle(request, forward):
+        if path_part in request.path and hooks:
+            hooks.pop()()
+        return forward(request)
+
+    return Proxy(cluster.get_port(1), handle)
+
+
+@pytest.mark.parametrize(
+    ("id", "patches"),
+    [
+        ("values", [{"metadata": {key: [[]] * 85_000}} for key in "abcd"]),
+        ("files%5CuFfFd", []),
+    ],
+    ids=["values", "escape"],
+)
+def test_every_stored_document_is_restored(cluster, tmp_path, id, patches):
+    collection = create_tickets(cluster)
+    cluster.send_checked(1, "PUT", f"{collection}/documents/{id}", {})
+    for patch in patches:
+        cluster.send_checked(1, "PATCH", f"{collection}/documents/{id}?timeout_ms=60000", patch)
+    check_round_trip(cluster, collection, tmp_path)
+
+
+def test_metadata_limit_does_not_count_escapes(cluster, tmp_path):
+    collection, value = cluster.create_collection(), b'"%s"' % (rb"\u044f" * 200_000)
+    cluster.send_checked(1, "PUT", f"{collection}/documents/1?timeout_ms=60000", b'{"metadata":{"a":%s}}' % value)
+    check_round_trip(cluster, collection, tmp_path)
+
+
+def test_chunks_of_documents_with_long_field_names_stay_small(cluster, tmp_path):
+    write_tickets(cluster, cluster.create_collection(), {f"f{index:0255}": "" for index in range(64)}, 1000)
+    back_up(cluster, tmp_path)
+    manifest = json.loads(next(tmp_path.glob("manifests/*")).read_text())
+    assert len(manifest["backup"]["collections"]["tickets"]["shards"][0]["chunks"]) == 3
+
+
+def test_synonym_without_a_word_for_the_new_analyzer_stops_no_restore(tmp_path):
+    with Cluster(1, environment=HELD_AT_VERSION_1) as cluster:
+        collection = create_tickets(cluster)
+        run_checked_command("upgrade", "--finish", "--url", cluster.get_url())
+        rules = [{"terms": ["&amp;", "and"]}, {"terms": ["refund", "<br>", "money back"]}]
+        cluster.send_checked(1, "PUT", f"{collection}/synonyms", {"rules": rules})
+        check_round_trip(cluster, collection, tmp_path)
+        assert cluster.read_json(f"{collection}/synonyms") == SYNONYMS
+
+
+def test_refused_document_stops_neither_the_others_nor_later_collections(cluster, tmp_path):
+    first, second = cluster.create_collection("a", metric="dot", shards=8), create_tickets(cluster, "b")
+    cluster.write_bulk(first, [{"id": str(index), "vector": [index % 2, 0]} for index in range(40)])
+    back_up(cluster, tmp_path)
+    for collection in (first, second):
+        cluster.send_checked(1, "DELETE", collection)
+    cluster.create_collection("a", metric="cosine")
+    result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", "--concurrency=1")
+    assert result.returncode == 1
+    assert [len(cluster.scroll_documents(collection)) for collection in (first, second)] == [20, 20]
+
+
+def test_backup_after_a_return_to_a_disk_copy_has_the_new_history(cluster, tmp_path):
+    collection, directory, copy = cluster.create_collection(), cluster.get_data_directory(1), cluster.directory / "copy"
+    for source, destination, text in [(directory, copy, "discarded"), (copy, directory, "acknowledged")]:
+        back_up(cluster, tmp_path)
+        cluster.stop_node(1, signal.SIGTERM)
+        copy_directory(source, destination)
+        cluster.start_node(1)
+        cluster.wait_until_ready()
+        write_tickets(cluster, collection, text)
+    check_round_trip(cluster, collection, tmp_path)
+
+
+def test_backup_builds_on_no_damaged_object(cluster, tmp_path):
+    collection = create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    for path in tmp_path.glob("objects/*"):
+        flip_byte(path, 20)
+    check_round_trip(cluster, collection, tmp_path)
+
+
+def test_incomplete_restore_does_not_replace_its_backup(cluster, tmp_path):
+    collection, bulk_requests = create_tickets(cluster, shards=2), []
+    back_up(cluster, tmp_path)
+    cluster.send_checked(1, "DELETE", collection)
+
+    def refuse_second_bulk(request, forward):
+        bulk_requests.extend([request] if "/bulk" in request.path else [])
+        return ProxyResponse(403) if len(bulk_requests) > 1 else forward(request)
+
+    with Proxy(cluster.get_port(1), refuse_second_bulk) as proxy:
+        assert run_command("restore", tmp_path, "--url", proxy.url, "--concurrency=1").returncode == 1
+    create_tickets(cluster, "other")
+    assert run_command("backup", tmp_path, "--url", cluster.get_url(), "--keep=1").returncode == 1
+    assert "other" in run_checked_command("list-backups", tmp_path).stdout
+    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+    assert len(cluster.scroll_documents(collection)) == 20
+    check_round_trip(cluster, collection, tmp_path)
+
+
+def create_stat_fault(path):
+    require_programs("strace")
+    return ("strace", "-f", "-o", os.devnull, "-P", path, "-e", "inject=statx:error=EIO")
+
+
+def test_failed_stat_hides_no_manifest_and_no_exclusion(cluster, tmp_path):
+    collection = cluster.create_collection(multi_tenant=True)
+    write_tickets(cluster, collection, "first", tenant="erased")
+    back_up(cluster, tmp_path)
+    write_tickets(cluster, collection, "second", tenant="erased")
+    fault = create_stat_fault(next(tmp_path.glob("manifests/*")))
+    run_command("backup", tmp_path, "--url", cluster.get_url(), "--full", "--keep=5", prefix=fault)
+    run_checked_command("check-backup", tmp_path, "--backup=1")
+    run_checked_command("exclude-tenant", tmp_path, "erased")
+    drop_and_restore(cluster, tmp_path, prefix=create_stat_fault(next(tmp_path.glob("excluded-tenants/*"))))
+    assert not cluster.scroll_documents(collection, tenant="erased")
+
+
+def test_node_that_serves_nothing_costs_neither_synonyms_nor_pages(cluster, tmp_path):
+    collection = cluster.create_collection()
+    write_tickets(cluster, collection, metadata={"padding": "x" * 600_000})
+    cluster.send_checked(1, "PUT", f"{collection}/synonyms", SYNONYMS)
+
+    def refuse(request, _):
+        is_unknown = "synonyms" in request.path or "cursor=" in request.path
+        return create_error(404, "not_found") if is_unknown else create_error(503, "no_quorum")
+
+    with Proxy(None, refuse) as proxy:
+        run_checked_command("backup", tmp_path, "--url", f"{proxy.url},{cluster.get_url()}")
+    drop_and_restore(cluster, tmp_path)
+    assert cluster.read_json(f"{collection}/synonyms") == SYNONYMS
+
+
+def test_backup_survives_a_moved_alias_and_a_dropped_collection(cluster, tmp_path):
+    for name in "abc":
+        create_tickets(cluster, name)
+    cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "b"})
+
+    def change_metadata():
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "a"})
+        cluster.send_checked(1, "DELETE", "/v1/collections/c")
+
+    with start_hook_proxy(cluster, "/b/shards", change_metadata) as proxy:
+        run_checked_command("backup", tmp_path, "--url", proxy.url)
+    drop_and_restore(cluster, tmp_path)
+    assert cluster.read_json("/v1/aliases")["aliases"] == {"current": "b"}
+
+
+def test_backup_does_not_mix_a_collection_with_its_successor(cluster, tmp_path):
+    collection = create_tickets(cluster)
+
+    def replace_collection():
+        cluster.send_checked(1, "DELETE", collection)
+        cluster.send_checked(1, "PUT", f"{cluster.create_collection()}/synonyms", SYNONYMS)
+
+    with start_hook_proxy(cluster, "synonyms", replace_collection) as proxy:
+        run_checked_command("backup", tmp_path, "--url", proxy.url)
+    assert "holds 0 documents" in run_checked_command("check-backup", tmp_path).stdout
+
+
+@pytest.mark.parametrize("uses_s3", [False, True])
+def test_overlapping_backup_is_refused(cluster, tmp_path, uses_s3):
+    create_tickets(cluster)
+    location, results = "s3://backups/series" if uses_s3 else tmp_path, []
+    with MockS3() as s3:
+
+        def run_second_backup():
+            results.append(run_command("backup", location, "--url", cluster.get_url(), environment=s3.environment))
+
+        with start_hook_proxy(cluster, "/export", run_second_backup) as proxy:
+            run_checked_command("backup", location, "--url", proxy.url, environment=s3.environment)
+        assert "another backup is running" in results[0].stderr
+
+
+def test_retention_spares_a_dropped_collection_whose_name_is_reused(cluster, tmp_path):
+    collection = create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    cluster.send_checked(1, "DELETE", collection)
+    cluster.create_collection()
+    back_up(cluster, tmp_path, "--keep=1")
+    run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
+    back_up(cluster, tmp_path, "--keep=1", "--full")
+    assert sorted(path.name[:6] for path in tmp_path.glob("manifests/*")) == ["000001", "000003"]
+
+
+def test_retention_deletes_the_temporary_object_of_an_interrupted_backup(cluster, tmp_path):
+    create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    (temporary := tmp_path / "objects" / f"{'0' * 64}#1").write_text("erased")
+    back_up(cluster, tmp_path, "--keep=1")
+    assert not temporary.exists()
+
+
+def test_closed_output_neither_stops_a_restore_nor_passes_for_an_export(cluster, tmp_path):
+    collections = [create_tickets(cluster, name) for name in "ab"]
+    back_up(cluster, tmp_path)
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as output:
+        drop_and_restore(cluster, tmp_path, stdout=output)
+        assert [len(cluster.scroll_documents(collection)) for collection in collections] == [20, 20]
+        assert run_command("export", "a", "--url", cluster.get_url(), stdout=output).returncode == 141
+
+
+def test_limited_keys_restore_their_collection_and_write_no_empty_backup(tmp_path):
+    with Cluster(1, use_tls=True) as cluster:
+        create_tickets(cluster)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})
+
+        def create_environment(name):
+            grant = {"name": name, "actions": ["backup", "admin", "write"], "collections": [name]}
+            secret = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
+            return {"RAFTSEARCH_API_KEY": secret, "RAFTSEARCH_CA_FILE": str(cluster.credentials / "ca.pem")}
+
+        result = run_command("backup", tmp_path, "--url", cluster.get_url(), environment=create_environment("current"))
+        assert "--collection" in result.stderr
+        back_up(cluster, tmp_path, environment=create_environment("tickets"))
+        drop_and_restore(cluster, tmp_path, environment=create_environment("tickets"))
+
+
+def test_series_under_the_encoded_prefix_hides_no_exclusion(cluster):
+    collection, location = cluster.create_collection(multi_tenant=True), "s3://backups/zürich"
+    write_tickets(cluster, collection, tenant="erased")
+    with MockS3() as s3:
+        back_up(cluster, location, environment=s3.environment)
+        encoded_series = {key.replace("ü", "%C3%BC"): content for key, content in s3.objects.items()}
+        run_checked_command("exclude-tenant", location, "erased", environment=s3.environment)
+        s3.objects.update(encoded_series)
+        drop_and_restore(cluster, location, environment=s3.environment)
+    assert not cluster.scroll_documents(collection, tenant="erased")
+
+
+def test_both_releases_restore_a_backup_of_a_mixed_cluster(tmp_path):
+    first_release = get_release_binary(1)
+    with Cluster(binary=first_release, environment=HELD_AT_VERSION_1) as cluster:
+        collection = cluster.create_collection(shards=6)
+        cluster.write_bulk(collection, [{"id": f"./{index}.md"} for index in range(60)])
+        cluster.replace_binary(3)
+        back_up(cluster, tmp_path)
+        drop_and_restore(cluster, tmp_path, binary=first_release)
+        for urls in (cluster.list_urls(), cluster.list_urls()[::-1]):
+            cluster.send_checked(1, "DELETE", collection)
+            run_checked_command("restore", tmp_path, "--url", ",".join(urls))
+            assert len(cluster.scroll_documents(collection)) == 60
+
+
+def test_backup_outlasts_more_than_ten_failures_of_s3(cluster):
+    create_tickets(cluster)
+    failed_requests = []
+
+    def fail_uploads(request, forward):
+        if "/manifests/" not in request.path or len(failed_requests) > 10:
+            return forward(request)
+        failed_requests.append(request)
+        return ProxyResponse(503)
+
+    with MockS3(fail_uploads) as s3:
+        back_up(cluster, "s3://backups/series", environment=s3.environment)
