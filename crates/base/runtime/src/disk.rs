@@ -2,7 +2,8 @@
 //!
 //! Every call blocks, so it belongs in a job of [`crate::Runtime::run_blocking`] or in start-up code. After a crash,
 //! only the bytes that [`File::sync`] covered and the names that [`Disk::sync_directory`] covered are certain to exist.
-//! A full disk is reported as [`io::ErrorKind::StorageFull`].
+//! A full disk is reported as [`io::ErrorKind::StorageFull`], and a lack of file descriptors as
+//! [`io::ErrorKind::ResourceBusy`].
 
 use std::any::Any;
 use std::io;
@@ -65,6 +66,12 @@ pub trait File: Send + Sync {
     fn advise_cache(&self, _advice: CacheAdvice, _range: Range<u64>) {}
 }
 
+/// An open directory.
+pub trait Directory: Send + Sync {
+    /// See [`Disk::sync_directory`].
+    fn sync(&self) -> io::Result<()>;
+}
+
 /// A file system.
 pub trait Disk: Send + Sync {
     /// Creates a file for reading and writing, replacing the content of an existing one.
@@ -92,7 +99,12 @@ pub trait Disk: Send + Sync {
     fn remove_directory(&self, path: &Path) -> io::Result<()>;
 
     /// Makes the creations, renames and removals of a directory's entries durable.
-    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.open_directory(path)?.sync()
+    }
+
+    /// Opens a directory for syncs that cannot fail for lack of a file descriptor.
+    fn open_directory(&self, path: &Path) -> io::Result<Box<dyn Directory>>;
 
     /// Creates and locks the file at `path` until the result is dropped. Fails with [`io::ErrorKind::WouldBlock`] if
     /// another process holds the lock.

@@ -21,7 +21,7 @@ mod working_memory;
 use std::sync::Arc;
 
 pub use clock::{Clock, Instant, TimeoutError};
-pub use disk::{CacheAdvice, Disk, DiskSpace, File, FileIdentity};
+pub use disk::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
 pub use interruption::{CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, should_stop};
 pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};

@@ -26,10 +26,11 @@ pub fn parse_cpu_list(list: &str) -> Result<Vec<usize>> {
     Ok(cpus)
 }
 
-/// Raises this process's limit of open files to its hard limit. Child processes inherit it.
-pub fn raise_file_limit() -> io::Result<()> {
+/// Raises this process's limit of open files to its hard limit, and returns it. Child processes inherit it.
+pub fn raise_file_limit() -> io::Result<u64> {
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?)
+    setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
+    Ok(hard_limit)
 }
 
 pub(crate) fn send_signal(child: &Child, signal: Signal) -> Result<()> {

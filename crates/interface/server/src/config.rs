@@ -11,6 +11,8 @@ pub struct ServerConfig {
     pub security: Security,
     /// The client connections that are served at once.
     pub max_connections: usize,
+    /// The connections past the limit that are answered with `overloaded` at once. Further ones are just closed.
+    pub max_excess_connections: usize,
     /// How long a client may take to finish a TLS handshake, to send a request's headers, to send its body, and to read
     /// a response. A body gets one more second for each 64 KiB.
     pub client_timeout: Duration,
@@ -33,4 +35,15 @@ pub enum Security {
         /// Whether keys are also accepted without TLS, from a proxy that has terminated it.
         allows_plain_http: bool,
     },
+}
+
+impl ServerConfig {
+    /// Lowers the limits of connections, so that clients leave nearly half of `file_limit` descriptors to files and peers.
+    pub fn fit_file_limit(&mut self, file_limit: usize) {
+        if self.max_connections > file_limit / 2 {
+            self.max_connections = file_limit / 2;
+            tracing::warn!("the limit of {file_limit} open files lowers --max-connections to {}", self.max_connections);
+        }
+        self.max_excess_connections = self.max_excess_connections.min(file_limit / 16);
+    }
 }

@@ -15,6 +15,7 @@ use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use hyper::Request;
 use hyper::body::{Frame, Incoming, SizeHint};
@@ -42,9 +43,7 @@ use crate::routes::{PlainWrite, create_router, match_plain_search, serve_plain_s
 use crate::state::ServerState;
 
 const LISTEN_BACKLOG: u32 = 4096;
-/// The connections past the limit that are answered with `overloaded` at once. Further ones are just closed.
-const MAX_EXCESS_CONNECTIONS: usize = 256;
-/// The read buffer of such a connection, which is the least that hyper accepts.
+/// The read buffer of a connection past the limit, which is the least that hyper accepts.
 const EXCESS_BUFFER_BYTES: usize = 8 << 10;
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
@@ -72,12 +71,14 @@ pub async fn serve<T>(
     recorder: MetricsRecorder,
     stop: impl Future<Output = T>,
 ) -> T {
+    // A connection holds its descriptor before its task has run.
+    let descriptors = Arc::new(Semaphore::new(config.max_connections + config.max_excess_connections));
     let bodies = BodyPool::new(node.get_runtime().clone());
     let state = Arc::new(ServerState { config, node, recorder, bodies });
     let server = Arc::new(HttpServer {
         router: create_router(state.clone()),
         connections: Semaphore::new(state.config.max_connections),
-        excess_connections: Semaphore::new(MAX_EXCESS_CONNECTIONS),
+        excess_connections: Semaphore::new(state.config.max_excess_connections),
         stop_sender: watch::Sender::new(false),
         metrics: RequestMetrics::new(),
         log: RequestLog::new(),
@@ -91,7 +92,10 @@ pub async fn serve<T>(
             accepted = listener.accept() => accepted,
         };
         match accepted.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => server.state.node.get_runtime().spawn(server.clone().serve_connection(stream)),
+            Ok(stream) => {
+                let Ok(permit) = descriptors.clone().try_acquire_owned() else { continue };
+                server.state.node.get_runtime().spawn(server.clone().serve_connection(stream).map(|()| drop(permit)));
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

@@ -71,6 +71,8 @@ pub struct ReplicaHandle {
     pub(crate) is_halted: AtomicBool,
     is_cold: AtomicBool,
     is_damaged: AtomicBool,
+    /// Whether intact files do not suffice to repair the state.
+    pub(crate) requires_snapshot: AtomicBool,
     pub(crate) is_disputed: AtomicBool,
     is_closed: AtomicBool,
     pub(crate) is_checkpoint_requested: AtomicBool,
@@ -110,6 +112,7 @@ impl ReplicaHandle {
             is_halted: AtomicBool::new(record.is_halted),
             is_cold: AtomicBool::new(is_cold),
             is_damaged: AtomicBool::new(false),
+            requires_snapshot: AtomicBool::new(false),
             is_disputed: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             is_checkpoint_requested: AtomicBool::new(false),
@@ -281,10 +284,17 @@ impl ReplicaHandle {
         async move { receiver.await.unwrap_or(Err(ReadError::NotLeader { hint: None })) }
     }
 
-    /// Stops the state machine, which is then rebuilt from a peer. The replica keeps its log and its vote.
+    /// Like [`Self::report_corruption`], for a state that only a peer's may replace.
+    pub fn discard_state(&self) {
+        self.requires_snapshot.store(true, Relaxed);
+        self.report_corruption();
+    }
+
+    /// Stops the state machine. It is then rebuilt from a peer or, failing that, reopened once its own checkpoint passes
+    /// verification. The replica keeps its log and its vote.
     pub fn report_corruption(&self) {
         if !self.is_damaged.swap(true, Release) {
-            tracing::error!(group = %self.group, "the replica is damaged and will be rebuilt from a peer");
+            tracing::error!(group = %self.group, "the replica is damaged and will be rebuilt from a peer or its checkpoint");
             metrics::counter!("raftsearch_raft_damaged_replicas_total").increment(1);
             self.wake_all();
             self.shared.subscribers.notify(&[self.group], false);

@@ -38,8 +38,8 @@ impl Wal {
     pub fn open(runtime: &Runtime, directory: &Path, config: WalConfig) -> Result<(Self, Vec<Record>), WalError> {
         let disk = &*runtime.disk;
         let segment_bytes = u64::from(config.segment_bytes);
-        let segments = Segments::new(runtime.clone(), directory, config);
         disk.create_directory(directory)?;
+        let segments = Segments::new(runtime.clone(), directory, config)?;
         // The previous process may have been killed between a rename and its sync.
         disk.sync_directory(directory)?;
 
@@ -113,7 +113,7 @@ impl Wal {
     /// Starts to remove every byte of the records so far from the log's files, and returns the sequence and the
     /// position of the boundary. The removal is complete once the log is released below that sequence by this process.
     ///
-    /// Any error other than a full disk aborts the process.
+    /// Any error other than a full disk or a lack of file descriptors aborts the process.
     pub fn begin_purge(&self) -> io::Result<(Sequence, u64)> {
         let _release_guard = self.release_lock.lock();
         let mut guard = self.writer.lock();
@@ -123,7 +123,7 @@ impl Wal {
         let result = result.map(|()| (writer.get_synced_sequence() + 1, end_position - SECTOR_BYTES as u64));
         match &result {
             Ok(_) => self.end_position.store(end_position, Ordering::Release),
-            Err(error) if is_out_of_space(error) => {}
+            Err(error) if is_out_of_space(error) || error.kind() == io::ErrorKind::ResourceBusy => {}
             Err(error) => self.abort_process(&mut guard, error),
         }
         result

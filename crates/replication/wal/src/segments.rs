@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use raftsearch_runtime::{File, Runtime};
+use raftsearch_runtime::{Directory, File, Runtime};
 
 use crate::format::SegmentHeader;
 use crate::{Sequence, WalConfig};
@@ -28,6 +28,7 @@ pub(crate) struct Segment {
 pub(crate) struct Segments {
     runtime: Runtime,
     directory: PathBuf,
+    open_directory: Box<dyn Directory>,
     config: WalConfig,
     /// Oldest first. Empty only before the first segment is created.
     pub live: Mutex<VecDeque<Arc<Segment>>>,
@@ -37,15 +38,16 @@ pub(crate) struct Segments {
 }
 
 impl Segments {
-    pub fn new(runtime: Runtime, directory: &Path, config: WalConfig) -> Self {
-        Self {
+    pub fn new(runtime: Runtime, directory: &Path, config: WalConfig) -> io::Result<Self> {
+        Ok(Self {
+            open_directory: runtime.disk.open_directory(directory)?,
             runtime,
             directory: directory.to_owned(),
             config,
             live: Mutex::default(),
             spares: Mutex::default(),
             purged_below: AtomicU64::new(0),
-        }
+        })
     }
 
     /// Returns the segment that contains `position`, unless it has been released.
@@ -55,13 +57,15 @@ impl Segments {
         Some(Arc::clone(&live[index]))
     }
 
-    /// Starts a segment, in a spare file if there is one. If the disk is full, the log is unchanged.
+    /// Starts a segment, in a spare file if there is one. Without space or a file descriptor, the log is unchanged.
     pub fn create_segment(&self, first_sequence: Sequence, base_position: u64) -> io::Result<Arc<Segment>> {
         let disk = &self.runtime.disk;
         let header = SegmentHeader { first_sequence, salt: self.runtime.random.generate_u64() };
         let spare = self.spares.lock().pop();
         let (spare_path, file) = match spare {
-            Some(path) => disk.open_file(&path).map(|file| (path, file))?,
+            Some(path) => {
+                disk.open_file(&path).inspect_err(|_| self.spares.lock().push(path.clone())).map(|file| (path, file))?
+            }
             None => {
                 let path = self.create_spare_path();
                 disk.create_file(&path).map(|file| (path, file))?
@@ -76,7 +80,7 @@ impl Segments {
             self.spares.lock().push(spare_path);
             return Err(error);
         }
-        disk.sync_directory(&self.directory).map_err(create_sync_error)?;
+        self.open_directory.sync().map_err(create_sync_error)?;
         let segment = Arc::new(Segment { header, base_position, path, file });
         self.live.lock().push_back(Arc::clone(&segment));
         Ok(segment)
@@ -102,7 +106,7 @@ impl Segments {
         }
         self.live.lock().pop_front();
         // One release is durable before the next begins, so that a crash leaves no gap between segments.
-        if let Err(error) = disk.sync_directory(&self.directory) {
+        if let Err(error) = self.open_directory.sync() {
             self.runtime.tasks.abort_process(&format!("cannot sync {}: {error}", self.directory.display()));
             return Err(error);
         }
@@ -116,7 +120,7 @@ impl Segments {
     pub fn purge_spares(&self, sequence: Sequence) -> io::Result<()> {
         self.purged_below.store(sequence, Ordering::Relaxed);
         self.remove_spares()?;
-        self.runtime.disk.sync_directory(&self.directory).map_err(create_sync_error)
+        self.open_directory.sync().map_err(create_sync_error)
     }
 
     pub fn remove_spares(&self) -> io::Result<()> {

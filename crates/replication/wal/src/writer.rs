@@ -42,7 +42,11 @@ impl Writer {
     pub fn append(&mut self, segments: &Segments, batch: &mut Batch) -> io::Result<Vec<RecordLocation>> {
         let length = batch.get_padded_byte_count() as u64;
         if self.offset + length > self.segment_bytes && self.offset > SECTOR_BYTES as u64 {
-            self.begin_segment(segments)?;
+            match self.begin_segment(segments) {
+                // The present segment grows until a file descriptor is free.
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                result => result?,
+            }
         }
         let end_offset = self.offset + length;
         let (bytes, locations) = batch.seal(self.segment.header.salt, self.next_sequence, self.get_end_position());

@@ -334,3 +334,18 @@ fn batch_that_is_replayed_after_its_sync_failed_survives_power_loss() {
     }
     assert!(replayed_count > 0);
 }
+
+#[test]
+fn appends_and_releases_need_no_free_file_descriptor() {
+    let fixture = Fixture::new(1, SEGMENT_BYTES);
+    let (wal, _) = fixture.open_log().unwrap();
+    for operation in [None, Some(DiskOperation::Open), None] {
+        fixture.host.get_disk().set_failing_operation(operation);
+        wal.release_below(2).unwrap();
+        (0..3).for_each(|_| drop(append_records(&wal, &[5_000])));
+        assert_eq!(wal.begin_purge().is_ok(), operation.is_none());
+    }
+    fixture.host.cut_power();
+    let (wal, records) = fixture.open_log().unwrap();
+    assert_eq!(check_records(&wal, &records), 8);
+}

@@ -2,15 +2,17 @@
 
 use std::any::Any;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use crate::{Disk, DiskSpace, File, FileIdentity};
+use crate::{Directory, Disk, DiskSpace, File, FileIdentity};
 
 pub(super) struct SystemDisk;
 
 struct SystemFile(fs::File);
+
+struct SystemDirectory(fs::File, PathBuf);
 
 /// Reports an exceeded quota as a full disk, because the caller's remedy is the same.
 fn convert_quota_error(error: io::Error) -> io::Error {
@@ -24,7 +26,11 @@ fn convert_quota_error(error: io::Error) -> io::Error {
 fn add_path(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
         let error = convert_quota_error(error);
-        io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+        let lacks_descriptor = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+        io::Error::new(
+            if lacks_descriptor { io::ErrorKind::ResourceBusy } else { error.kind() },
+            format!("{}: {error}", path.display()),
+        )
     }
 }
 
@@ -60,6 +66,12 @@ impl File for SystemFile {
             crate::CacheAdvice::Release => rustix::fs::Advice::DontNeed,
         };
         rustix::fs::fadvise(&self.0, range.start, std::num::NonZero::new(range.end - range.start), advice).ok();
+    }
+}
+
+impl Directory for SystemDirectory {
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_all().map_err(add_path(&self.1))
     }
 }
 
@@ -103,10 +115,10 @@ impl Disk for SystemDisk {
         fs::remove_dir_all(path).map_err(add_path(path))
     }
 
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+    fn open_directory(&self, path: &Path) -> io::Result<Box<dyn Directory>> {
         // The parent of a relative path with one component is the empty path.
         let path = if path.as_os_str().is_empty() { Path::new(".") } else { path };
-        fs::File::open(path).and_then(|directory| directory.sync_all()).map_err(add_path(path))
+        Ok(Box::new(SystemDirectory(fs::File::open(path).map_err(add_path(path))?, path.to_owned())))
     }
 
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {

@@ -75,7 +75,7 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
                 Verdict::Outvoted => {
                     tracing::error!(%group, "the replica differs from a majority of its group, and will be rebuilt");
                     metrics::counter!("raftsearch_diverged_replicas_total").increment(1);
-                    handle.report_corruption();
+                    handle.discard_state();
                 }
             }
         }

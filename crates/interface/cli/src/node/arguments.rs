@@ -78,7 +78,7 @@ pub struct Arguments {
     /// The most memory for cached blocks of segments [default: what the node's other work leaves of its memory].
     #[arg(long, value_name = "MIB")]
     pub max_cache_mib: Option<u32>,
-    /// The client connections that are served at once.
+    /// The client connections that are served at once, at most half of the limit of open files.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     max_connections: u32,
     /// How long a client may take to send headers, send a body or read a response, plus 1 s for each 64 KiB.
@@ -112,6 +112,7 @@ impl Arguments {
         Ok(ServerConfig {
             security,
             max_connections: self.max_connections as usize,
+            max_excess_connections: 256,
             client_timeout: Duration::from_secs(self.client_timeout.into()),
             slow_search_threshold: Duration::from_millis(self.slow_search_ms.into()),
         })

@@ -29,7 +29,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     logging::install_panic_hook();
     let credentials = arguments.credentials.as_ref().map(Credentials::new);
     let admin_keys = AdminKeys::default();
-    let server_config = arguments.create_server_config(credentials.as_ref(), &admin_keys)?;
+    let mut server_config = arguments.create_server_config(credentials.as_ref(), &admin_keys)?;
     if let Some(credentials) = &credentials {
         let secrets = [credentials.load_next_admin_key()?, Some(credentials.load_admin_key()?)];
         admin_keys.replace_secrets(secrets.iter().flatten());
@@ -45,8 +45,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
 
     logging::initialize_logging(arguments.log_format);
-    if let Err(error) = raftsearch_launcher::raise_file_limit() {
-        tracing::warn!(%error, "cannot raise the limit of open files");
+    match raftsearch_launcher::raise_file_limit() {
+        Ok(file_limit) => server_config.fit_file_limit(file_limit as usize),
+        Err(error) => tracing::warn!(%error, "cannot raise the limit of open files"),
     }
     #[cfg(target_os = "linux")]
     if let Err(error) = raftsearch_runtime::system::start_memory_holder() {

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::lifecycle::remove_directories;
 use super::{Command, Driver};
-use crate::group::QUIESCENT_TICK_INTERVAL;
+use crate::group::{Context, QUIESCENT_TICK_INTERVAL};
 use crate::shared::Shared;
 use crate::snapshot::{Fetch, Fetcher, LocalFiles, Snapshot};
 use crate::wire::SnapshotAdvice;
@@ -21,6 +21,14 @@ use crate::{GroupId, ReplicaId};
 /// A request that is not repeated within this many ticks is no longer needed.
 const REQUEST_LIFETIME_TICKS: u64 = QUIESCENT_TICK_INTERVAL + 2;
 const RETRY_DELAY_TICKS: u64 = 2;
+/// The delay between a replica's attempts to reopen doubles from one quorum timeout up to this many.
+const MAX_REOPENING_QUORUM_TIMEOUTS: u64 = 8;
+
+/// When a damaged replica next tries its own checkpoint. It outlasts a success, because the same error may follow.
+struct Reopening {
+    tick: u64,
+    delay_ticks: u64,
+}
 
 struct Request {
     replica: ReplicaId,
@@ -41,6 +49,7 @@ pub(super) struct Fetches {
     min_indexes: BTreeMap<GroupId, LogIndex>,
     /// The tick at which each group's last fetch failed.
     failure_ticks: BTreeMap<GroupId, u64>,
+    reopenings: BTreeMap<GroupId, Reopening>,
     installations: metrics::Counter,
 }
 
@@ -53,8 +62,22 @@ impl Fetches {
             discards: Vec::new(),
             min_indexes: BTreeMap::new(),
             failure_ticks: BTreeMap::new(),
+            reopenings: BTreeMap::new(),
             installations: metrics::counter!("raftsearch_raft_snapshots_installed_total"),
         }
+    }
+
+    /// Returns whether the damaged replica of `id` may try its own checkpoint now, and if so schedules the next attempt.
+    fn take_reopening_attempt(&mut self, context: &Context, id: GroupId) -> bool {
+        let (tick, max_delay_ticks) = (context.tick, MAX_REOPENING_QUORUM_TIMEOUTS * context.quorum_ticks);
+        let first = Reopening { tick: tick + context.quorum_ticks, delay_ticks: context.quorum_ticks };
+        let reopening = self.reopenings.entry(id).or_insert(first);
+        let Some(overdue_ticks) = tick.checked_sub(reopening.tick) else { return false };
+        let is_new_damage = overdue_ticks > max_delay_ticks;
+        let delay_ticks =
+            if is_new_damage { context.quorum_ticks } else { (2 * reopening.delay_ticks).min(max_delay_ticks) };
+        *reopening = Reopening { tick: tick + delay_ticks, delay_ticks };
+        true
     }
 }
 
@@ -131,17 +154,21 @@ impl Driver {
         }
     }
 
-    fn prepare_fetch(&self, id: GroupId, request: &Request) -> Option<Fetch> {
+    fn prepare_fetch(&mut self, id: GroupId, request: &Request) -> Option<Fetch> {
         let is_expired = self.context.tick > request.tick + REQUEST_LIFETIME_TICKS;
         if is_expired || self.fetches.running.contains_key(&id) || self.tombstones.is_removal_pending(id) {
             return None;
         }
         let mut min_index = request.advice.min_index.max(self.fetches.min_indexes.get(&id).copied().unwrap_or(0));
-        let local_files = match self.groups.get(&id) {
+        let mut own_snapshot = None;
+        let local_files = match self.groups.get_mut(&id) {
             None => LocalFiles::Absent,
             Some(group) if group.get_replica_id() != request.replica => return None,
             Some(group) if group.handle.is_damaged() => {
                 min_index = min_index.max(group.get_min_snapshot_index());
+                if self.fetches.take_reopening_attempt(&self.context, id) {
+                    own_snapshot = group.prepare_reopening(&mut self.context);
+                }
                 LocalFiles::Unverified
             }
             // Until the state machine is open, the files of the previous snapshot may still be on the move.
@@ -151,9 +178,8 @@ impl Driver {
             Some(group) => LocalFiles::Checkpoint(group.get_checkpoint().clone()),
         };
         let mut sources = vec![request.advice.source];
-        sources.extend(
-            request.leader.filter(|&leader| ![request.advice.source, self.context.shared.node].contains(&leader)),
-        );
+        sources.extend(request.leader.filter(|&leader| leader != request.advice.source));
+        sources.retain(|&source| source != self.context.shared.node);
         let handle = self.groups.get(&id).map(|group| group.handle.clone());
         Some(Fetch {
             group: id,
@@ -162,6 +188,7 @@ impl Driver {
             min_index,
             local_files,
             handle,
+            own_snapshot,
             is_cancelled: Arc::default(),
         })
     }
@@ -178,6 +205,10 @@ impl Driver {
             return;
         }
         self.fetches.failure_ticks.insert(id, tick);
+        // The verification may have taken longer than the delay.
+        if let Some(reopening) = self.fetches.reopenings.get_mut(&id).filter(|_| fetch.own_snapshot.is_some()) {
+            reopening.tick = tick + reopening.delay_ticks;
+        }
         if self.tombstones.contains(id, fetch.replica) && !self.groups.contains_key(&id) {
             let shared = &self.context.shared;
             shared

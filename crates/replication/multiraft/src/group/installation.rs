@@ -1,6 +1,7 @@
 //! Replaces a replica's state: by a snapshot, after damage, or in a forced recovery.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use raftsearch_model::{EPOCH_SHIFT, LogIndex, get_epoch};
 
@@ -8,6 +9,7 @@ use super::{Action, Context, Group};
 use crate::log::ReplicaLog;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
 use crate::shared::Shared;
+use crate::snapshot::Snapshot;
 use crate::wire::SnapshotAdvice;
 use crate::{Checkpoint, Configuration, ForcedRecoveryError, Member, ReplicaId, Target};
 
@@ -22,16 +24,27 @@ impl Group {
         self.handle.get_applied_index().max(self.get_checkpoint().index)
     }
 
-    /// Asks for a snapshot from the live members in turn.
+    /// Asks for a snapshot from the live members in turn, or from this node if there is none.
     pub(super) fn request_repair(&self, context: &mut Context) {
         let members = self.configuration.iter_members();
         let sources: Vec<&Member> = members.filter(|member| context.peers.get_live_member(member).is_some()).collect();
-        if !sources.is_empty() && !self.handle.is_halted() {
-            let source = sources[(context.shared.runtime.random.generate_u64() % sources.len() as u64) as usize].node;
+        if !self.handle.is_halted() {
+            let offset = context.shared.runtime.random.generate_u64().checked_rem(sources.len() as u64);
+            let source = offset.map_or(context.shared.node, |offset| sources[offset as usize].node);
             context
                 .actions
                 .push((self.id, Action::FetchSnapshot(SnapshotAdvice { min_index: 0, source, is_required: true })));
         }
+    }
+
+    /// Returns the checkpoint from which a damaged replica can reopen as after a restart, and loads the later entries.
+    pub fn prepare_reopening(&mut self, context: &mut Context) -> Option<Snapshot> {
+        if self.handle.requires_snapshot.load(Relaxed) {
+            return None;
+        }
+        self.has_reloaded_entries = false;
+        self.reload_evicted_entries(context);
+        Some(Snapshot { descriptor: self.handle.get_descriptor().clone(), checkpoint: self.get_checkpoint().clone() })
     }
 
     /// Returns the state that results from installing `checkpoint`, or `None` if that is useless. The group must be
@@ -44,8 +57,10 @@ impl Group {
         checkpoint: Arc<StoredCheckpoint>,
     ) -> Option<(ReplicaRecord, ReplicaLog)> {
         let commit_index = self.raft.raft_log.committed;
+        let can_reopen = Arc::ptr_eq(&checkpoint, self.get_checkpoint())
+            && self.raft.store().get_first_cached_index() <= checkpoint.index + 1;
         let is_useful = checkpoint.index > commit_index
-            || (self.handle.is_damaged() && checkpoint.index >= self.get_min_snapshot_index());
+            || (self.handle.is_damaged() && (can_reopen || checkpoint.index >= self.get_min_snapshot_index()));
         if !is_useful || self.handle.is_halted() {
             return None;
         }

@@ -47,6 +47,8 @@ pub(crate) struct Fetch {
     pub local_files: LocalFiles,
     /// The local replica, if there is one.
     pub handle: Option<Arc<ReplicaHandle>>,
+    /// The checkpoint of a damaged replica, which is verified and used if no source delivers a snapshot.
+    pub own_snapshot: Option<Snapshot>,
     /// Set by a purge, which must not wait for the whole transfer.
     pub is_cancelled: Arc<AtomicBool>,
 }
@@ -69,6 +71,16 @@ impl Fetcher {
 
     /// Returns a snapshot whose files are all durable in the group's directory or in its incoming directory.
     pub async fn fetch_snapshot(&self, fetch: &Fetch) -> anyhow::Result<Snapshot> {
+        let result = self.fetch_from_peer(fetch).await;
+        let Some(snapshot) = fetch.own_snapshot.as_ref().filter(|_| result.is_err()) else { return result };
+        for name in snapshot.checkpoint.get_files() {
+            self.verify_file(fetch.group, self.shared.get_group_directory(fetch.group).join(name)).await?;
+        }
+        tracing::warn!(group = %fetch.group, "no peer has a snapshot for the damaged replica, but its own checkpoint is intact");
+        Ok(snapshot.clone())
+    }
+
+    async fn fetch_from_peer(&self, fetch: &Fetch) -> anyhow::Result<Snapshot> {
         let (source, snapshot) = self.lease_snapshot(fetch).await?;
         let checkpoint = snapshot.checkpoint.clone();
         if checkpoint.get_files().is_empty() {
@@ -169,7 +181,7 @@ impl Fetcher {
             *blocked_time = None;
         }
         tracing::warn!(group = %fetch.group, "discarding the files of a lagging replica to make room for its snapshot");
-        handle.report_corruption();
+        handle.discard_state();
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
         let discard =
             move || discard_files(&*shared.runtime.disk, &shared.get_group_directory(group), checkpoint.get_files());

@@ -29,7 +29,7 @@ use crate::record::StoredCheckpoint;
 use crate::{DiskId, GroupId, ReplicaId};
 
 /// Everything that is needed to create a replica, except the checkpoint's files.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub descriptor: Bytes,
     pub checkpoint: Arc<StoredCheckpoint>,

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use raftsearch_runtime::{CacheAdvice, Disk, DiskSpace, File, FileIdentity};
+use raftsearch_runtime::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 
 use super::DiskOperation::{self, Read, Sync, Write};
 use super::State;
@@ -93,6 +93,13 @@ impl Process {
         inode.into_file()
     }
 
+    fn check_descriptors(&self) -> io::Result<()> {
+        match self.host.get_disk().state.lock().failing_operation {
+            Some(DiskOperation::Open) => Err(ErrorKind::ResourceBusy.into()),
+            _ => Ok(()),
+        }
+    }
+
     fn find_file(&self, path: &Path) -> io::Result<SharedFile> {
         self.call_disk(Read, path, |state| state.tree.find_inode(path)?.into_file())
     }
@@ -169,8 +176,21 @@ impl File for OpenFile {
     }
 }
 
+struct OpenDirectory(Arc<Process>, PathBuf);
+
+impl Directory for OpenDirectory {
+    fn sync(&self) -> io::Result<()> {
+        self.0.call_disk(Sync, &self.1, |state| {
+            let directory = state.tree.find_inode(&self.1)?.into_directory()?;
+            state.tree.sync_directory(&directory);
+            Ok(())
+        })
+    }
+}
+
 impl Disk for Process {
     fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        self.check_descriptors()?;
         let file = self.call_disk(Write, path, |state| {
             let shared = self.open_or_create(state, path)?;
             let mut file = shared.lock();
@@ -183,6 +203,7 @@ impl Disk for Process {
     }
 
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        self.check_descriptors()?;
         Ok(Box::new(OpenFile { process: self.get_shared(), path: path.to_owned(), file: self.find_file(path)? }))
     }
 
@@ -223,6 +244,7 @@ impl Disk for Process {
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.check_descriptors()?;
         self.call_disk(Read, path, |state| {
             Ok(state.tree.find_inode(path)?.into_directory()?.lock().entries.keys().cloned().collect())
         })
@@ -235,12 +257,9 @@ impl Disk for Process {
         })
     }
 
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        self.call_disk(Sync, path, |state| {
-            let directory = state.tree.find_inode(path)?.into_directory()?;
-            state.tree.sync_directory(&directory);
-            Ok(())
-        })
+    fn open_directory(&self, path: &Path) -> io::Result<Box<dyn Directory>> {
+        self.check_descriptors()?;
+        Ok(Box::new(OpenDirectory(self.get_shared(), path.to_owned())))
     }
 
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Any + Send + std::marker::Sync>> {

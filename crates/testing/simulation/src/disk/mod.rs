@@ -27,6 +27,8 @@ pub enum DiskOperation {
     Write,
     /// Syncing a file or a directory.
     Sync,
+    /// Any call that needs a new file descriptor. It fails as if none were free.
+    Open,
 }
 
 /// Which of a sequence of unsynced changes reach the disk before a power loss.

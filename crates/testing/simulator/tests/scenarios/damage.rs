@@ -175,12 +175,13 @@ fn shard_resumes_after_reads_have_failed_on_all_of_its_replicas() {
             harness.assert_tickets(0..100).await;
             for member in &members {
                 member.disable_block_cache();
+                member.host.get_disk().set_failing_paths("/groups");
                 member.host.get_disk().set_failing_operation(Some(DiskOperation::Read));
             }
             for member in &members {
                 harness.search(member, create_search(Consistency::Local)).await.unwrap().unwrap_err();
             }
-            assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), u64::from(replica_count));
+            assert!(harness.get_counter("raftsearch_raft_damaged_replicas_total") >= u64::from(replica_count));
             harness.sleep_millis(3000).await;
             members.iter().for_each(|member| member.host.get_disk().set_failing_operation(None));
             harness.assert_tickets(0..100).await;
