@@ -8,10 +8,11 @@ import contextlib
 import email.utils
 import itertools
 import random
+import secrets
 import ssl
 import time
 from collections.abc import Callable, Generator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeAlias, TypeVar
 
 import httpx
@@ -126,27 +127,38 @@ class Cluster:
 
     def send_idempotent(self, request: Request) -> Call[Json]:
         """Send a request that is safe to repeat."""
-        return self._send_with_retries(request, [])
-
-    def send_mutation(self, request: Request) -> Call[Json]:
-        """Send a change of the metadata or a mass deletion. It is refused only if no attempt can have applied."""
-        errors: list[RaftsearchError] = []
-        try:
-            return (yield from self._send_with_retries(request, errors))
-        except RaftsearchError as error:
-            was_unknown = any(isinstance(_mark_outcome_unknown(earlier), OutcomeUnknownError) for earlier in errors)
-            if was_unknown and not isinstance(error, OutcomeUnknownError):
-                raise _create_unknown_error(error) from error
-            raise
-
-    def _send_with_retries(self, request: Request, errors: list[RaftsearchError]) -> Call[Json]:
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         while True:
-            reply = yield from self._send_once(request, backoff)
+            reply, _ = yield from self._send_once(request, backoff)
             if not isinstance(reply, RaftsearchError):
                 return reply
-            errors.append(reply)
             if (delay := backoff.compute_delay(reply)) is None:
+                raise reply
+            yield delay
+
+    def send_mutation(self, request: Request) -> Call[Json]:
+        """Send a change of the metadata or a mass deletion under a new idempotency key.
+
+        It is refused only if no attempt can have applied, and succeeds only if no attempt can apply later.
+        """
+        request = replace(request, idempotency_key=secrets.token_hex(16))
+        backoff = _Backoff(self._retry_timeout, len(self._urls))
+        was_unknown, lost_attempt = False, None
+        while True:
+            reply, is_recorded = yield from self._send_once(request, backoff)
+            if not isinstance(reply, RaftsearchError):
+                if is_recorded or lost_attempt is None:
+                    return reply
+                message = "a retry succeeded, but an earlier attempt may still apply below cluster version 3"
+                raise OutcomeUnknownError("outcome_unknown", f"{message}: {lost_attempt}")
+            if is_recorded:
+                raise reply
+            if isinstance(reply, UnavailableError) and reply.was_sent:
+                lost_attempt = reply
+            was_unknown |= isinstance(_mark_outcome_unknown(reply), OutcomeUnknownError)
+            if (delay := backoff.compute_delay(reply)) is None:
+                if was_unknown and not isinstance(reply, OutcomeUnknownError):
+                    raise _create_unknown_error(reply) from reply
                 raise reply
             yield delay
 
@@ -155,7 +167,7 @@ class Cluster:
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         known: list[Outcome] = [UnavailableError("the write was not sent")] * count
         while True:
-            reply = yield from self._send_once(request, backoff)
+            reply, _ = yield from self._send_once(request, backoff)
             attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
             # A refusal speaks of its own attempt alone, so it never hides an earlier result.
             known = [max(new, old, key=_rank_outcome) for new, old in zip(attempt, known, strict=True)]
@@ -169,13 +181,14 @@ class Cluster:
         start, now = next(self._counter) % len(self._urls), time.monotonic()
         return min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
 
-    def _send_once(self, request: Request, backoff: _Backoff) -> Call[Json | RaftsearchError]:
+    def _send_once(self, request: Request, backoff: _Backoff) -> Call[tuple[Json | RaftsearchError, bool]]:
+        """Return the reply, and whether the cluster has recorded it as the result of every attempt."""
         attempt = Attempt(request, self._select_url)
         response = yield attempt
         url = attempt.get_url()
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
-        return reply
+        return reply, isinstance(response, httpx.Response) and "Raftsearch-Recorded" in response.headers
 
 
 def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:

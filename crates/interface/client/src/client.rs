@@ -16,7 +16,7 @@ use raftsearch_model::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::retry::{send_idempotent, send_mutation};
+use crate::retry::{generate_idempotency_key, send_idempotent, send_mutation};
 use crate::transport::{Request, Transport};
 use crate::{Collection, Result};
 
@@ -190,7 +190,10 @@ impl Client {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: Method, target: String, body: Vec<u8>) -> Result<T> {
-        let request = Request::new(method, target, body, ADMINISTRATION_TIMEOUT);
+        // A recovery or an upgrade runs while the metadata group cannot record results.
+        let has_key = method != Method::GET && !["/v1/cluster/recovery", "/v1/cluster/upgrade"].contains(&&*target);
+        let idempotency_key = has_key.then(generate_idempotency_key);
+        let request = Request { idempotency_key, ..Request::new(method, target, body, ADMINISTRATION_TIMEOUT) };
         match request.method {
             Method::GET => send_idempotent(&self.transport, &request, |body| json::decode(body)).await,
             _ => send_mutation(&self.transport, &request, |body| json::decode(body)).await,

@@ -13,7 +13,7 @@ use raftsearch_model::{
 
 use crate::client::escape;
 use crate::path::is_path_safe;
-use crate::retry::{Outcomes, send_idempotent, send_write};
+use crate::retry::{Outcomes, generate_idempotency_key, send_idempotent, send_write};
 use crate::session::SessionTokens;
 use crate::transport::{DecodeBody, Request, Transport};
 use crate::{ClientError, Result};
@@ -164,8 +164,7 @@ impl Collection {
         options: &WriteOptions,
         decode_body: DecodeBody<Outcomes>,
     ) -> Result<Outcomes> {
-        let generate_key = || format!("{:032x}", rand::random::<u128>());
-        request.idempotency_key = Some(options.idempotency_key.clone().unwrap_or_else(generate_key));
+        request.idempotency_key = Some(options.idempotency_key.clone().unwrap_or_else(generate_idempotency_key));
         let outcomes = send_write(&self.transport, &request, decode_body).await?;
         self.add_tokens(outcomes.iter().flatten().map(|result| result.token));
         Ok(outcomes)

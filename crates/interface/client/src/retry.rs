@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use hyper::HeaderMap;
 use raftsearch_model::{Error, ErrorCode, WriteResult};
 
 use crate::transport::{DecodeBody, Failure, Request, Transport};
@@ -49,33 +50,47 @@ pub(crate) async fn send_idempotent<T>(
     request: &Request,
     decode_body: DecodeBody<T>,
 ) -> Result<T> {
-    send_with_retries(transport, request, decode_body, |_| {}).await
+    let mut backoff = Backoff::new(transport);
+    loop {
+        match transport.send(request, decode_body).await {
+            Err(failure) if backoff.wait(&failure).await => {}
+            result => return result.map_err(|failure| failure.error),
+        }
+    }
 }
 
-/// Sends a change of the metadata or a mass deletion. It is refused only if no attempt can have applied.
+pub(crate) fn generate_idempotency_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// Sends a change of the metadata or a mass deletion. It is refused only if no attempt can have applied. With an
+/// idempotency key, it succeeds only if no attempt can apply later.
 pub(crate) async fn send_mutation<T>(
     transport: &Transport,
     request: &Request,
     decode_body: DecodeBody<T>,
 ) -> Result<T> {
     let is_unknown = |error: &ClientError| error.get_code() == Some(ErrorCode::OutcomeUnknown);
-    let mut was_unknown = false;
-    let inspect_error = |error: &ClientError| was_unknown |= is_unknown(&mark_outcome_unknown(error.clone()));
-    let result = send_with_retries(transport, request, decode_body, inspect_error).await;
-    result.map_err(|error| if was_unknown && !is_unknown(&error) { create_unknown_error(&error) } else { error })
-}
-
-async fn send_with_retries<T>(
-    transport: &Transport,
-    request: &Request,
-    decode_body: DecodeBody<T>,
-    mut inspect_error: impl FnMut(&ClientError),
-) -> Result<T> {
-    let mut backoff = Backoff::new(transport);
+    let (mut backoff, mut was_unknown, mut lost_attempt) = (Backoff::new(transport), false, None);
     loop {
-        match transport.send(request, decode_body).await.inspect_err(|failure| inspect_error(&failure.error)) {
-            Err(failure) if backoff.wait(&failure).await => {}
-            result => return result.map_err(|failure| failure.error),
+        let mut is_recorded = false;
+        let inspect_headers = |headers: &HeaderMap| is_recorded = headers.contains_key("raftsearch-recorded");
+        let failure = match transport.send_and_inspect(request, decode_body, inspect_headers).await {
+            result if is_recorded => return result.map_err(|failure| failure.error),
+            Ok(value) => return lost_attempt.map_or(Ok(value), Err),
+            Err(failure) => failure,
+        };
+        let error = mark_outcome_unknown(failure.error.clone());
+        if request.idempotency_key.is_some() && matches!(failure.error, ClientError::Response { .. }) {
+            let message = format!(
+                "a retry succeeded, but an earlier attempt may still apply below cluster version 3: {}",
+                failure.error
+            );
+            lost_attempt = Some(ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, message)));
+        }
+        was_unknown |= is_unknown(&error);
+        if !backoff.wait(&failure).await {
+            return Err(if was_unknown && !is_unknown(&error) { create_unknown_error(&error) } else { error });
         }
     }
 }

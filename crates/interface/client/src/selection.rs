@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use crate::client::escape;
 use crate::path::is_path_safe;
-use crate::retry::{send_idempotent, send_mutation};
+use crate::retry::{generate_idempotency_key, send_idempotent, send_mutation};
 use crate::transport::{DecodeBody, Request};
 use crate::{Collection, Result};
 
@@ -79,7 +79,7 @@ impl Collection {
             false => (Method::POST, format!("delete_tenant?tenant={}", escape(tenant))),
         };
         let request = Request::new(method, format!("{}/{route}", self.path), Vec::new(), DEFAULT_DELETION_TIMEOUT);
-        let deletion = self.send_request(&request, true, json::decode_deletion);
+        let deletion = self.send_request(request, true, json::decode_deletion);
         deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
     }
 
@@ -149,7 +149,7 @@ impl Collection {
                 );
                 let request =
                     Request::new(Method::POST, format!("{}/{route}", self.path), json::encode(&body), timeout);
-                self.send_request(&request, is_mutation, decode_body).await
+                self.send_request(request, is_mutation, decode_body).await
             }
         };
         self.send_with_tokens(selection, send).await
@@ -164,13 +164,15 @@ impl Collection {
         decode_body: DecodeBody<T>,
     ) -> Result<T> {
         let request = Request::new(method, format!("{}/{route}", self.path), body, timeout);
-        self.send_request(&request, matches!(request.method, Method::PUT | Method::DELETE), decode_body).await
+        let is_mutation = matches!(request.method, Method::PUT | Method::DELETE);
+        self.send_request(request, is_mutation, decode_body).await
     }
 
-    async fn send_request<T>(&self, request: &Request, is_mutation: bool, decode_body: DecodeBody<T>) -> Result<T> {
+    async fn send_request<T>(&self, mut request: Request, is_mutation: bool, decode_body: DecodeBody<T>) -> Result<T> {
+        request.idempotency_key = is_mutation.then(generate_idempotency_key);
         match is_mutation {
-            true => send_mutation(&self.transport, request, decode_body).await,
-            false => send_idempotent(&self.transport, request, decode_body).await,
+            true => send_mutation(&self.transport, &request, decode_body).await,
+            false => send_idempotent(&self.transport, &request, decode_body).await,
         }
     }
 }

@@ -167,3 +167,13 @@ async fn mutation_is_refused_only_if_no_attempt_can_have_applied() {
     assert_eq!(errors.map(|error| error.get_code()), [Some(ErrorCode::OutcomeUnknown); 3]);
     assert_eq!(client.drop_collection("tickets").await.unwrap_err().get_code(), Some(ErrorCode::CollectionNotFound));
 }
+
+#[tokio::test]
+async fn mutation_after_a_lost_attempt_is_unknown_unless_its_result_is_recorded() {
+    let responses = vec![(StatusCode::GATEWAY_TIMEOUT, Vec::new()), (StatusCode::OK, br#"{"ok": true}"#.to_vec())];
+    let node = start_mock_node(responses).await;
+    let error = Client::new([&node.url]).unwrap().drop_collection("tickets").await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::OutcomeUnknown));
+    let requests = node.requests.lock();
+    assert!(requests[0].0.is_some() && requests[0] == requests[1]);
+}

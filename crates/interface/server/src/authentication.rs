@@ -10,6 +10,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use parking_lot::RwLock;
 use raftsearch_model::{ApiKey, Error, ErrorCode, Grant, Result};
+use raftsearch_node::Node;
 use ring::digest::{SHA256, digest};
 use ring::rand::SystemRandom;
 
@@ -45,17 +46,22 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
 }
 
 async fn authenticate(parts: &Parts, state: &ServerState) -> Result<Caller> {
-    let Security::Credentials { admin_keys, allows_plain_http, .. } = &state.config.security else {
+    let Security::Credentials { allows_plain_http, .. } = &state.config.security else {
         check_origin(&parts.headers, matches!(state.config.security, Security::Loopback))?;
         return Ok(Caller::Unrestricted);
     };
-    let refuse = |message: &str| Error::new(ErrorCode::Unauthenticated, message);
     if !allows_plain_http && parts.extensions.get::<Encrypted>().is_none() {
-        return Err(refuse("the node has credentials, so the URL must start with https://"));
+        return Err(create_refusal("the node has credentials, so the URL must start with https://"));
     }
-    let (_, secret) = (parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' ')))
+    authenticate_header(&parts.headers, state).await
+}
+
+/// Checks the header `Authorization`. A body can take minutes to arrive, so this is repeated after it.
+pub(crate) async fn authenticate_header(headers: &HeaderMap, state: &ServerState) -> Result<Caller> {
+    let Security::Credentials { admin_keys, .. } = &state.config.security else { return Ok(Caller::Unrestricted) };
+    let (_, secret) = (headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' ')))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .ok_or_else(|| refuse("the header `Authorization: Bearer KEY` is missing"))?;
+        .ok_or_else(|| create_refusal("the header `Authorization: Bearer KEY` is missing"))?;
     // Only hashes are compared, so the time of a comparison says nothing about a secret.
     let (secret, secret_hash) = (secret.trim(), hash_secret(secret.trim()));
     if admin_keys.0.read().contains(&secret_hash) {
@@ -65,10 +71,27 @@ async fn authenticate(parts: &Parts, state: &ServerState) -> Result<Caller> {
         Some((id, _)) => state.node.find_key(id).await?,
         None => None,
     };
-    match key.filter(|key| key.secret_hash == secret_hash) {
-        Some(key) if key.grant.has_expired(get_unix_seconds()) => Err(refuse("the API key has expired")),
-        Some(key) => Ok(Caller::Key(key)),
-        None => Err(refuse("the API key in `Authorization` is unknown or revoked")),
+    check_key(key.filter(|key| key.secret_hash == secret_hash)).map(Caller::Key)
+}
+
+fn check_key(key: Option<Arc<ApiKey>>) -> Result<Arc<ApiKey>> {
+    match key {
+        Some(key) if key.grant.has_expired(get_unix_seconds()) => Err(create_refusal("the API key has expired")),
+        Some(key) => Ok(key),
+        None => Err(create_refusal("the API key in `Authorization` is unknown or revoked")),
+    }
+}
+
+fn create_refusal(message: &str) -> Error {
+    Error::new(ErrorCode::Unauthenticated, message)
+}
+
+impl Caller {
+    /// Fails if the caller's key has been revoked or has expired. A read can wait for its tokens or shards for an hour,
+    /// and must then return nothing that was written after the key's end.
+    pub async fn confirm_key(&self, node: &Node) -> Result<()> {
+        let Some(id) = self.get_key_id() else { return Ok(()) };
+        check_key(node.find_key(id).await?).map(drop)
     }
 }
 

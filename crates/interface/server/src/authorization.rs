@@ -37,6 +37,10 @@ impl Caller {
         }
     }
 
+    pub fn get_key_id(&self) -> Option<&str> {
+        if let Self::Key(key) = self { Some(&key.id) } else { None }
+    }
+
     fn get_collections(&self) -> Option<&Vec<String>> {
         self.get_grant()?.collections.as_ref()
     }

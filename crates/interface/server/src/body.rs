@@ -17,6 +17,8 @@ use raftsearch_runtime::{MemoryError, MemoryUse, Pool, Reservation, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::authentication::authenticate_header;
+use crate::config::Security;
 use crate::deadline::compute_transfer_timeout;
 use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::ServerState;
@@ -163,12 +165,15 @@ impl RequestBody {
         JsonBody(Bytes::from_owner(ReservedResponse { json, _reservation: reservation }))
     }
 
-    /// Reads `body` to its end, and decompresses it as `headers` say.
+    /// Reads `body` to its end, checks that the API key is still valid, and decompresses the body as `headers` say.
     pub async fn receive(headers: HeaderMap, body: impl RequestStream, state: &ServerState) -> Result<Self, ApiError> {
         let is_gzipped = is_gzipped(&headers).map_err(ApiError::with_unread_body)?;
-        drop(headers);
+        let headers = matches!(state.config.security, Security::Credentials { .. }).then_some(headers);
         let pool = &state.bodies;
         let body = Self::read(body, pool, state.config.client_timeout).await.map_err(ApiError::with_unread_body)?;
+        if let Some(headers) = headers {
+            authenticate_header(&headers, state).await?;
+        }
         if !is_gzipped || body.bytes.is_empty() {
             return Ok(body);
         }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_coordinator::{DeletionProgress, is_fenced};
-use raftsearch_model::{CollectionId, Deletion, DeletionRequest, Filter, Result, SearchRequest};
+use raftsearch_metadata::ClusterState;
+use raftsearch_model::{CollectionId, Consistency, Deletion, DeletionRequest, Filter, Result, SearchRequest, Token};
 
-use super::{Access, Context, create_not_found_error};
+use super::requests::create_committed_error;
+use super::synonyms::plan_synonyms;
+use super::{Access, Context, RequestScope, create_not_found_error};
 use crate::Node;
 use crate::catalog::CollectionEntry;
 
@@ -29,13 +32,24 @@ impl Node {
         request: DeletionRequest,
         removes_synonyms: bool,
     ) -> Result<Deletion> {
-        let context = self.begin_request(Access::Write, request.selection.timeout).await?;
+        let mut context = self.begin_request(Access::Write, request.selection.timeout).await?;
+        let scope = RequestScope { request_id: self.1.request_id.filter(|_| !request.is_dry_run), ..self.1.clone() };
+        context.scope = &scope;
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();
         let run_steps = async {
-            let (id, deletion) = context.delete_documents(collection, &request, &progress).await?;
-            if removes_synonyms {
-                context.remove_synonyms(id, &request.selection.tenant).await?;
+            let tenant = &request.selection.tenant;
+            let result = context.delete_documents(collection, &request, &progress).await;
+            if let (Err(_), Some(deleted_count)) = (&result, context.find_request_result()) {
+                let tokens = context.read_tokens(collection, tenant).await.map_err(create_committed_error)?;
+                return Ok(Deletion { deleted_count: deleted_count?, preview: None, tokens });
+            }
+            let (id, mut deletion) = result?;
+            if removes_synonyms || scope.request_id.is_some() {
+                let plan = |state: &ClusterState| {
+                    Ok(plan_synonyms(state, id, tenant, &Arc::default()).filter(|_| removes_synonyms))
+                };
+                deletion.deleted_count = context.finish_request(deletion.deleted_count, plan).await?;
             }
             Ok(deletion)
         };
@@ -44,6 +58,29 @@ impl Node {
 }
 
 impl Context<'_> {
+    /// Returns tokens that cover every earlier write to the collection `name`, or none if it was dropped.
+    async fn read_tokens(&self, name: &str, tenant: &str) -> Result<Vec<Token>> {
+        let request = &SearchRequest {
+            tenant: tenant.to_owned(),
+            filter: Some(Filter::Or(Vec::new())),
+            consistency: Consistency::Linearizable,
+            include_positions: true,
+            ..SearchRequest::default()
+        };
+        let read_positions = |entry: Arc<CollectionEntry>| async move {
+            let positions = self.member.coordinator.search(&entry.routes, request, self.deadline).await?.positions;
+            Ok(positions
+                .into_iter()
+                .flatten()
+                .map(|(shard, index)| Token { collection: entry.routes.id, shard, index })
+                .collect())
+        };
+        match self.run_on_collection(name, |_| false, read_positions).await {
+            result if is_fenced(&result) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
     /// Deletes from the collection that `name` stands for at the first write, across its reindexes. Returns a
     /// generation of that collection.
     async fn delete_documents(
@@ -61,7 +98,7 @@ impl Context<'_> {
                     return Ok(None);
                 }
                 entry.routes.settings.check_search(&request.selection)?;
-                let confirm_page = || std::future::ready(Ok(()));
+                let confirm_page = || self.confirm_request();
                 member
                     .coordinator
                     .delete_by_query(&entry.routes, request, progress, confirm_page, deadline)

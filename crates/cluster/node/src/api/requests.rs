@@ -21,9 +21,9 @@ impl Node {
         Self(self.0.clone(), scope)
     }
 
-    /// Returns whether request `id` has finished, so that no attempt of it can take effect any more.
-    pub fn is_request_recorded(&self, id: &RequestId) -> bool {
-        self.0.member.get().is_some_and(|member| member.catalog.get_state().find_request_result(id).is_some())
+    /// Returns the result of request `id` if it has finished, so that no attempt of it can take effect any more.
+    pub fn find_request_result(&self, id: &RequestId) -> Option<Result<u64>> {
+        self.0.member.get()?.catalog.get_state().find_request_result(id)
     }
 }
 
@@ -82,6 +82,24 @@ impl Context<'_> {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Fails if another attempt has finished the request, or its API key was revoked. So what was read before a success
+    /// was written before any attempt returned.
+    pub(super) async fn confirm_request(&self) -> Result<()> {
+        let Self { member, scope, .. } = *self;
+        if scope.request_id.is_some() || scope.api_key_id.is_some() && !member.key_lease.is_valid(member.runtime.now())
+        {
+            self.sync_catalog().await?;
+        }
+        if self.find_request_result().is_some() {
+            return Err(Error::new(ErrorCode::IdempotencyConflict, "another attempt has finished the request"));
+        }
+        self.check_api_key(&member.catalog.get_state())
+    }
+
+    pub(super) fn find_request_result(&self) -> Option<Result<u64>> {
+        self.member.catalog.get_state().find_request_result(&self.scope.request_id?)
     }
 
     fn check_api_key(&self, state: &ClusterState) -> Result<()> {

@@ -59,7 +59,12 @@ impl Node {
 
 /// Returns the command that gives `tenant` the synonyms `set` in the collection that has or had the generation `id`,
 /// unless it has them or was dropped.
-fn plan_synonyms(state: &ClusterState, id: CollectionId, tenant: &str, set: &Arc<SynonymSet>) -> Option<Command> {
+pub(super) fn plan_synonyms(
+    state: &ClusterState,
+    id: CollectionId,
+    tenant: &str,
+    set: &Arc<SynonymSet>,
+) -> Option<Command> {
     let current = state.find_successor(id)?;
     let old_set = state.extension.synonyms.find_set(&current.name, tenant).cloned().unwrap_or_default();
     let change =
@@ -68,11 +73,6 @@ fn plan_synonyms(state: &ClusterState, id: CollectionId, tenant: &str, set: &Arc
 }
 
 impl Context<'_> {
-    /// Removes the synonyms of `tenant` from the collection that has or had the generation `id`.
-    pub(super) async fn remove_synonyms(&self, id: CollectionId, tenant: &str) -> Result<()> {
-        self.commit_request(|state| Ok(plan_synonyms(state, id, tenant, &Arc::default()))).await
-    }
-
     fn find_tenant_collection(&self, name: &str, tenant: &str) -> Result<Arc<CollectionEntry>> {
         let catalog = &self.member.catalog;
         let is_live =

@@ -9,11 +9,11 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 
-const TICKETS: &str = "/v1/collections/tickets";
+pub const TICKETS: &str = "/v1/collections/tickets";
 
 /// A cluster with credentials and the multi-tenant collection `tickets`.
-struct SecureCluster {
-    cluster: TestCluster,
+pub struct SecureCluster {
+    pub cluster: TestCluster,
     credentials: TempDir,
     https: Client,
     admin_key: String,
@@ -24,7 +24,7 @@ impl SecureCluster {
         Self::start_with_arguments(node_count, &[])
     }
 
-    fn start_with_arguments(node_count: usize, node_arguments: &[&str]) -> Self {
+    pub fn start_with_arguments(node_count: usize, node_arguments: &[&str]) -> Self {
         let credentials = tempfile::tempdir().unwrap();
         let directory = credentials.path().to_str().unwrap();
         run_command(&["create-credentials", directory]).unwrap();
@@ -49,7 +49,7 @@ impl SecureCluster {
     }
 
     /// Sends a request to the last node.
-    fn send(&self, key: &str, method: Method, path: &str, body: impl ToString) -> Reply {
+    pub fn send(&self, key: &str, method: Method, path: &str, body: impl ToString) -> Reply {
         let url = self.get_url(self.cluster.list_nodes().len() as u64) + path;
         send(self.build_request(method, url).bearer_auth(key).header("Idempotency-Key", "key").body(body.to_string()))
     }
@@ -64,12 +64,12 @@ impl SecureCluster {
 
     /// Sends a request that must succeed to the first node.
     #[track_caller]
-    fn send_as_admin(&self, method: Method, path: &str, body: impl ToString) -> Value {
+    pub fn send_as_admin(&self, method: Method, path: &str, body: impl ToString) -> Value {
         let request = self.build_request(method, self.get_url(1) + path);
         send(request.bearer_auth(&self.admin_key).body(body.to_string())).expect_success()
     }
 
-    fn create_key(&self, grant: Value) -> String {
+    pub fn create_key(&self, grant: Value) -> String {
         self.send_as_admin(Method::POST, "/v1/keys", grant)["secret"].as_str().unwrap().to_owned()
     }
 

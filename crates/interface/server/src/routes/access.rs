@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use raftsearch_model::{Action, Result, SearchRequest};
+use raftsearch_model::{Action, Result, SearchRequest, SearchResponse};
 
 use super::collections::CollectionPath;
 use crate::authorization::{Caller, INSPECTION};
@@ -63,5 +63,10 @@ impl ReadCall {
     /// Parses the body with `decode`, and restricts it to what the caller may see.
     pub async fn parse_search(&mut self, decode: fn(&[u8]) -> Result<SearchRequest>) -> Result<SearchRequest> {
         self.caller.restrict_search(self.body.parse(&self.state.bodies, decode).await?)
+    }
+
+    pub async fn run_search(&self, request: SearchRequest) -> Result<SearchResponse> {
+        let response = self.state.node.search(&self.collection, request).await?;
+        self.caller.confirm_key(&self.state.node).await.map(|()| response)
     }
 }

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::access::ClusterAdmin;
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authorization::{Caller, DESCRIPTION};
-use crate::body::RequestBody;
 use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
@@ -28,27 +28,28 @@ pub(super) async fn list_aliases(State(state): SharedState, caller: Caller) -> A
 }
 
 /// Creates an alias, or moves it to another collection atomically.
-#[utoipa::path(put, path = "/v1/aliases/{alias}", tag = "aliases", params(AliasPath), request_body = AliasJson,
+#[utoipa::path(put, path = "/v1/aliases/{alias}", tag = "aliases",
+    params(AliasPath, IdempotencyHeader), request_body = AliasJson,
     responses((status = 200, description = "Every node resolves the alias to the collection.", body = SuccessJson)))]
 pub(super) async fn set_alias(
     ClusterAdmin(state): ClusterAdmin,
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
-    mut body: RequestBody,
+    Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
     let AliasJson { collection } = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
-    state.node.set_alias(&alias, &collection).await?;
+    node.set_alias(&alias, &collection).await?;
     Ok(JsonBody::encode_success())
 }
 
 /// Removes an alias. Its collection stays.
-#[utoipa::path(delete, path = "/v1/aliases/{alias}", tag = "aliases", params(AliasPath),
+#[utoipa::path(delete, path = "/v1/aliases/{alias}", tag = "aliases", params(AliasPath, IdempotencyHeader),
     responses((status = 200, description = "No node resolves the alias any more.", body = SuccessJson)))]
 pub(super) async fn remove_alias(
-    ClusterAdmin(state): ClusterAdmin,
+    _: ClusterAdmin,
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
-    body: RequestBody,
+    Mutation { node, body }: Mutation,
 ) -> ApiResult {
     check_empty_body(&body)?;
-    state.node.remove_alias(&alias).await?;
+    node.remove_alias(&alias).await?;
     Ok(JsonBody::encode_success())
 }

@@ -46,6 +46,7 @@ async fn read_changes(
     let request = caller.restrict_changes(request)?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     let mut page = state.node.read_changes(collection, request).await?;
+    caller.confirm_key(&state.node).await?;
     page.changes.retain_mut(|change| match change {
         DocumentChange::Written(document) => restrict_document(document),
         DocumentChange::Deleted { .. } => true,

@@ -4,6 +4,7 @@ use raftsearch_model::json::{self, ClusterJson, SuccessJson};
 use raftsearch_model::{ClusterHealth, RecoveryReport, RecoveryRequest, StopSafety};
 
 use super::access::{ClusterAdmin, ClusterMonitor};
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
@@ -35,15 +36,15 @@ pub(super) async fn get_stop_safety(
 
 /// Starts draining a node. It leaves the cluster and exits once it holds no replica.
 #[utoipa::path(delete, path = "/v1/cluster/nodes/{id}", tag = "cluster",
-    params(("id" = u64, Path, description = "The node's id.")),
+    params(("id" = u64, Path, description = "The node's id."), IdempotencyHeader),
     responses((status = 200, description = "The node is draining.", body = SuccessJson)))]
 pub(super) async fn drain_node(
-    ClusterAdmin(state): ClusterAdmin,
+    _: ClusterAdmin,
     PathParameters(id): PathParameters<u64>,
-    body: RequestBody,
+    Mutation { node, body }: Mutation,
 ) -> ApiResult {
     check_empty_body(&body)?;
-    state.node.drain_node(id).await?;
+    node.drain_node(id).await?;
     Ok(JsonBody::encode_success())
 }
 

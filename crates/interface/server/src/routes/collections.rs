@@ -6,8 +6,8 @@ use raftsearch_model::{Action, CollectionInfo, CollectionRequest, check_collecti
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authorization::{Caller, DESCRIPTION, INSPECTION};
-use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
@@ -38,19 +38,19 @@ pub(super) async fn list_collections(State(state): SharedState, caller: Caller) 
 
 /// Creates a collection, and returns once every shard accepts writes. Repeating it with equal settings succeeds.
 #[utoipa::path(put, path = "/v1/collections/{collection}", tag = "collections",
-    params(CollectionPath), request_body = CollectionRequest,
+    params(CollectionPath, IdempotencyHeader), request_body = CollectionRequest,
     responses((status = 200, description = "The settings, with all defaults resolved.", body = CollectionJson)))]
 pub(super) async fn create_collection(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    mut body: RequestBody,
+    Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
     check_collection_name(&collection)?;
     let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     request.check()?;
-    let settings = state.node.create_collection(&collection, request).await?;
+    let settings = node.create_collection(&collection, request).await?;
     Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None, reindex: None }))
 }
 
@@ -68,17 +68,17 @@ pub(super) async fn get_collection(
 }
 
 /// Drops a collection with all its documents.
-#[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections", params(CollectionPath),
+#[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections",
+    params(CollectionPath, IdempotencyHeader),
     responses((status = 200, description = "No node serves the collection any more.", body = SuccessJson)))]
 pub(super) async fn drop_collection(
-    State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    body: RequestBody,
+    Mutation { node, body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
     check_empty_body(&body)?;
-    state.node.drop_collection(&collection).await?;
+    node.drop_collection(&collection).await?;
     Ok(JsonBody::encode_success())
 }
 

@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 
 use super::access::ReadCall;
 use super::collections::CollectionPath;
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, check_empty_body, describe_path_segment};
@@ -79,6 +80,7 @@ pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_read(&key.tenant))?;
     let mut documents = state.node.get_documents(&collection, keys, timeout).await?;
+    caller.confirm_key(&state.node).await?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     documents.iter_mut().for_each(|document| drop(document.take_if(|document| !restrict_document(document))));
     state.bodies.reserve_response(json::encode_multi_get_response(&documents))
@@ -93,7 +95,7 @@ pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body
     responses((status = 200, description = "The count.", body = CountJson)))]
 pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
     let request = call.parse_search(json::decode_count_request).await?;
-    Ok(JsonBody::encode(&CountJson::from(call.state.node.search(&call.collection, request).await?)))
+    Ok(JsonBody::encode(&CountJson::from(call.run_search(request).await?)))
 }
 
 /// Returns a page of documents in order of id. Each page is linearizable by default, and a cursor never expires.
@@ -106,20 +108,26 @@ pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
 pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult<Bytes> {
     let request = call.parse_search(json::decode_scroll_request).await?;
     let limit = request.limit;
-    let response = call.state.node.search(&call.collection, request).await?;
+    let response = call.run_search(request).await?;
     call.state.bodies.reserve_response(json::encode_scroll_page(&response, limit))
 }
 
 /// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.
 #[utoipa::path(post, path = "/v1/collections/{collection}/delete_by_query", tag = "documents",
-    params(CollectionPath), request_body = DeletionRequestJson,
+    params(CollectionPath, IdempotencyHeader), request_body = DeletionRequestJson,
     responses((status = 200, description = "No matching document is left, unless it is a dry run.", body = DeletionJson)))]
-pub(super) async fn delete_by_query(mut call: ReadCall) -> ApiResult {
-    call.caller.authorize_collection(&[Action::Write], &call.collection)?;
-    let mut request = call.body.parse(&call.state.bodies, json::decode_deletion_request).await?;
-    call.caller.authorize_tenant(&request.selection.tenant)?;
-    request.selection = call.caller.restrict_search(request.selection)?;
-    Ok(JsonBody::encode(&DeletionJson::from(call.state.node.delete_by_query(&call.collection, request).await?)))
+pub(super) async fn delete_by_query(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    Mutation { node, mut body }: Mutation,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    caller.authorize_collection(&[Action::Write], &collection)?;
+    let mut request = body.parse(&state.bodies, json::decode_deletion_request).await?;
+    caller.authorize_tenant(&request.selection.tenant)?;
+    request.selection = caller.restrict_search(request.selection)?;
+    Ok(JsonBody::encode(&DeletionJson::from(node.delete_by_query(&collection, request).await?)))
 }
 
 /// Lists the tenants that have documents, with their sizes. It is linearizable.
@@ -146,39 +154,37 @@ pub(super) async fn list_tenants(
 
 /// Deletes all documents and the synonyms of a tenant. It is not atomic; after an error, a retry continues it.
 #[utoipa::path(delete, path = "/v1/collections/{collection}/tenants/{tenant}", tag = "tenants",
-    params(TenantPath, DeletionQuery),
+    params(TenantPath, DeletionQuery, IdempotencyHeader),
     responses((status = 200, description = "The tenant has no document left.", body = DeletionJson)))]
 pub(super) async fn delete_tenant(
-    State(state): SharedState,
     caller: Caller,
     PathParameters(TenantPath { collection, tenant }): PathParameters<TenantPath>,
     QueryParameters(query): QueryParameters<DeletionQuery>,
-    body: RequestBody,
+    Mutation { node, body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Write], &collection)?;
     caller.authorize_tenant(&tenant)?;
     check_empty_body(&body)?;
-    let deletion = state.node.delete_tenant(&collection, tenant, query.parse_timeout()?).await?;
+    let deletion = node.delete_tenant(&collection, tenant, query.parse_timeout()?).await?;
     Ok(JsonBody::encode(&DeletionJson::from(deletion)))
 }
 
 /// Deletes a tenant as `DELETE` does. Its name may have characters that a proxy would change in a path, such as `/`.
 #[utoipa::path(post, path = "/v1/collections/{collection}/delete_tenant", tag = "tenants",
-    params(CollectionPath, TenantDeletionQuery),
+    params(CollectionPath, TenantDeletionQuery, IdempotencyHeader),
     responses((status = 200, description = "The tenant has no document left.", body = DeletionJson)))]
 pub(super) async fn post_tenant_deletion(
-    state: SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(TenantDeletionQuery { tenant, timeout_ms }): QueryParameters<TenantDeletionQuery>,
-    body: RequestBody,
+    mutation: Mutation,
 ) -> ApiResult {
     if tenant.is_empty() {
-        check_empty_body(&body)?;
+        check_empty_body(&mutation.body)?;
         return Err(Error::invalid_request("`tenant` is empty, but it must name the tenant to delete").into());
     }
     let (path, query) = (TenantPath { collection, tenant }, DeletionQuery { timeout_ms });
-    delete_tenant(state, caller, PathParameters(path), QueryParameters(query), body).await
+    delete_tenant(caller, PathParameters(path), QueryParameters(query), mutation).await
 }
 
 /// Removes deleted and replaced documents from the disks of all nodes, including their logs.

@@ -17,6 +17,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::collections::CollectionPath;
+use super::idempotency::IdempotencyHeader;
 use crate::authorization::Caller;
 use crate::body::{RequestBody, RequestStream};
 use crate::extract::{PathParameters, QueryParameters, check_empty_body, describe_path_segment, parse_write_options};
@@ -69,15 +70,6 @@ pub(super) struct BulkQuery {
     timeout_ms: Option<u64>,
     /// Whether a put may have an id or tenant with the path segment `.` or `..`, as a restore needs; by default false.
     allow_dot_segments: Option<bool>,
-}
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-#[expect(dead_code, reason = "it only describes the header in the OpenAPI document")]
-struct IdempotencyHeader {
-    /// Makes a retry return the first attempt's result instead of applying the write again.
-    #[param(rename = "Idempotency-Key")]
-    idempotency_key: Option<String>,
 }
 
 /// Everything about a single write except its change. Extracting it authorizes the write.
@@ -220,6 +212,7 @@ pub(super) async fn get_document(
     let not_found =
         Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
     let result = state.node.get_document(&collection, key, timeout).await;
+    caller.confirm_key(&state.node).await?;
     match result.map(|mut document| restrict_document(&mut document).then_some(document)) {
         Ok(Some(document)) => state.bodies.reserve_response(json::encode_document(&document)),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),

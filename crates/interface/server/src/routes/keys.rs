@@ -2,9 +2,12 @@
 
 use raftsearch_model::Error;
 use raftsearch_model::json::{self, KeyJson, KeyListJson, KeyRequestJson, SuccessJson};
+use raftsearch_node::RequestScope;
 
 use super::access::ClusterAdmin;
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authentication::generate_key;
+use crate::authorization::Caller;
 use crate::body::RequestBody;
 use crate::config::Security;
 use crate::extract::{PathParameters, check_empty_body};
@@ -13,12 +16,14 @@ use crate::response::{ApiResult, JsonBody};
 /// Creates an API key. Only this response has its secret.
 #[utoipa::path(post, path = "/v1/keys", tag = "keys", request_body = KeyRequestJson,
     responses((status = 200, description = "The key works on every node.", body = KeyJson)))]
-pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, mut body: RequestBody) -> ApiResult {
+pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller, mut body: RequestBody) -> ApiResult {
     if !matches!(state.config.security, Security::Credentials { .. }) {
         return Err(Error::invalid_request("the node runs without --credentials, so no key would be checked").into());
     }
     let (key, secret) = generate_key(body.parse(&state.bodies, json::decode_grant).await?)?;
-    state.node.create_key(&key).await?;
+    // A retry could not return the first attempt's secret, so the request takes no idempotency key.
+    let scope = RequestScope { request_id: None, api_key_id: caller.get_key_id().map(str::to_owned) };
+    state.node.with_scope(scope).create_key(&key).await?;
     Ok(JsonBody::encode(&KeyJson::new(&key, Some(secret))))
 }
 
@@ -32,14 +37,14 @@ pub(super) async fn list_keys(ClusterAdmin(state): ClusterAdmin) -> ApiResult {
 
 /// Revokes an API key.
 #[utoipa::path(delete, path = "/v1/keys/{id}", tag = "keys",
-    params(("id" = String, Path, description = "The key's id.")),
+    params(("id" = String, Path, description = "The key's id."), IdempotencyHeader),
     responses((status = 200, description = "No node accepts the key any more.", body = SuccessJson)))]
 pub(super) async fn revoke_key(
-    ClusterAdmin(state): ClusterAdmin,
+    _: ClusterAdmin,
     PathParameters(id): PathParameters<String>,
-    body: RequestBody,
+    Mutation { node, body }: Mutation,
 ) -> ApiResult {
     check_empty_body(&body)?;
-    state.node.revoke_key(&id).await?;
+    node.revoke_key(&id).await?;
     Ok(JsonBody::encode_success())
 }

@@ -10,6 +10,7 @@ mod contract;
 mod data;
 mod documents;
 mod export;
+mod idempotency;
 mod keys;
 mod reindex;
 mod resource_header;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::map_request_with_state;
+use axum::middleware::{from_fn_with_state, map_request_with_state};
 use raftsearch_model::json::ErrorResponseJson;
 use raftsearch_model::{Error, ErrorCode};
 use utoipa::OpenApi;
@@ -91,6 +92,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
 
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(declare_routes())
+        .route_layer(from_fn_with_state(state.clone(), idempotency::mark_recorded_response))
         .route_layer(map_request_with_state(state.clone(), contract::check_request))
         .merge(console::create_console_router())
         .fallback(refuse_path)

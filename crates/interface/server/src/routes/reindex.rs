@@ -5,6 +5,7 @@ use raftsearch_model::json::{self, CollectionJson, SuccessJson, TokenListJson};
 use raftsearch_model::{Action, ReindexRequest, SettingsUpdate};
 
 use super::collections::CollectionPath;
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authorization::Caller;
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, check_empty_body};
@@ -13,49 +14,49 @@ use crate::state::SharedState;
 
 /// Begins to change the shard count or the analyzer online. Repeating it succeeds, and may change the rate limit.
 #[utoipa::path(post, path = "/v1/collections/{collection}/reindex", tag = "collections",
-    params(CollectionPath), request_body = ReindexRequest,
+    params(CollectionPath, IdempotencyHeader), request_body = ReindexRequest,
     responses((status = 200, body = CollectionJson,
         description = "The current settings and the progress, which is omitted if the settings are as requested.")))]
 pub(super) async fn begin_reindex(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    mut body: RequestBody,
+    Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let request: ReindexRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
-    let (settings, reindex) = state.node.begin_reindex(&collection, request).await?;
+    let (settings, reindex) = node.begin_reindex(&collection, request).await?;
     Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None, reindex }))
 }
 
 /// Cancels a reindex that has not switched yet, and discards its copy.
-#[utoipa::path(post, path = "/v1/collections/{collection}/reindex/cancel", tag = "collections", params(CollectionPath),
+#[utoipa::path(post, path = "/v1/collections/{collection}/reindex/cancel", tag = "collections",
+    params(CollectionPath, IdempotencyHeader),
     responses((status = 200, description = "The collection keeps its settings.", body = SuccessJson)))]
 pub(super) async fn cancel_reindex(
-    State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    body: RequestBody,
+    Mutation { node, body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
     check_empty_body(&body)?;
-    state.node.cancel_reindex(&collection).await?;
+    node.cancel_reindex(&collection).await?;
     Ok(JsonBody::encode_success())
 }
 
 /// Changes the replica count or the default field weights in place. Replicas are added and removed in the background.
 #[utoipa::path(patch, path = "/v1/collections/{collection}", tag = "collections",
-    params(CollectionPath), request_body = SettingsUpdate,
+    params(CollectionPath, IdempotencyHeader), request_body = SettingsUpdate,
     responses((status = 200, description = "The new settings.", body = CollectionJson)))]
 pub(super) async fn update_settings(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
-    mut body: RequestBody,
+    Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let update: SettingsUpdate = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
-    let (settings, reindex) = state.node.update_settings(&collection, update).await?;
+    let (settings, reindex) = node.update_settings(&collection, update).await?;
     Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None, reindex }))
 }
 

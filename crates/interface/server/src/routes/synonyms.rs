@@ -7,8 +7,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::collections::CollectionPath;
+use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authorization::Caller;
-use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
@@ -45,17 +45,17 @@ pub(super) async fn get_synonyms(
 
 /// Replaces a tenant's synonyms. No document is indexed again.
 #[utoipa::path(put, path = "/v1/collections/{collection}/synonyms", tag = "search",
-    params(CollectionPath, SynonymQuery), request_body = SynonymSet,
+    params(CollectionPath, SynonymQuery, IdempotencyHeader), request_body = SynonymSet,
     responses((status = 200, description = "The synonyms are committed, and this node uses them.", body = SuccessJson)))]
 pub(super) async fn set_synonyms(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<SynonymQuery>,
-    mut body: RequestBody,
+    Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
     let tenant = query.authorize(&caller, Action::Write, &collection)?;
     let set = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
-    state.node.set_synonyms(&collection, &tenant, set).await?;
+    node.set_synonyms(&collection, &tenant, set).await?;
     Ok(JsonBody::encode_success())
 }

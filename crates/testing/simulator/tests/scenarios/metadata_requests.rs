@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{Action, ApiKey, CollectionRequest, ErrorCode, FormatVersion, Grant, ReindexRequest, Result};
+use raftsearch_model::{
+    Action, ApiKey, CollectionRequest, DeletionRequest, ErrorCode, FormatVersion, Grant, ReindexRequest, Result,
+    SearchRequest,
+};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, RequestScope, Tuning};
 use raftsearch_simulator::{Cluster, Member};
@@ -77,7 +80,7 @@ impl Setting {
     }
 }
 
-pub fn create_scope(number: u8) -> RequestScope {
+fn create_scope(number: u8) -> RequestScope {
     RequestScope { request_id: Some([number; 16]), api_key_id: None }
 }
 
@@ -130,6 +133,50 @@ fn delayed_attempt_returns_the_first_result_without_effect() {
             assert_eq!(setting.set_value(&second, false, create_scope(3)).await, Ok(()), "{setting:?}");
             setting.set_value(&second, true, create_scope(2)).await.ok();
             assert!(!setting.is_on(&first).await, "{setting:?}");
+        });
+    }
+}
+
+#[test]
+fn delayed_deletion_spares_what_was_written_after_another_attempt_returned() {
+    // The first attempt is paused at every stage, from before its start to after its end.
+    for pause_time_us in (0..3000).step_by(150) {
+        run_scenario(0..1, (2, 3), async |harness| {
+            let [first, second, _] = harness.list_roles().await;
+            first.call(TIMEOUT, |node| Setting::Collection.write_value(node, true)).await.unwrap().unwrap();
+            let write_ticket = async |id| {
+                let write =
+                    async move |node: Node| node.write("other", create_put(id, "open"), Default::default()).await;
+                second.call(TIMEOUT, write).await.unwrap().unwrap()
+            };
+            let delete_tickets = async |member: &Member| {
+                let selection =
+                    SearchRequest { text: Some("ticket".into()), timeout: TIMEOUT, ..SearchRequest::default() };
+                let request = DeletionRequest { selection, is_dry_run: false };
+                let delete =
+                    async move |node: Node| node.with_scope(create_scope(1)).delete_by_query("other", request).await;
+                member.call(TIMEOUT, delete).await.unwrap().unwrap()
+            };
+            write_ticket(0).await;
+            let retry_and_write = async {
+                harness.cluster.simulation.sleep(Duration::from_micros(pause_time_us)).await;
+                first.host.pause();
+                let deletion = delete_tickets(&second).await;
+                write_ticket(1).await;
+                first.host.resume();
+                deletion
+            };
+            let (delayed, retried) = futures::join!(delete_tickets(&first), retry_and_write);
+            for deletion in [delayed, delete_tickets(&first).await] {
+                assert_eq!(
+                    (deletion.deleted_count, deletion.tokens.len()),
+                    (retried.deleted_count, retried.tokens.len())
+                );
+            }
+            let read =
+                async |node: Node| node.get_documents("other", vec![create_key(0), create_key(1)], TIMEOUT).await;
+            let documents = second.call(TIMEOUT, read).await.unwrap().unwrap();
+            assert!(matches!(documents[..], [None, Some(_)]), "{documents:?}");
         });
     }
 }
