@@ -49,6 +49,9 @@ pub struct Grant {
     /// The settings that version 1 lacks. They are encoded separately.
     #[serde(skip)]
     pub extension: GrantExtension,
+    /// The cluster version that the key had before the upgrade to version 3, whose rules it keeps.
+    #[serde(skip)]
+    pub earlier_version: Option<crate::FormatVersion>,
 }
 
 /// The parts of a [`Grant`] that need version 2.

@@ -37,6 +37,9 @@ pub enum Filter {
         /// Its keys are `key`, which is the element, and paths that start with `key`.
         filter: Box<Filter>,
     },
+    /// The filter matches by the rules of this earlier version. Only an API key from before an upgrade gives one, and
+    /// it needs version 3.
+    Versioned(crate::FormatVersion, Box<Filter>),
 }
 
 impl Filter {
@@ -44,7 +47,7 @@ impl Filter {
     pub fn find_version2_feature(&self) -> Option<&'static str> {
         match self {
             Self::And(filters) | Self::Or(filters) => filters.iter().find_map(Self::find_version2_feature),
-            Self::Not(filter) => filter.find_version2_feature(),
+            Self::Not(filter) | Self::Versioned(_, filter) => filter.find_version2_feature(),
             Self::Id(_) => Some("`$id`"),
             Self::ElementMatch { .. } => Some("`$elemMatch`"),
             Self::Condition { predicate: Predicate::Prefix(_), .. } => Some("`$prefix`"),

@@ -8,7 +8,7 @@ use time::format_description::well_known::Rfc3339;
 
 use crate::period::{USUAL_YEAR_PREFIXES, has_usual_year};
 use crate::relative_time::{is_relative_time, resolve_relative_time};
-use crate::{Error, Filter, Period, Predicate, Result, Scalar, Timestamp};
+use crate::{Error, Filter, FormatVersion, Period, Predicate, Result, Scalar, Timestamp};
 
 impl Filter {
     /// Replaces each relative time, month and year with timestamps, as of `unix_time_ms`. A second call changes nothing.
@@ -24,7 +24,8 @@ impl Filter {
                 Some(alternatives) => *self = Self::Or(alternatives.into()),
                 None => resolve_predicate(key, predicate, unix_time_ms)?,
             },
-            Self::Id(_) => {}
+            Self::Id(_) | Self::Versioned(FormatVersion::V1, _) => {}
+            Self::Versioned(_, filter) => filter.resolve_times(unix_time_ms)?,
         }
         Ok(())
     }
@@ -46,7 +47,7 @@ impl Filter {
                     keys.insert(key.clone());
                 }
             }
-            Self::Id(_) => {}
+            Self::Id(_) | Self::Versioned(..) => {}
         }
     }
 }

@@ -81,7 +81,7 @@ impl HiddenFields {
             Filter::And(filters) | Filter::Or(filters) => {
                 filters.iter().try_for_each(|filter| self.check_filter(parameter, filter))
             }
-            Filter::Not(filter) => self.check_filter(parameter, filter),
+            Filter::Not(filter) | Filter::Versioned(_, filter) => self.check_filter(parameter, filter),
             Filter::Condition { key, .. } | Filter::ElementMatch { key, .. } => self.check_path(parameter, key),
             Filter::Id(_) => Ok(()),
         }

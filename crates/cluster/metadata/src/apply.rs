@@ -165,6 +165,9 @@ impl ClusterState {
         }
         if version == FormatVersion::V3 {
             self.extension_3.first_version_3_group = self.next_group;
+            self.extension_3.earlier_key_versions =
+                Arc::new(self.api_keys.keys().map(|id| (id.clone(), self.version)).collect());
+            self.attach_grant_extensions();
         }
         self.version = version;
         Outcome::Done

@@ -31,15 +31,21 @@ impl ClusterState {
     pub(crate) fn revoke_key(&mut self, id: &str, index: LogIndex) {
         if Arc::make_mut(&mut self.api_keys).remove(id).is_some() {
             Arc::make_mut(&mut self.extension.grant_extensions).remove(id);
+            Arc::make_mut(&mut self.extension_3.earlier_key_versions).remove(id);
             self.last_revocation_index = index;
         }
     }
 
-    /// Completes the keys of a decoded state.
+    /// Completes the keys with the parts of their grants that are stored separately.
     pub(crate) fn attach_grant_extensions(&mut self) {
         for (id, extension) in self.extension.grant_extensions.iter() {
             if let Some(key) = Arc::make_mut(&mut self.api_keys).get_mut(id) {
                 Arc::make_mut(key).grant.extension = extension.clone();
+            }
+        }
+        for (id, &version) in self.extension_3.earlier_key_versions.iter() {
+            if let Some(key) = Arc::make_mut(&mut self.api_keys).get_mut(id) {
+                Arc::make_mut(key).grant.earlier_version = Some(version);
             }
         }
     }

@@ -157,6 +157,8 @@ pub struct StateExtension3 {
     pub first_version_3_group: u64,
     /// The results of the latest client requests.
     pub requests: crate::RequestRecords,
+    /// By the key's id, each [`raftsearch_model::Grant::earlier_version`].
+    pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,
     /// The earlier lists of members by which a majority that has missed their change may still renew its key leases.
     pub earlier_member_lists: Vec<Vec<NodeId>>,
 }

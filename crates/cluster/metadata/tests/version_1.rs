@@ -53,6 +53,7 @@ fn create_key() -> Box<ApiKey> {
     ];
     let conditions = predicates.map(|predicate| Filter::Condition { key: "k".into(), predicate });
     let grant = Grant {
+        earlier_version: None,
         extension: Default::default(),
         name: "reader".into(),
         actions: vec![Action::Search, Action::Write, Action::Monitor, Action::Admin],

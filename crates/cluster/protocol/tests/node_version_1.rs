@@ -69,6 +69,7 @@ fn create_state() -> ClusterState {
         is_draining: false,
     };
     let grant = Grant {
+        earlier_version: None,
         extension: Default::default(),
         name: "support".into(),
         actions: vec![Action::Search, Action::Write, Action::Monitor, Action::Admin],

@@ -1,9 +1,11 @@
 //! Decides what a caller may do.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
+    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, Grant, Operation, Result, SearchRequest,
+    WriteOptions,
 };
 use raftsearch_node::Node;
 
@@ -49,8 +51,12 @@ impl Caller {
         self.get_grant()?.tenants.as_ref()
     }
 
-    fn get_filter(&self) -> Option<&Filter> {
-        self.get_grant()?.filter.as_ref()
+    fn get_filter(&self) -> Option<Filter> {
+        let Grant { filter, earlier_version, .. } = self.get_grant()?;
+        match *earlier_version {
+            Some(version) => Some(Filter::Versioned(version, Box::new(filter.clone()?))),
+            None => filter.clone(),
+        }
     }
 
     pub fn may_access_collection(&self, collection: &str) -> bool {
@@ -102,14 +108,14 @@ impl Caller {
         if let Some(filter) = self.get_filter() {
             // The scores would describe a document that the filter may hide.
             check_permission(request.similar_to.is_none(), format_args!("`similar_to`, because it has a filter"))?;
-            request.filter = Some(Filter::And([filter.clone()].into_iter().chain(request.filter).collect()));
+            request.filter = Some(Filter::And([filter].into_iter().chain(request.filter).collect()));
         }
         Ok(request)
     }
 
     /// Returns a function that removes the key's hidden fields from a document, and tells whether it matched its filter.
     pub fn compile_read_restriction(&self, node: &Node) -> Result<impl Fn(&mut Document) -> bool + use<>> {
-        let filter = self.get_filter().map(|filter| node.compile_filter(filter)).transpose()?;
+        let filter = self.get_filter().map(|filter| node.compile_filter(&filter)).transpose()?;
         let hidden_fields = self.get_grant().map(|grant| grant.extension.hidden_fields.clone()).unwrap_or_default();
         Ok(move |Document { key, content, .. }: &mut Document| {
             let is_match = filter.as_ref().is_none_or(|filter| filter.matches(&key.id, &content.metadata));
@@ -125,13 +131,24 @@ impl Caller {
             !request.include_deletions || self.get_filter().is_none(),
             format_args!("deletions in the change feed, because it has a filter; pass `include_deletions=false`"),
         )?;
-        Ok(ChangesRequest { filter: self.get_filter().cloned(), ..request })
+        Ok(ChangesRequest { filter: self.get_filter(), ..request })
     }
 
-    /// Makes the idempotency key of a tenant's bulk request private to its API key, because it spans a whole shard.
-    pub fn isolate_bulk_options(&self, mut options: WriteOptions) -> WriteOptions {
-        if let (Self::Key(key), Some(_)) = (self, self.get_tenants()) {
-            options.idempotency_key = options.idempotency_key.map(|text| format!("{}\n{text}", key.id));
+    /// Makes the idempotency key of a tenant's bulk request private to the tenants of its authorized `operations`,
+    /// because it spans a whole shard. Releases before version 3 make it private to the API key, so their keys keep that.
+    pub fn isolate_bulk_options(
+        &self,
+        mut options: WriteOptions,
+        operations: &[Operation],
+        node: &Node,
+    ) -> WriteOptions {
+        if let (Self::Key(key), Some(_), Some(text)) = (self, self.get_tenants(), &mut options.idempotency_key) {
+            let tenants = BTreeSet::from_iter(operations.iter().map(|operation| operation.key.tenant.as_str()));
+            let scope = match node.is_version_3_key(&key.id) {
+                true => tenants.iter().map(|tenant| format!("{}:{tenant}", tenant.len())).collect(),
+                false => key.id.clone(),
+            };
+            *text = format!("{scope}\n{text}");
         }
         options
     }

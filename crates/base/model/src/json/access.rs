@@ -42,7 +42,16 @@ pub fn decode_grant(body: &[u8]) -> Result<Grant> {
     let hidden_fields = HiddenFields(hidden_fields.unwrap_or_default());
     let extension = GrantExtension { hidden_fields, shared_tenants: shared_tenants.unwrap_or_default() };
     let filter = filter.map(|filter| decode_filter(filter.get())).transpose()?;
-    Ok(Grant { name: name.unwrap_or_default(), actions, collections, tenants, filter, expires_at, extension })
+    Ok(Grant {
+        name: name.unwrap_or_default(),
+        actions,
+        collections,
+        tenants,
+        filter,
+        expires_at,
+        extension,
+        earlier_version: None,
+    })
 }
 
 /// An API key.
@@ -79,6 +88,7 @@ impl KeyJson {
             filter,
             expires_at,
             extension: GrantExtension { hidden_fields: HiddenFields(hidden_fields), shared_tenants },
+            earlier_version: _,
         } = key.grant.clone();
         let filter = filter.as_ref().map(format_filter);
         Self {

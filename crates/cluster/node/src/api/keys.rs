@@ -54,6 +54,14 @@ impl Node {
         Ok(find_locally())
     }
 
+    /// Returns whether the key `id` exists, and was created at cluster version 3 or later.
+    pub fn is_version_3_key(&self, id: &str) -> bool {
+        self.0.member.get().map(|member| member.catalog.get_state()).is_some_and(|state| {
+            state.version >= FormatVersion::V3
+                && state.api_keys.get(id).is_some_and(|key| key.grant.earlier_version.is_none())
+        })
+    }
+
     /// Compiles the filter of a key as a search would now evaluate it.
     pub fn compile_filter(&self, filter: &Filter) -> Result<DocumentFilter> {
         let create_error = || super::create_unavailable_error(Access::Read, "the node has not joined its cluster yet");

@@ -8,6 +8,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::access::{SecureCluster, TICKETS};
+use crate::harness::*;
 
 fn revoke_key(cluster: &SecureCluster, secret: &str) {
     cluster.send_as_admin(Method::DELETE, &format!("/v1/keys/{}", secret.split('_').nth(1).unwrap()), "");
@@ -56,4 +57,64 @@ fn open_request_ends_with_the_revocation_of_its_key() {
         read_status(&stream)
     });
     assert_eq!([&statuses[..], &waiting_streams.each_ref().map(read_status)].concat(), ["401"; 5]);
+}
+
+#[test]
+fn bulk_retry_applies_once_across_an_upgrade_and_a_renewed_key() {
+    let cluster = SecureCluster::start_with_arguments(1, &["--hold-cluster-version=2"]);
+    let write_line = |secret: &str, id: &str| {
+        cluster
+            .send(secret, Method::POST, &format!("{TICKETS}/bulk"), json!({"tenant": "acme", "id": id}))
+            .expect_success()
+    };
+    let create_key = |tenants: &[&str]| cluster.create_key(json!({"actions": ["write"], "tenants": tenants}));
+    let old_secret = create_key(&["acme"]);
+    let first_result = write_line(&old_secret, "1");
+    cluster.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
+    assert_eq!(write_line(&old_secret, "1"), first_result);
+    let first_result = write_line(&create_key(&["acme"]), "2");
+    assert_eq!(first_result["items"][0]["result"], "created");
+    assert_eq!(write_line(&create_key(&["acme", "globex"]), "2"), first_result);
+}
+
+#[test]
+fn upgrade_does_not_change_the_documents_of_a_key() {
+    let values = [json!(null), json!("2024-01-15"), json!("2024-01-15T10:00:00Z"), json!("2024/01"), json!("soon")];
+    let filters = [
+        json!({"k": null}),
+        json!({"k": {"$ne": null}}),
+        json!({"k": "2024-01-15"}),
+        json!({"k": {"$lte": "2024-01-15"}}),
+        json!({"k": {"$lte": "2024-01"}}),
+        json!({"k": {"$gt": "2024-01-01T00:00:00Z"}}),
+    ];
+    for version in [1, 2] {
+        let mut cluster = SecureCluster::start_with_arguments(1, &[&format!("--hold-cluster-version={version}")]);
+        let metadata = values.iter().map(|value| json!({"k": value})).chain([json!({})]);
+        let lines =
+            metadata.enumerate().map(|(id, it)| json!({"tenant": "acme", "id": id.to_string(), "metadata": it}));
+        cluster.send_as_admin(Method::POST, &format!("{TICKETS}/bulk"), format_lines(lines));
+        let secrets =
+            filters.each_ref().map(|filter| cluster.create_key(json!({"actions": ["search"], "filter": filter})));
+        let read_documents = |cluster: &SecureCluster| {
+            let reads = [
+                ("scroll", json!({"tenant": "acme"})),
+                ("mget", json!({"tenant": "acme", "ids": ["0", "1", "2", "3", "4", "5"]})),
+            ];
+            reads.map(|(route, body)| {
+                let path = format!("{TICKETS}/{route}");
+                secrets.each_ref().map(|secret| {
+                    wait_for_success(|| cluster.send(secret, Method::POST, &path, &body))["documents"].take()
+                })
+            })
+        };
+        let expected = read_documents(&cluster);
+        cluster.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
+        assert_eq!(read_documents(&cluster), expected, "version {version}");
+        // It writes segments and a checkpoint of the metadata.
+        cluster.send_as_admin(Method::POST, &format!("{TICKETS}/purge"), "");
+        cluster.cluster.stop_all().unwrap();
+        cluster.cluster.start_all().unwrap();
+        assert_eq!(read_documents(&cluster), expected, "version {version}");
+    }
 }

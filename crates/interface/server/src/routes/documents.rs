@@ -236,7 +236,7 @@ pub(super) async fn write_bulk(
     mut body: RequestBody,
 ) -> ApiResult<Bytes> {
     caller.authorize_collection(&[Action::Write], &collection)?;
-    let options = caller.isolate_bulk_options(parse_write_options(query.timeout_ms, &headers)?);
+    let options = parse_write_options(query.timeout_ms, &headers)?;
     let lines = body.parse_lines(&state.bodies).await?;
     let accept_operation = |operation: Operation| {
         if query.allow_dot_segments != Some(true) {
@@ -254,7 +254,8 @@ pub(super) async fn write_bulk(
         operation
     };
     // The operations reuse the memory of the lines.
-    let operations = lines.into_iter().filter_map(take_operation).collect();
+    let operations: Vec<_> = lines.into_iter().filter_map(take_operation).collect();
+    let options = caller.isolate_bulk_options(options, &operations, &state.node);
     let outcomes = state.node.write_bulk(&collection, operations, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());

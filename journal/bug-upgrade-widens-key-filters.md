@@ -1,0 +1,18 @@
+# An upgrade widened the filters of stored API keys
+
+**Found by** a model that read the journal and the changelog, and wrote none of the code.
+
+**How it showed.** A key with the filter `{"k": null}` read every document without `k` once the cluster version rose from 1. Dates
+changed their meaning too, and version 3 changes that of months. The changelog only told operators to review such keys.
+
+**Cause.** A key stores its filter, and every request evaluated it by the rules of the current version.
+
+**Fix.** The entry that raises the cluster to version 3 records the previous version for each key. Its filter is then sent as
+`Filter::Versioned`, and compiled by that version's rules, which nodes have anyway. Rewriting the filters was rejected, because the
+new rules cannot express a bytewise comparison with a date.
+
+It cannot help a key that the second release has already upgraded from version 1, since nothing records its age.
+
+**Test.** `upgrade_does_not_change_the_documents_of_a_key`.
+
+**Cost.** 18 bytes of metadata for each key from before the upgrade.
