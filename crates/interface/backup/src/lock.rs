@@ -29,10 +29,10 @@ impl Repository {
                 Err(error) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
             };
         }
-        if let Some(holder) = self.read_lock().await? {
+        if let Some(holder) = self.read_lock().await?.flatten() {
             for _ in 0..TAKEOVER_INTERVAL_COUNT {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
-                ensure!(self.read_lock().await? == Some(holder), CONFLICT_MESSAGE);
+                ensure!(self.read_lock().await?.flatten() == Some(holder), CONFLICT_MESSAGE);
             }
         }
         self.write_lock(Some((self.lock_owner, 0))).await?;
@@ -54,13 +54,14 @@ impl Repository {
 
     /// Fails if another process has taken the lock over.
     pub(crate) async fn check_lock(&self) -> Result<()> {
-        let is_held = self.directory.is_some() || self.read_lock().await?.is_some_and(|lock| lock.0 == self.lock_owner);
+        let is_own = |holder: Option<(u64, u64)>| holder.is_some_and(|(owner, _)| owner == self.lock_owner);
+        let is_held = self.directory.is_some() || self.read_lock().await?.is_none_or(is_own);
         ensure!(is_held, "another backup has taken over the lock of this location");
         Ok(())
     }
 
-    /// Returns the holder's random id and its count of renewals.
-    async fn read_lock(&self) -> Result<Option<(u64, u64)>> {
+    /// Returns what a backup last wrote: its random id and its count of renewals, or `None` after its end.
+    async fn read_lock(&self) -> Result<Option<Option<(u64, u64)>>> {
         let content = self.read_file(&LOCK_NAME.into()).await?;
         Ok(content.and_then(|content| serde_json::from_slice(&content).ok()))
     }
