@@ -26,6 +26,9 @@ document per other key is left.
 
 `an_interrupted_deletion_with_a_negation_continues` in the simulator's scenarios.
 
+One of the finders' scripts waits for an interrupted deletion that has removed every document with the key. That state no longer
+occurs, so it ends in its set-up. The scenario instead kills a node at 40 moments, and demands that each repeat succeeds.
+
 ## Cost
 
 Up to two searches per negated key instead of one, and one more write.

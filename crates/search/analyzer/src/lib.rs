@@ -2,7 +2,7 @@
 //!
 //! Every analyzer applies NFKC, splits the text into words, folds case and accents, and emits unspaced scripts (CJK,
 //! Thai, Lao, Khmer, Myanmar) as overlapping bigrams. A language analyzer also stems, and `english` has stop words.
-//! Version 2 adds the terms of the other [`TokenKind`]s, and reads HTML.
+//! Version 2 adds the terms of the other [`TokenKind`]s, and reads HTML. Version 3 is version 2 with corrections.
 //!
 //! Invariants:
 //!
@@ -26,13 +26,13 @@ mod version2;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use raftsearch_model::{Error, Result};
+use raftsearch_model::{Error, FormatVersion, Result};
 
 use language::Language;
 pub use multilingual::LanguageChoice;
 use multilingual::MULTILINGUAL;
 use token::shorten_term;
-pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind};
+pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, SYMBOL_TERM_PREFIX, Token, TokenKind};
 pub use version2::{CharacterClass, Spelling};
 
 const STANDARD: &str = "standard";
@@ -53,8 +53,8 @@ pub struct Analyzer {
 }
 
 impl Analyzer {
-    /// The version that new collections use.
-    pub const CURRENT_VERSION: u32 = 2;
+    /// The latest version.
+    pub const CURRENT_VERSION: u32 = 3;
 
     /// Returns the analyzer `name` at `version`, or an error that lists the supported ones.
     pub fn new(name: &str, version: u32) -> Result<Self> {
@@ -74,6 +74,15 @@ impl Analyzer {
             )));
         }
         Ok(Self { language, is_multilingual, version: version as u8 })
+    }
+
+    /// Returns the version that a new collection gets at `cluster_version`.
+    pub fn select_version(cluster_version: FormatVersion) -> u32 {
+        match cluster_version {
+            FormatVersion::V1 => 1,
+            FormatVersion::V2 => 2,
+            FormatVersion::V3 => 3,
+        }
     }
 
     /// Returns the names that [`Analyzer::new`] accepts, except `multilingual`.
@@ -107,7 +116,7 @@ impl Analyzer {
     pub fn tokenize(&self, text: &str, scratch: &mut Scratch, emit: impl FnMut(Token<'_>)) {
         match self.version {
             1 => version1::tokenize(self.language, text, &mut scratch.version1, emit),
-            _ => version2::tokenize(self.language, text, &mut scratch.version2, emit),
+            _ => version2::tokenize(self.language, self.version, text, &mut scratch.version2, emit),
         }
     }
 

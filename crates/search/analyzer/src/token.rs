@@ -11,6 +11,9 @@ pub const MAX_TERM_BYTES: usize = 255;
 /// Separates a word from its stem in the terms of [`TokenKind::Written`] and [`TokenKind::StopWord`].
 pub const STEM_SEPARATOR: &str = "\t";
 
+/// Starts the term of a word with its symbols, such as `c++` or `.net`. Only synonyms look for it. Version 3 adds it.
+pub const SYMBOL_TERM_PREFIX: &str = "\u{3}";
+
 /// One occurrence of a term.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token<'a> {

@@ -73,18 +73,33 @@ fn names_terms_positions_and_offsets_are_unchanged_for_mixed_text() {
     assert_eq!(hasher.digest(), 9_171_119_457_443_641_664);
 }
 
-#[test]
-fn version_2_is_unchanged_for_mixed_text_and_every_character() {
+fn hash_mixed_text_and_every_character(version: u32, mixed_text: &str) -> u64 {
     let (mut hasher, mut scratch) = (Xxh3::new(), Scratch::default());
     let mut hash_text = |name: &str, text: &str| {
-        Analyzer::new(name, 2).unwrap().tokenize(text, &mut scratch, |token| {
+        Analyzer::new(name, version).unwrap().tokenize(text, &mut scratch, |token| {
             hasher.update(token.term.as_bytes());
             hasher.update(&token.position.to_le_bytes());
             hasher.update(&[token.kind as u8, token.is_identifier.into()]);
         });
     };
-    Analyzer::list_names().for_each(|name| hash_text(name, MIXED_TEXT));
+    Analyzer::list_names().for_each(|name| hash_text(name, mixed_text));
     let texts = ('\0'..=char::MAX).map(|character| format!("a{character}b 1{character}2\n"));
     hash_text("standard", &texts.collect::<String>());
-    assert_eq!(hasher.digest(), 17_774_897_600_541_411_793);
+    hasher.digest()
+}
+
+#[test]
+fn version_2_is_unchanged_for_mixed_text_and_every_character() {
+    assert_eq!(hash_mixed_text_and_every_character(2, MIXED_TEXT), 17_774_897_600_541_411_793);
+}
+
+#[test]
+fn versions_2_and_3_are_unchanged_where_they_differ() {
+    let text = format!(
+        "{MIXED_TEXT} sup-7 555-0143X12 1H20M30S sent.Please a&b@x.example's C++ .NET 5% 東京、京都 <td nowrap><video><st1:city><noscript><b>a</b></noscript> <!-- b"
+    );
+    assert_eq!(
+        [2, 3].map(|version| hash_mixed_text_and_every_character(version, &text)),
+        [13_539_554_620_631_037_957, 8_939_647_152_997_504_062]
+    );
 }

@@ -33,6 +33,11 @@ impl<'a> Highlighter<'a> {
         Self { query, options, matcher: FieldMatcher::new(analyzer, query), remaining_bytes: max_bytes }
     }
 
+    /// Sets the analyzer of the next texts, which in a `multilingual` collection is that of their document.
+    pub fn set_analyzer(&mut self, analyzer: Analyzer) {
+        self.matcher.analyzer = analyzer;
+    }
+
     /// Returns the fragments of each field of `text` that has a match. All of the document's text in them is escaped.
     /// It fails as soon as the output exceeds `max_bytes`.
     pub fn highlight_text(&mut self, text: &Text) -> Result<Highlights> {

@@ -12,6 +12,7 @@ mod matcher;
 mod parse;
 mod pattern;
 mod selection;
+mod spellings;
 mod synonyms;
 mod syntax;
 mod tokens;
@@ -146,6 +147,15 @@ fn is_same_field(left: &str, right: &str) -> bool {
 }
 
 impl Clause {
+    /// Returns the distinct positions at which `words` or an alternative start.
+    pub fn list_match_starts(&self, positions: &[Vec<u64>]) -> Vec<u64> {
+        let mut starts: Vec<_> = self.find_starts(positions).collect();
+        starts.extend(self.alternatives.iter().flat_map(|&pattern| &positions[pattern]));
+        starts.sort();
+        starts.dedup();
+        starts
+    }
+
     /// Returns the positions at which `words` start, given the ascending positions of each pattern.
     pub fn find_starts<'a>(&'a self, positions: &'a [Vec<u64>]) -> impl Iterator<Item = u64> + 'a {
         let first_positions = self.words.first().map_or(&[][..], |&(pattern, _)| &positions[pattern]);

@@ -19,7 +19,7 @@ pub(crate) fn list_fields(text: &Text) -> Vec<(&str, &str)> {
 
 /// Matches one query against one field after another.
 pub(crate) struct FieldMatcher<'a> {
-    analyzer: Analyzer,
+    pub analyzer: Analyzer,
     query: &'a TextQuery,
     /// The indexes of the patterns that are not expanded, by term.
     exact_patterns: BTreeMap<&'a str, Vec<usize>>,

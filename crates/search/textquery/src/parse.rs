@@ -28,11 +28,13 @@ impl TextQuery {
         options: &TextOptions,
         default_weights: &FieldWeights,
     ) -> Result<Self> {
-        let mut query =
+        let mut parser =
             Parser::new(analyzer, options, options.operator == Operator::Whole).parse_items(items.clone())?;
-        if analyzer.has_written_forms() && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
-            query = Parser::new(analyzer, options, true).parse_items(items)?;
+        let positive_count = parser.clauses.iter().filter(|clause| clause.role != Role::Excluded).count();
+        if analyzer.has_written_forms() && positive_count == parser.stop_word_prefixes.len() {
+            parser = Parser::new(analyzer, options, true).parse_items(items)?;
         }
+        let mut query = Self { clauses: parser.clauses.into_iter().collect(), ..parser.query };
         query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
         query.field_weights.retain(|_, weight| *weight != 1.0);
         query.match_every_language(analyzer);
@@ -63,6 +65,8 @@ struct Parser<'a> {
     /// The words of `clauses`.
     word_count: usize,
     expanded_count: usize,
+    /// The patterns of the stop words that have a clause only as prefixes.
+    stop_word_prefixes: BTreeSet<usize>,
 }
 
 /// An item's tokens, and how they match.
@@ -89,12 +93,13 @@ impl<'a> Parser<'a> {
             clauses: BTreeSet::new(),
             word_count: 0,
             expanded_count: 0,
+            stop_word_prefixes: BTreeSet::new(),
         }
     }
 
-    fn parse_items<'b>(mut self, mut items: impl Iterator<Item = Item<'b>>) -> Result<TextQuery> {
+    fn parse_items<'b>(mut self, mut items: impl Iterator<Item = Item<'b>>) -> Result<Self> {
         items.try_for_each(|item| self.add_item(item))?;
-        Ok(TextQuery { clauses: self.clauses.into_iter().collect(), ..self.query })
+        Ok(self)
     }
 
     fn add_item(&mut self, source: Item<'_>) -> Result<()> {
@@ -131,6 +136,7 @@ impl<'a> Parser<'a> {
         {
             let pattern = TermPattern { term: word.into(), prefix: Some(word.into()), max_edits: 0, field: None };
             let index = self.add_pattern(pattern, true);
+            self.stop_word_prefixes.insert(index);
             self.add_clause(Role::Optional, vec![(index, 0)], Vec::new())?;
         }
         Ok(())
@@ -205,7 +211,10 @@ impl<'a> Parser<'a> {
             }
             if let Some(token) = forms.iter().find(|token| token.is_identifier && token.position >= identifier_end) {
                 identifier_end = token.get_positions().end;
-                self.add_token(item, token, false);
+                // One that covers all words is added with its edits, and must not get a second pattern.
+                if token.position > tokens[0].position || identifier_end <= tokens[tokens.len() - 1].position {
+                    self.add_token(item, token, false);
+                }
             }
             self.check_size(words.len())?;
         }

@@ -12,22 +12,28 @@ use raftsearch_model::{Error, Result, SynonymSet, Syntax};
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
+use crate::spellings::{WordForms, list_word_forms};
 use crate::syntax::iterate_items;
-use crate::tokens::TokenList;
 use crate::{Clause, Role, TermPattern, TextQuery};
 
 /// Starts the term of a group's pattern. No indexed term starts with it.
 pub(crate) const GROUP_TERM_PREFIX: char = '\u{2}';
 
-/// Each word's term, and its position relative to the first.
-type Phrase = Vec<(String, u32)>;
+/// What an entry finds.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Phrase {
+    /// Each word's term, and its position relative to the first.
+    words: Vec<(String, u32)>,
+    /// The term of the words written as one.
+    joined: Option<String>,
+}
 
 /// A pattern that stands for several words and phrases.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SynonymGroup {
     /// The index of the pattern. Its frequency is the sum of those of `phrases`.
     pub pattern: usize,
-    /// The words and phrases, without alternatives.
+    /// The words and phrases. Only a phrase has an alternative.
     pub phrases: Vec<Clause>,
 }
 
@@ -40,11 +46,41 @@ pub struct SynonymMap {
     sources: BTreeMap<Vec<String>, Vec<usize>>,
 }
 
-fn analyze_phrase(analyzer: Analyzer, text: &str, scratch: &mut Scratch) -> Phrase {
-    let list = TokenList::new(analyzer, text, scratch);
-    let mut words = list.tokens.iter().filter(|token| token.is_word()).peekable();
-    let first_position = words.peek().map_or(0, |token| token.position);
-    words.map(|token| (list.get_term(token).to_owned(), token.position - first_position)).collect()
+/// A longer word is recognizable without its symbols, as `Disney+` is, unlike `c#`.
+const MAX_AMBIGUOUS_LENGTH: usize = 3;
+
+fn collect_terms(words: &[WordForms], get_term: fn(&WordForms) -> &str) -> Vec<String> {
+    words.iter().map(|word| get_term(word).to_owned()).collect()
+}
+
+fn get_joined_term(entry: &[WordForms]) -> Option<String> {
+    entry[0].joined.clone().filter(|&(_, word_count)| word_count == entry.len()).map(|(term, _)| term)
+}
+
+/// Returns the terms of each spelling in which a query can have the non-empty `entry`.
+fn list_sources(entry: &[WordForms]) -> Vec<Vec<String>> {
+    let mut sources = vec![collect_terms(entry, WordForms::get_with_symbols)];
+    if entry.iter().all(|word| word.with_symbols.is_none()) {
+        sources.push(collect_terms(entry, WordForms::get_word));
+        sources.extend(get_joined_term(entry).map(|term| vec![term]));
+    }
+    sources
+}
+
+/// Returns the phrases that find each spelling of the non-empty `entry` once.
+fn list_phrases(analyzer: Analyzer, entry: &[WordForms]) -> Vec<Phrase> {
+    let has_symbols = entry.iter().any(|word| word.with_symbols.is_some());
+    let spellings = match entry {
+        _ if has_symbols && analyzer.get_version() >= 3 => vec![collect_terms(entry, WordForms::get_with_symbols)],
+        [only] if has_symbols && only.word.chars().count() <= MAX_AMBIGUOUS_LENGTH => Vec::new(),
+        [only] => only.query_only.iter().chain([&only.word]).map(|term| vec![term.clone()]).collect(),
+        _ => vec![collect_terms(entry, WordForms::get_unaccented)],
+    };
+    let create_phrase = |terms: Vec<String>| Phrase {
+        words: terms.into_iter().zip(entry.iter().map(|word| word.position - entry[0].position)).collect(),
+        joined: get_joined_term(entry),
+    };
+    spellings.into_iter().map(create_phrase).collect()
 }
 
 impl SynonymMap {
@@ -53,11 +89,16 @@ impl SynonymMap {
         let (mut map, mut scratch) = (Self::default(), Scratch::default());
         for (index, rule) in set.rules.iter().enumerate() {
             let entries = rule.iterate_entries().take_while(|_| !should_stop(1000));
-            let mut phrases: Vec<_> = entries.map(|entry| analyze_phrase(analyzer, entry, &mut scratch)).collect();
-            for phrase in phrases.iter().take(rule.terms.len()).filter(|phrase| !phrase.is_empty()) {
-                map.sources.entry(phrase.iter().map(|(term, _)| term.clone()).collect()).or_default().push(index);
+            let mut phrases = Vec::new();
+            let entries = entries.map(|entry| list_word_forms(analyzer, entry, &mut scratch));
+            for (entry_index, entry) in entries.enumerate().filter(|(_, entry)| !entry.is_empty()) {
+                if entry_index < rule.terms.len() {
+                    list_sources(&entry)
+                        .into_iter()
+                        .for_each(|source| map.sources.entry(source).or_default().push(index));
+                }
+                phrases.extend(list_phrases(analyzer, &entry));
             }
-            phrases.retain(|phrase| !phrase.is_empty());
             map.rules.push(phrases);
         }
         map.sources.values_mut().for_each(Vec::dedup);
@@ -69,7 +110,7 @@ impl SynonymMap {
         let mut scratch = Scratch::default();
         for (index, rule) in set.rules.iter().enumerate() {
             if let Some(entry) =
-                rule.iterate_entries().find(|entry| analyze_phrase(analyzer, entry, &mut scratch).is_empty())
+                rule.iterate_entries().find(|entry| list_word_forms(analyzer, entry, &mut scratch).is_empty())
             {
                 return Err(Error::invalid_request(format!(
                     "`rules[{index}]` has \"{entry:.64}\", which has no searchable word"
@@ -79,8 +120,8 @@ impl SynonymMap {
         Ok(())
     }
 
-    /// Returns the longest source that `words` start with, and its rules.
-    fn find_longest_source(&self, words: &[String]) -> Option<(&[String], &[usize])> {
+    /// Returns the word count of the longest source that `words` start with, and its rules.
+    fn find_longest_source(&self, words: &[String]) -> Option<(usize, &[usize])> {
         let find_next = |length: usize| {
             let mut later = self.sources.range::<[String], _>((Bound::Included(&words[..length]), Bound::Unbounded));
             later.next().filter(|(source, _)| source.starts_with(&words[..length])).map(|entry| (length, entry))
@@ -89,19 +130,18 @@ impl SynonymMap {
         entries
             .filter(|(length, (source, _))| source.len() == *length)
             .last()
-            .map(|(_, (source, rules))| (&source[..], &rules[..]))
+            .map(|(_, (source, rules))| (source.len(), &rules[..]))
     }
 }
 
-/// Returns the terms of each run of words that are not quoted, excluded or restricted to a field.
-fn list_bare_runs(analyzer: Analyzer, text: &str, syntax: Syntax) -> Vec<Vec<String>> {
+/// Returns each run of words that are not quoted, excluded or restricted to a field.
+fn list_bare_runs(analyzer: Analyzer, text: &str, syntax: Syntax) -> Vec<Vec<WordForms>> {
     let mut scratch = Scratch::default();
-    let mut list_terms = |text| analyze_phrase(analyzer, text, &mut scratch).into_iter().map(|(term, _)| term);
     let mut runs = vec![Vec::new()];
     for item in iterate_items(analyzer, text, syntax) {
         match runs.last_mut() {
             Some(run) if !item.is_quoted && !item.is_excluded && item.field.is_none() => {
-                run.extend(list_terms(item.text))
+                run.extend(list_word_forms(analyzer, item.text, &mut scratch))
             }
             _ => runs.push(Vec::new()),
         }
@@ -113,24 +153,32 @@ impl TextQuery {
     /// Adds the groups of `text`, from which the query was parsed with `analyzer` and `syntax`. From left to right, the
     /// longest phrase with synonyms wins.
     pub fn add_synonyms(&mut self, analyzer: Analyzer, text: &str, syntax: Syntax, map: &SynonymMap) -> Result<()> {
-        let mut sources = BTreeMap::new();
-        for run in list_bare_runs(analyzer, text, syntax) {
-            let mut words = &run[..];
-            while !words.is_empty() && !should_stop(100) {
-                let found = map.find_longest_source(words);
-                words = &words[found.map_or(1, |(source, _)| source.len())..];
-                sources.extend(found);
-            }
-        }
         // Two words of one rule share their group.
-        let mut groups = BTreeMap::<&[usize], BTreeSet<&str>>::new();
-        for (source, rules) in sources {
-            groups.entry(rules).or_default().extend(source.iter().map(String::as_str));
+        let mut groups = BTreeMap::<&[usize], BTreeSet<String>>::new();
+        for run in list_bare_runs(analyzer, text, syntax) {
+            let spellings = [WordForms::get_unaccented, WordForms::get_word, WordForms::get_with_symbols];
+            let (spellings, mut start) = (spellings.map(|get_term| collect_terms(&run, get_term)), 0);
+            while start < run.len() && !should_stop(300) {
+                let joined = run[start].joined.iter().filter_map(|(term, word_count)| {
+                    Some((*word_count, &map.sources.get(std::slice::from_ref(term))?[..]))
+                });
+                let sources =
+                    joined.chain(spellings.iter().filter_map(|terms| map.find_longest_source(&terms[start..])));
+                let found = sources.max_by_key(|&(word_count, _)| word_count);
+                if let Some((word_count, rules)) = found {
+                    let words = run[start..].iter().take(word_count);
+                    groups.entry(rules).or_default().extend(words.flat_map(|word| word.terms.clone()));
+                }
+                start += found.map_or(1, |(word_count, _)| word_count);
+            }
         }
         let (mut word_patterns, mut word_count) = (BTreeMap::new(), self.patterns.len());
         for (rules, typed_terms) in groups {
             let phrases: BTreeSet<_> = rules.iter().flat_map(|&rule| &map.rules[rule]).collect();
-            word_count += 1 + phrases.iter().map(|phrase| phrase.len()).sum::<usize>();
+            word_count += 1 + phrases
+                .iter()
+                .map(|phrase| phrase.words.len() + usize::from(phrase.joined.is_some()))
+                .sum::<usize>();
             check_limit("the term count of `text` and its synonyms", word_count, MAX_QUERY_TERMS)?;
             let pattern = self.push_exact_pattern(format!("{GROUP_TERM_PREFIX}{}", self.synonyms.len()), true);
             let is_typed = |&(word, _): &(usize, u32)| typed_terms.contains(self.patterns[word].get_exact_term());
@@ -142,13 +190,15 @@ impl TextQuery {
             self.clauses.push(Clause { role: Role::Optional, words: vec![(pattern, 0)], alternatives: Vec::new() });
             let mut clauses = Vec::new();
             for phrase in phrases {
-                let words = phrase.iter().map(|(term, offset)| {
-                    (
-                        *word_patterns.entry(term).or_insert_with(|| self.push_exact_pattern(term.clone(), false)),
-                        *offset,
-                    )
+                let mut add_term = |term: &String| {
+                    *word_patterns.entry(term.clone()).or_insert_with(|| self.push_exact_pattern(term.clone(), false))
+                };
+                let words = phrase.words.iter().map(|(term, offset)| (add_term(term), *offset)).collect();
+                clauses.push(Clause {
+                    role: Role::Optional,
+                    words,
+                    alternatives: phrase.joined.iter().map(add_term).collect(),
                 });
-                clauses.push(Clause { role: Role::Optional, words: words.collect(), alternatives: Vec::new() });
             }
             self.synonyms.push(SynonymGroup { pattern, phrases: clauses });
         }

@@ -29,8 +29,8 @@ pub(super) struct ExactMatch {
 }
 
 impl Search<'_> {
-    /// Returns the keyword candidates that have an identifier, and every document that has a rare one. Returns `None`,
-    /// and discards the parts, if their views could not be searched again.
+    /// Returns the keyword candidates that have an identifier, and every document that has a rare one. Returns `None`
+    /// if it has replaced the parts, or has discarded them because their views could not be searched again.
     pub(super) async fn find_exact_matches(&mut self) -> Result<Option<Vec<ExactMatch>>> {
         if self.queries.identifiers.is_empty() {
             return Ok(Some(Vec::new()));
@@ -42,6 +42,10 @@ impl Search<'_> {
         };
         let mut rare_terms: Vec<_> = self.queries.identifiers.iter().map(|&(term, _)| term).collect();
         rare_terms.retain(|&term| get_frequency(&statistics, term) <= self.request.rank_window);
+        if self.queries.waive_required_words(&rare_terms) {
+            let parts = self.change_window(self.queries.window);
+            return self.gather_parts(parts, None).await.map(|()| None);
+        }
         let (identifiers, step_rare_terms) = (self.queries.identifiers.clone(), rare_terms.clone());
         let inspect_parts = move |parts: &mut Vec<Part>, _: &_| {
             let is_complete = |part: &Part| {

@@ -45,6 +45,8 @@ fn highlight_hits(analyzer: Analyzer, query: &TextQuery, options: &HighlightOpti
     let document_bytes = hits.iter().map(|hit| hit.document.content.get_byte_count()).sum();
     let mut highlighter = Highlighter::new(analyzer, query, options, MAX_RESPONSE_BYTES.saturating_sub(document_bytes));
     for hit in hits.iter_mut().take_while(|_| !should_stop(500)) {
+        let language = analyzer.find_document_language(&hit.document.content.metadata);
+        highlighter.set_analyzer(language.map_or(analyzer, |language| language.analyzer));
         let text = hit.document.content.text.as_ref();
         hit.highlights = Some(text.map(|text| highlighter.highlight_text(text)).transpose()?.unwrap_or_default());
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, VectorQuery};
-use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
+use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, Result, SearchRequest, TextOptions};
 use raftsearch_runtime::should_stop;
-use raftsearch_textquery::{SynonymMap, TextQuery};
+use raftsearch_textquery::{Role, SynonymMap, TextQuery};
 
 use super::rules::{TimeResolver, check_sort};
 use crate::{CollectionRoutes, Coordinator};
@@ -153,6 +153,25 @@ impl QueryBuilder {
             full_query: Arc::new(query),
             short_query: None,
         }
+    }
+
+    /// Makes a document with one of `terms` match without the words that `operator` requires. Returns whether that
+    /// changes the query.
+    pub fn waive_required_words(&mut self, terms: &[usize]) -> bool {
+        if self.full_query.extension.is_none() {
+            return false;
+        }
+        let texts = Arc::make_mut(&mut self.full_query).extension.iter_mut().flat_map(|extension| &mut extension.text);
+        let mut is_changed = false;
+        for clause in texts.flat_map(|text| &mut text.clauses).filter(|clause| clause.role == Role::Required) {
+            for &term in terms.iter().take(MAX_EXPANDED_WORDS) {
+                if clause.words != [(term, 0)] && !clause.alternatives.contains(&term) {
+                    clause.alternatives.push(term);
+                    (self.short_query, is_changed) = (None, true);
+                }
+            }
+        }
+        is_changed
     }
 
     /// Changes how many hits each ranking of a hybrid search must get right.

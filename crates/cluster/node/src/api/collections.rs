@@ -6,8 +6,8 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_metadata::{ClusterState, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
-    ShardStatus, check_collection_name,
+    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
+    check_collection_name,
 };
 
 use super::requests::create_committed_error;
@@ -116,10 +116,7 @@ impl Context<'_> {
                 }
                 None => {
                     let is_alive = |node| member.multiraft.is_node_alive(node);
-                    let analyzer_version = match state.version {
-                        FormatVersion::V1 => 1,
-                        FormatVersion::V2 | FormatVersion::V3 => Analyzer::CURRENT_VERSION,
-                    };
+                    let analyzer_version = Analyzer::select_version(state.version);
                     Analyzer::new(&request.analyzer, analyzer_version)?;
                     let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
                     super::capacity::check_replica_memory(&member.runtime.memory, state, &collection)?;

@@ -30,7 +30,8 @@ impl Node {
         let context @ Context { member, .. } = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let (id, max_documents_per_second) = (member.runtime.random.generate_u64(), request.max_documents_per_second);
         let plan = |state: &ClusterState, source: &Collection| {
-            let settings = resolve_reindex_settings(&source.settings, &request, Analyzer::CURRENT_VERSION);
+            let settings =
+                resolve_reindex_settings(&source.settings, &request, Analyzer::select_version(state.version));
             let running = state.extension.reindexes.get(&source.name);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
                 Some((_, expected)) if *expected != settings => {

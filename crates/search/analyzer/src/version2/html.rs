@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use html5gum::emitters::callback::{CallbackEmitter, CallbackEvent};
-use html5gum::{Span, Token, Tokenizer};
+use html5gum::{Span, State, Token, Tokenizer};
 use raftsearch_runtime::{HashMap, should_stop};
 
 /// The elements that do not separate words.
@@ -16,6 +16,11 @@ const OTHER_ELEMENTS: &str = "a address area article aside base blockquote body 
     colgroup dd details div dl dt figcaption figure footer form h1 h2 h3 h4 h5 h6 head header hr html iframe img input \
     kbd label li link main map meta nav noscript ol option p path picture pre q script section select source style sub \
     summary sup svg table tbody td textarea tfoot th thead time title tr ul xml";
+/// The elements that version 3 adds.
+const LATER_INLINE_ELEMENTS: &str = "acronym bdi bdo data dfn nobr samp var";
+const LATER_OTHER_ELEMENTS: &str = "audio basefont canvas circle clippath datalist defs dialog dir ellipse embed fieldset \
+    frame frameset g hgroup legend line lineargradient marquee math menu noembed noframes object optgroup output param \
+    polygon polyline progress meter rect rp rt ruby search slot stop template track use video";
 /// The length of `&CounterClockwiseContourIntegral;`.
 const MAX_REFERENCE_BYTES: usize = 33;
 
@@ -35,8 +40,8 @@ struct Piece {
 }
 
 /// Returns the text of `source` without markup and character references, or `None` if it can have neither.
-pub(super) fn extract_text(source: &str) -> Option<VisibleText> {
-    let markup = source.contains('<').then(|| find_markup(source)).filter(|markup| markup.is_html);
+pub(super) fn extract_text(source: &str, version: u8) -> Option<VisibleText> {
+    let markup = source.contains('<').then(|| find_markup(source, version)).filter(|markup| markup.is_html);
     if markup.is_none() && !(source.contains('&') && source.contains(';')) {
         return None;
     }
@@ -121,6 +126,8 @@ struct Tag {
     /// Whether prose has no such tag, as it may have `<b then y=2 and c>`.
     proves_html: bool,
     hides_content: bool,
+    /// Whether the tokenizer would read the markup inside the element as text.
+    has_fallback_content: bool,
     attribute_count: usize,
     has_value: bool,
     is_link: bool,
@@ -129,46 +136,64 @@ struct Tag {
 }
 
 impl Tag {
-    fn new(name: &[u8], start: usize) -> Self {
-        /// Whether each element is inline.
-        static ELEMENTS: LazyLock<HashMap<&[u8], bool>> = LazyLock::new(|| {
-            let list_elements =
-                |names: &'static str, is_inline| names.split(' ').map(move |name| (name.as_bytes(), is_inline));
-            list_elements(INLINE_ELEMENTS, true).chain(list_elements(OTHER_ELEMENTS, false)).collect()
+    fn new(name: &[u8], start: usize, version: u8) -> Self {
+        /// Whether each element is inline, and the first version that has it.
+        static ELEMENTS: LazyLock<HashMap<&[u8], (bool, u8)>> = LazyLock::new(|| {
+            let lists = [
+                (INLINE_ELEMENTS, (true, 2)),
+                (OTHER_ELEMENTS, (false, 2)),
+                (LATER_INLINE_ELEMENTS, (true, 3)),
+                (LATER_OTHER_ELEMENTS, (false, 3)),
+            ];
+            lists
+                .into_iter()
+                .flat_map(|(names, element)| names.split(' ').map(move |name| (name.as_bytes(), element)))
+                .collect()
         });
-        // Microsoft Office writes elements such as `o:p`.
-        let is_office_element =
-            matches!(name, [b'o' | b'v' | b'w', b':', rest @ ..] if rest.iter().all(u8::is_ascii_lowercase));
-        let element = ELEMENTS.get(name).copied();
+        // Microsoft Office writes elements such as `o:p` and `st1:city`.
+        let is_office_element = match name {
+            [b'o' | b'v' | b'w', b':', rest @ ..] => rest.iter().all(u8::is_ascii_lowercase),
+            [b'm' | b'x', b':', rest @ ..] | [b's', b't', b'1'..=b'9', b':', rest @ ..] => {
+                version >= 3 && rest.iter().all(u8::is_ascii_lowercase)
+            }
+            _ => false,
+        };
+        let element =
+            ELEMENTS.get(name).filter(|&&(_, first_version)| first_version <= version).map(|&(is_inline, _)| is_inline);
         Self {
             start,
             is_element: element.is_some() || is_office_element,
             is_inline: element == Some(true),
             proves_html: matches!(name, b"br" | b"hr" | b"p"),
             hides_content: matches!(name, b"script" | b"style"),
+            has_fallback_content: version >= 3 && matches!(name, b"noscript" | b"iframe" | b"noembed" | b"noframes"),
             is_link: name == b"a",
             ..Self::default()
         }
     }
 }
 
-fn find_markup(source: &str) -> Markup {
+fn find_markup(source: &str, version: u8) -> Markup {
     let mut markup = Markup::default();
     let mut emitter = CallbackEmitter::new(|event: CallbackEvent<'_>, span: Span<usize>| {
-        markup.handle_event(&event, span.start..span.end);
-        should_stop(200).then_some(())
+        markup.handle_event(&event, span.start..span.end, source, version);
+        let starts_fallback = matches!(event, CallbackEvent::CloseStartTag { .. }) && markup.tag.has_fallback_content;
+        (starts_fallback || should_stop(200)).then_some(())
     });
     emitter.naively_switch_states(true);
-    // The callback yields an item only to stop early.
-    Tokenizer::new_with_emitter(source, emitter).next();
+    let mut tokenizer = Tokenizer::new_with_emitter(source, emitter);
+    while tokenizer.next().is_some() && !should_stop(0) {
+        tokenizer.set_state(State::Data);
+    }
+    drop(tokenizer);
     markup
 }
 
 impl Markup {
-    fn handle_event(&mut self, event: &CallbackEvent<'_>, range: Range<usize>) {
+    fn handle_event(&mut self, event: &CallbackEvent<'_>, range: Range<usize>, source: &str, version: u8) {
         let tag = &mut self.tag;
         match *event {
-            CallbackEvent::OpenStartTag { name } => *tag = Tag::new(name, range.start),
+            CallbackEvent::OpenStartTag { name } => *tag = Tag::new(name, range.start, version),
             CallbackEvent::AttributeName { name } => {
                 tag.attribute_count += 1;
                 tag.is_in_link_target = tag.is_link && name == b"href";
@@ -180,20 +205,31 @@ impl Markup {
                     tag.link_target = Some(range);
                 }
             }
-            CallbackEvent::CloseStartTag { .. } if tag.is_element && (tag.attribute_count > 0) == tag.has_value => {
-                self.is_html |= tag.proves_html;
+            CallbackEvent::CloseStartTag { .. }
+                if tag.is_element && (version >= 3 || (tag.attribute_count > 0) == tag.has_value) =>
+            {
+                // The tokenizer reports no empty value.
+                self.is_html |= tag.proves_html
+                    && (tag.attribute_count == 0 || source.as_bytes()[tag.start..range.end].contains(&b'='));
                 self.hidden_start = tag.hides_content.then_some(tag.start);
                 self.link_targets.extend(tag.link_target.take());
                 self.ranges.push((tag.start..range.end, tag.is_inline));
             }
             CallbackEvent::EndTag { name } => {
-                *tag = Tag::new(name, range.start);
-                self.is_html |= tag.is_element;
+                *tag = Tag::new(name, range.start, version);
+                // The later elements are also common in XML.
+                self.is_html |= Tag::new(name, range.start, 2).is_element;
                 match (self.hidden_start.take(), self.ranges.last_mut()) {
                     (Some(start), Some((last, _))) if tag.hides_content && last.start == start => last.end = range.end,
                     _ => self.ranges.extend(tag.is_element.then_some((range, tag.is_inline))),
                 }
             }
+            // An unclosed comment would hide all text that is appended later.
+            CallbackEvent::Comment { .. }
+                if version >= 3
+                    && range.end >= source.len()
+                    && !source.ends_with("-->")
+                    && source.get(range.start..).is_some_and(|rest| rest.starts_with("<!--")) => {}
             CallbackEvent::Comment { .. } => self.ranges.push((range, false)),
             CallbackEvent::Doctype { name: b"html", .. } => {
                 self.is_html = true;

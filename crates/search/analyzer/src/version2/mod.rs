@@ -1,4 +1,4 @@
-//! Version 2: words, and further terms by which users search for them.
+//! Versions 2 and 3: words, and further terms by which users search for them.
 //!
 //! Plain ASCII words take the bit mask path of version 1. Only the whitespace-delimited chunks with a digit, inner
 //! punctuation or a non-ASCII character go through [`words`].
@@ -34,21 +34,28 @@ pub(crate) struct Buffers {
 
 /// Calls `emit` for each token of `text`.
 #[inline]
-pub(crate) fn tokenize(language: Option<Language>, text: &str, buffers: &mut Buffers, mut emit: impl FnMut(Token<'_>)) {
+pub(crate) fn tokenize(
+    language: Option<Language>,
+    version: u8,
+    text: &str,
+    buffers: &mut Buffers,
+    mut emit: impl FnMut(Token<'_>),
+) {
     let mut complex_offset = find_complex_byte(text, 0);
     if complex_offset.is_none() && !should_stop(100) {
-        let mut writer = TokenWriter::new(language, &mut buffers.terms, emit);
+        let mut writer = TokenWriter::new(language, version, &mut buffers.terms, emit);
         return ascii::split_words(text, &mut buffers.lowercase_text, |word, range| {
             writer.write_plain_word(word, range)
         });
     }
-    let visible_text = html::extract_text(text);
+    let visible_text = html::extract_text(text, version);
     let text = visible_text.as_ref().map_or(text, |visible_text| {
         complex_offset = find_complex_byte(&visible_text.text, 0);
         &visible_text.text
     });
     let mut writer = TokenWriter::new(
         language,
+        version,
         &mut buffers.terms,
         #[inline(always)]
         |mut token: Token<'_>| {
@@ -80,7 +87,7 @@ pub(crate) fn find_complex_byte(text: &str, start: usize) -> Option<usize> {
         let is_letter = |byte: u8| (byte | 0x20).wrapping_sub(b'a') < 26;
         let (byte, next) = (window[index], window[index + 1]);
         let precedes_word = (byte > b' ') & !is_letter(byte) & is_letter(next);
-        !byte.is_ascii() | byte.is_ascii_digit() | (byte == b'_') | precedes_word
+        !byte.is_ascii() | byte.is_ascii_digit() | (byte == b'_') | (byte == b'+') | (byte == b'#') | precedes_word
     };
     (start..text.len()).step_by(BLOCK_BYTES).find_map(|block_start| {
         let (bytes, mut padded) = (&text.as_bytes()[block_start..], [b' '; BLOCK_BYTES + 1]);
@@ -115,12 +122,13 @@ mod tests {
 
         #[test]
         fn the_ascii_path_agrees_with_the_general_path(
-            text in "[\\x00-\\x7f&&[^<&]]{0,200}|([aB]{1,3}[.,:'\"?-]{0,2} ?|[1_é(+ ]){0,80}|[a-c]{250,300}|(the |[a-z]{1,12}(ing|ed|s|ler|im)? ){20}",
+            text in "[\\x00-\\x7f&&[^<&]]{0,200}|([aB]{1,3}[.,:'\"?-]{0,2} ?|[1_é(+#$%@ ]){0,80}|[a-c]{250,300}|(the |[a-z]{1,12}(ing|ed|s|ler|im)? ){20}",
+            version in 2..=3u8,
             language in prop::sample::select(Vec::from_iter(Language::list_languages().map(Some).chain([None; 20]))),
         ) {
             let (mut buffers, mut actual, mut expected) = (Buffers::default(), Vec::new(), Vec::new());
-            tokenize(language, &text, &mut buffers, |token| actual.push(format!("{token:?}")));
-            let mut writer = TokenWriter::new(language, &mut buffers.terms, |token| expected.push(format!("{token:?}")));
+            tokenize(language, version, &text, &mut buffers, |token| actual.push(format!("{token:?}")));
+            let mut writer = TokenWriter::new(language, version, &mut buffers.terms, |token| expected.push(format!("{token:?}")));
             words::write_chunk(&text, 0..text.len(), &mut buffers.words, &mut writer);
             prop_assert_eq!(actual, expected);
         }

@@ -55,17 +55,28 @@ pub(super) struct Word {
     pub range: Range<usize>,
     /// What connects the word with the previous one.
     pub connector: Option<Connector>,
+    /// Whether the word follows a slash, `?` or `=` within its connected words.
+    is_in_url: bool,
 }
 
 impl Word {
-    pub fn new(text: &str, range: Range<usize>, previous: Option<&Self>) -> Self {
+    pub fn new(text: &str, range: Range<usize>, previous: Option<&Self>, version: u8) -> Self {
         let mut connector = previous.and_then(|previous| Connector::parse(&text[previous.range.end..range.start]));
         if connector == Some(Connector::Dot)
             && matches!(text.as_bytes()[range.start - 2..], [b'0'..=b'9', b'.', b'0'..=b'9', ..])
         {
             connector = Some(Connector::NumericDot);
         }
-        Self { range, connector }
+        let follows_url = previous.is_some_and(|previous| previous.is_in_url);
+        // `sales&service@shop.example` is one address.
+        if version >= 3 && connector.is_some() && !follows_url && text[..range.start].ends_with('&') {
+            connector = Some(Connector::Plus);
+        }
+        Self {
+            range,
+            connector,
+            is_in_url: connector.is_some_and(|connector| follows_url || connector <= Connector::Slash),
+        }
     }
 }
 
@@ -100,6 +111,7 @@ impl SpanRole {
 pub(super) struct Group<'a> {
     pub text: &'a str,
     pub words: &'a [Word],
+    pub version: u8,
 }
 
 impl<'a> Group<'a> {
@@ -159,6 +171,13 @@ impl<'a> Group<'a> {
         if connector != Connector::Hyphen || digit_count > 0 {
             let text = punctuated.replace(HYPHENS, "-").replace('\\', "/");
             let role = if is_identifier { SpanRole::select_searched(!is_joined_exact) } else { SpanRole::Indexed };
+            // An ending as in `kim@shop.example's` is no part of the identifier.
+            if let Some((identifier, ending)) = text.rsplit_once(['\'', '’']).filter(|_| self.version >= 3)
+                && ending.len() < self.get_word(words.end - 1).len()
+                && (connector == Connector::At || ending.eq_ignore_ascii_case("s"))
+            {
+                spans.push(Span { words: words.clone(), text: identifier.into(), role: SpanRole::Indexed });
+            }
             spans.push(Span { words: words.clone(), text, role });
         }
         if digit_count < joined.len() || digit_count >= MIN_GROUPED_DIGITS {
@@ -179,17 +198,21 @@ impl<'a> Group<'a> {
             Connector::Scheme | Connector::At | Connector::Underscore | Connector::NumericDot => true,
             _ if is_number => digit_count >= MIN_GROUPED_DIGITS && !is_date,
             Connector::Assignment | Connector::Colon if has_label && text.matches(':').count() <= 1 => false,
-            Connector::Dot | Connector::Parameter if self.is_sentence_boundary(words.clone(), connector) => false,
-            _ if is_code(joined) => true,
+            Connector::Dot | Connector::Parameter
+                if self.version < 3 && self.is_sentence_boundary(words.clone(), connector) =>
+            {
+                false
+            }
+            _ if is_code(joined, self.version) => true,
             // Unlike `e.g.` and `Ph.D.`
             Connector::Dot => iterate_lengths().any(|length| length >= 3) && self.get_word(words.end - 1).len() >= 2,
             // Unlike `and/or` and `R&D`.
             Connector::Slash | Connector::Parameter | Connector::Assignment => {
                 text.contains(['\\', '.', '_']) || self.get_gap(words.start).ends_with('/')
             }
-            // An issue key such as PROJ-42, unlike `top-10`.
+            // An issue key such as PROJ-42. Version 2 tells it from `top-10` by its letter case.
             Connector::Hyphen => {
-                first.bytes().all(|byte| byte.is_ascii_uppercase())
+                first.bytes().all(|byte| byte.is_ascii_uppercase() || (self.version >= 3 && byte.is_ascii_lowercase()))
                     && matches!((first.len(), digit_count), (3.., 1..) | (2, 2..))
             }
             Connector::Colon | Connector::Plus => false,
@@ -235,15 +258,16 @@ pub(crate) fn is_specific_identifier(token: &Token<'_>, text: &str) -> bool {
 }
 
 /// Returns whether the unpunctuated `word` is a long number or a code, unlike 2024, `mp3`, `256gb` and `1hr20min`.
-pub(super) fn is_code(word: &str) -> bool {
+pub(super) fn is_code(word: &str, version: u8) -> bool {
     let digit_count = count_digits(word);
     let run_count = word.as_bytes().chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit()).count();
     let is_duration = || {
+        let word = if version >= 3 { &word.to_ascii_lowercase() } else { word };
         let mut units = word.split(|character: char| character.is_ascii_digit());
-        run_count >= 3 && units.all(|unit| matches!(unit, "" | "h" | "hr" | "hrs" | "m" | "min" | "mins" | "s" | "sec"))
+        units.all(|unit| matches!(unit, "" | "h" | "hr" | "hrs" | "m" | "min" | "mins" | "s" | "sec"))
     };
     !word.contains(['.', ','])
-        && !is_duration()
+        && !(run_count >= 3 && is_duration())
         && (digit_count >= MIN_IDENTIFIER_DIGITS
             || (digit_count >= 3 && (run_count >= 3 || !word.as_bytes()[0].is_ascii_digit()))
             || (run_count >= 4 && word.len() >= 6))

@@ -7,6 +7,7 @@ use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use super::html;
 use super::spans::HYPHENS;
 use super::words::{TRADEMARK_SIGNS, is_emoji};
+use crate::Analyzer;
 use crate::folding::fold_case;
 use crate::unicode::{RunKind, classify_character, is_letter_or_number, is_mark};
 
@@ -22,7 +23,7 @@ pub struct Spelling {
 impl Spelling {
     /// Returns the spelling of `source`.
     pub fn new(source: &str) -> Self {
-        let visible_text = html::extract_text(source);
+        let visible_text = html::extract_text(source, Analyzer::CURRENT_VERSION as u8);
         let text = visible_text.as_ref().map_or(source, |visible_text| &visible_text.text);
         let is_space = |character| character == '\u{200b}' || TRADEMARK_SIGNS.contains(&character);
         let characters = text.chars().map(|character| if is_space(character) { ' ' } else { character });

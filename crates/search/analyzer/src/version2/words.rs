@@ -11,7 +11,7 @@ use super::terms::TokenWriter;
 use crate::folding::is_invisible;
 use crate::normalization::NormalizedText;
 use crate::unicode::{RunKind, is_letter_or_number, is_mark, split_bigrams, split_runs};
-use crate::{Token, TokenKind};
+use crate::{SYMBOL_TERM_PREFIX, Token, TokenKind};
 
 /// A longer sequence of connected words is cut, which bounds the memory and the work per word.
 const MAX_GROUP_WORDS: usize = 128;
@@ -70,11 +70,11 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
         while let Some(character) = text[offset..].chars().next().filter(|_| !should_stop(100)) {
             let start = offset;
             if is_letter_or_number(character) {
-                offset = find_word_end(text, start);
+                offset = find_word_end(text, start, self.writer.version);
                 if self.words.len() == MAX_GROUP_WORDS {
                     self.write_words();
                 }
-                self.words.push(Word::new(text, start..offset, self.words.last()));
+                self.words.push(Word::new(text, start..offset, self.words.last(), self.writer.version));
             } else if is_emoji(character) {
                 offset += text[start..].graphemes(true).next().map_or(character.len_utf8(), str::len);
                 self.write_words();
@@ -94,12 +94,17 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
         if self.words.is_empty() {
             return;
         }
-        Group { text: self.text, words: self.words }.list_spans(self.spans);
+        Group { text: self.text, words: self.words, version: self.writer.version }.list_spans(self.spans);
         let mut spans = self.spans.iter().peekable();
         for (index, word) in self.words.iter().enumerate() {
             while let Some(span) = spans.next_if(|span| span.words.start == index) {
                 let range = self.map_to_source(word.range.start..self.words[span.words.end - 1].range.end);
                 self.writer.write_span(span, range);
+            }
+            let with_symbols = add_symbols(self.text, word.range.clone());
+            if self.writer.version >= 3 && with_symbols != word.range {
+                let term = [SYMBOL_TERM_PREFIX, &self.text[with_symbols]].concat();
+                self.writer.write_form(TokenKind::Part, &term, self.map_to_source(word.range.clone()));
             }
             self.writer.write_word(&self.text[word.range.clone()], self.map_to_source(word.range.clone()));
         }
@@ -107,6 +112,7 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
     }
 
     fn write_bigrams(&mut self, run: Range<usize>, has_unigrams: bool) {
+        self.writer.begin_run(&self.text[run.clone()]);
         split_bigrams(&self.text[run.clone()], |range| {
             let (start, end) = (run.start + range.start, run.start + range.end);
             if should_stop(200) {
@@ -121,6 +127,21 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
             }
             self.writer.write_word(&self.text[start..end], self.map_to_source(start..end));
         });
+        self.writer.end_run(&self.text[run]);
+    }
+}
+
+/// Returns the range of `word` with the symbols that belong to it, as in `c++`, `c#`, `.net`, `@sam`, `$5` and `5%`.
+fn add_symbols(text: &str, word: Range<usize>) -> Range<usize> {
+    let before = text[..word.start].strip_suffix(['.', '#', '@', '$', '€', '£']);
+    let before = before
+        .filter(|before| before.is_empty() || before.ends_with([' ', '\t', '\n', '\x0c', '\r', '(', '/', ',', '"']));
+    let is_number = text[word.clone()].ends_with(|last: char| last.is_ascii_digit());
+    let after = text[word.end..].trim_start_matches(|next| "+#".contains(next) || (is_number && "%$€£".contains(next)));
+    before.map_or(word.start, str::len)..if after.starts_with(|next: char| next.is_ascii_alphabetic()) {
+        word.end
+    } else {
+        text.len() - after.len()
     }
 }
 
@@ -130,12 +151,13 @@ pub(super) fn is_emoji(character: char) -> bool {
 }
 
 /// Returns the end of the word that begins at `start`. It includes inner apostrophes and the separators of a number.
-fn find_word_end(text: &str, start: usize) -> usize {
+fn find_word_end(text: &str, start: usize, version: u8) -> usize {
     let is_end = |&(offset, character): &(usize, char)| {
         let (before, after) = (&text[..start + offset], &text[start + offset + character.len_utf8()..]);
         !match character {
             // The extension of a phone number, as in 555-0143x12.
-            'x' if matches!(before.as_bytes(), [.., b'0'..=b'9', b'-' | b'.', _, _, _, _]) && offset == 4 => {
+            'X' if version < 3 => true,
+            'x' | 'X' if matches!(before.as_bytes(), [.., b'0'..=b'9', b'-' | b'.', _, _, _, _]) && offset == 4 => {
                 count_digits(&before[start..]) < offset
             }
             _ if is_letter_or_number(character) => true,

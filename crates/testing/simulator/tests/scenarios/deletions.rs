@@ -19,7 +19,7 @@ async fn create_tickets(node: Node, name: &str, (shard_count, replica_count): (u
     let (shards, replicas) = (Some(shard_count), Some(replica_count));
     node.create_collection(
         name,
-        CollectionRequest { shards, replicas, multi_tenant: true.into(), ..CollectionRequest::new(2) },
+        CollectionRequest { shards, replicas, multi_tenant: true, ..CollectionRequest::new(2) },
     )
     .await?;
     let puts = (0..30).map(|id| Operation {

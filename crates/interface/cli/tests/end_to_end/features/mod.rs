@@ -11,5 +11,6 @@ mod random_ranking;
 mod randomized;
 mod ranking_model;
 mod ranking_options;
+mod text_matching;
 mod ticket_text;
 mod user_reports;

@@ -105,12 +105,17 @@ impl ClauseMatcher<'_, '_> {
         for phrase in text.synonyms.iter().flat_map(|group| &group.phrases).filter(needs_positions) {
             phrase.words.iter().for_each(|&(pattern, _)| is_needed[pattern] = true);
             combine_masks(&mut rows, &self.find_phrase_candidates(phrase, &live_mask), |any, rows| any | rows);
+            for &pattern in &phrase.alternatives {
+                is_needed[pattern] = true;
+                self.mark_pattern(pattern, &mut rows);
+            }
         }
+        combine_masks(&mut rows, &live_mask, |rows, live| rows & live);
         let positions = self.patterns.load_occurrences(self.scope)?.read_positions(&is_needed, &rows)?;
         let layouts = (!text.field_weights.is_empty()).then(|| RowLayouts::read(self.scope, &rows)).transpose()?;
         for group in text.synonyms.iter().take_while(|_| !should_stop(100)) {
             let phrases = group.phrases.iter().filter(needs_positions);
-            let mut starts: Vec<_> = phrases.flat_map(|phrase| phrase.find_starts(&positions)).collect();
+            let mut starts: Vec<_> = phrases.flat_map(|phrase| phrase.list_match_starts(&positions)).collect();
             starts.sort_unstable();
             let mut frequencies = match &layouts {
                 Some(layouts) if !should_stop(0) => layouts.weigh_positions(text, group.pattern, &mut starts),

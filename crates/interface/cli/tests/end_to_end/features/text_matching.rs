@@ -1,0 +1,120 @@
+//! Markup, letter case, spellings of synonyms and identifiers, with known answers.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Resource, TestCluster};
+
+/// Creates a collection whose documents have the ids 1, 2, ... and these `texts`. Earlier ones are nearer to `[1, 0]`.
+fn load_texts(cluster: &TestCluster, analyzer: &str, texts: &[&str]) -> Resource {
+    let collection = cluster.create_collection(json!({"dimensions": 2, "shards": 2, "analyzer": analyzer})).remove(0);
+    let create_line = |(id, text): (u32, _)| json!({"id": id.to_string(), "text": text, "vector": [1, id], "metadata": {"language": "en"}});
+    collection.load((1..).zip(texts).map(create_line));
+    collection
+}
+
+fn search_text(collection: &Resource, text: &str, mut body: Value) -> Value {
+    (body["text"], body["consistency"]) = (json!(text), json!("linearizable"));
+    collection.search(body).expect_success()
+}
+
+#[track_caller]
+fn check_ids(collection: &Resource, options: Value, cases: &[(&str, &str)]) {
+    for &(text, expected) in cases {
+        let response = search_text(collection, text, options.clone());
+        let mut ids = crate::harness::get_ids(&response);
+        ids.sort();
+        assert_eq!(ids.join(" "), expected, "{text}");
+    }
+}
+
+#[test]
+fn the_markup_of_ordinary_mail_is_not_indexed() {
+    let texts = [
+        r#"<div class="">Refund not <b class="">received</b></div>"#,
+        "<p>Hi</p><script defer>tracking</script><fieldset><st1:City>Rome</st1:City></fieldset>",
+        "<p>Hi</p><noscript><img src='pixel'>Enable</noscript> <!-- appended",
+        "if a<b and c>d, see <data>5</data>",
+    ];
+    let cluster = TestCluster::get_shared();
+    let cases = [
+        ("class tracking fieldset city pixel", ""),
+        ("\"not received\"", "1"),
+        ("rome enable", "2 3"),
+        ("appended", "3"),
+        ("\"and c\" \"data\"", "4"),
+    ];
+    check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+}
+
+#[test]
+fn identifiers_and_phrases_match_in_any_case_and_only_within_their_boundaries() {
+    let texts = [
+        "SUP-7 202-555-0143X12",
+        "SUP-8 after 7 days",
+        "kim@shop.example's",
+        "a&kim@shop.example",
+        "東京都",
+        "東京、京都",
+    ];
+    let cluster = TestCluster::get_shared();
+    let collection = load_texts(&cluster, "standard", &texts);
+    check_ids(
+        &collection,
+        json!({"operator": "and"}),
+        &[("sup-7", "1"), ("2025550143", "1"), ("kim@shop.example", "3")],
+    );
+    check_ids(&collection, json!({"syntax": "simple"}), &[("\"東京都\"", "5"), ("\"東京 京都\"", "6")]);
+}
+
+#[test]
+fn a_prefix_keeps_the_stop_words_of_a_query_and_counts_twice() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_texts(&cluster, "english", &["Will is out", "ask Will", "48213 is broken"]);
+    check_ids(&collection, json!({"prefix": true, "operator": "and"}), &[("Will is", "1")]);
+    check_ids(&collection, json!({"prefix": true}), &[("Will is", "1 2 3")]);
+    let get_score = |options| search_text(&collection, "48213", options)["hits"][0]["score"].as_f64().unwrap();
+    assert_eq!(get_score(json!({"syntax": "simple", "prefix": true, "fuzziness": 1})), 2.0 * get_score(json!({})));
+}
+
+#[test]
+fn a_rare_identifier_is_first_and_counted_although_a_required_word_is_missing() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_texts(&cluster, "standard", &["reset", "reset", "reset", "ORD-48213 broke"]);
+    let options = json!({"vector": [1, 0], "operator": "and", "rank_window": 2, "limit": 2, "track_total_hits": true});
+    let response = search_text(&collection, "refund ORD-48213", options);
+    assert_eq!((&response["hits"][0]["id"], &response["total_hits"]), (&json!("4"), &json!(3)));
+}
+
+#[test]
+fn a_hit_is_highlighted_in_its_own_language() {
+    let cluster = TestCluster::get_shared();
+    let response =
+        search_text(&load_texts(&cluster, "multilingual", &["refunds"]), "refund", json!({"highlight": true}));
+    assert_eq!(response["hits"][0]["highlights"]["text"], json!(["<em>refunds</em>"]));
+}
+
+#[test]
+fn synonyms_ignore_accents_and_hyphens_but_not_symbols() {
+    for version in [2, 3] {
+        let arguments = vec![format!("--hold-cluster-version={version}")];
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        let texts = ["securite wifi", "protection wlan helpdesk", "cpp", "C++", "csharp", "C#", "USB-C"];
+        let collection = load_texts(&cluster, "french", &texts);
+        let rules = [
+            ["sécurité", "protection"],
+            ["Wi-Fi", "wlan"],
+            ["help@acme.example", "helpdesk"],
+            ["c++", "cpp"],
+            ["c#", "csharp"],
+        ];
+        collection.put("/synonyms", json!({"rules": rules.map(|terms| json!({"terms": terms}))})).expect_success();
+        let mut cases = Vec::from(["securite", "protection", "wifi", "wlan"].map(|text| (text, "1 2")));
+        cases.extend([
+            ("help@acme.example", "2"),
+            ("usb-c", "7"),
+            ("c#", "4 5 6 7"),
+            ("cpp", if version == 2 { "3" } else { "3 4" }),
+        ]);
+        check_ids(&collection, json!({"operator": "and"}), &cases);
+    }
+}
