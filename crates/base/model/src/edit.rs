@@ -10,7 +10,8 @@ use crate::{Content, Error, JsonObject, JsonTree, Metadata, Result, Scalar, Text
 /// A patch with the parts that need format version 2. Everything applies at one version, or nothing does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Edit {
-    /// What a [`crate::Change::Patch`] would merge. With `removed_fields`, its text is [`Text::Fields`], possibly empty.
+    /// What a [`crate::Change::Patch`] would merge. With `removed_fields`, its text is [`Text::Fields`], possibly empty;
+    /// a client may leave it out.
     pub content: Content,
     /// The names of the text fields to remove.
     pub removed_fields: Vec<String>,

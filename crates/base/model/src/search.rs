@@ -62,7 +62,7 @@ pub struct SearchRequest {
     pub timeout: Duration,
     /// Whether unreachable shards are named in a successful response instead of failing the search.
     pub allow_partial: bool,
-    /// The consistency level.
+    /// The consistency level. A client sends the default as unset, which with totals or facets means linearizable.
     pub consistency: Consistency,
     /// Whether hits carry their vectors.
     pub include_vector: bool,

@@ -126,11 +126,11 @@ fn searches_round_trip() {
 }
 
 #[test]
-fn default_window_follows_the_limit_only_in_a_sorted_search() {
+fn default_window_ignores_the_limit() {
     assert_eq!(decode_search_request(br#"{"limit": null, "tokens": null}"#).unwrap(), SearchRequest::default());
     let get_window = |body: &str| decode_search_request(body.as_bytes()).unwrap().rank_window;
     assert_eq!(get_window(r#"{"text": "a", "vector": [1], "limit": 80, "offset": 80}"#), 50);
-    assert_eq!(get_window(r#"{"vector": [1], "sort": [{"a": "asc"}], "limit": 80, "offset": 80}"#), 80);
+    assert_eq!(get_window(r#"{"vector": [1], "sort": [{"a": "asc"}], "limit": 80, "offset": 80}"#), 50);
 }
 
 #[test]
@@ -271,7 +271,7 @@ fn totals_and_facets_are_linearizable_by_default() {
     for body in [r#"{"track_total_hits": true}"#, r#"{"facets": ["a"]}"#] {
         let request = decode_search_request(body.as_bytes()).unwrap();
         assert_eq!(request.consistency, Consistency::Linearizable);
-        let validated = SearchRequest { consistency: Consistency::Validated, ..request };
-        assert_eq!(decode_search_request(&encode_search_request(&validated)).unwrap(), validated);
+        let with_default = SearchRequest { consistency: SearchRequest::default().consistency, ..request.clone() };
+        assert_eq!(decode_search_request(&encode_search_request(&with_default)).unwrap(), request);
     }
 }

@@ -82,6 +82,7 @@ impl Coordinator {
         let now = self.runtime.now();
         self.slots.advance_clock(call.clock, now);
         let batch = self.slots.schedule_search(Slot(call.slot), now);
+        let deadline = now + ((deadline - now) - compute_reply_time(deadline - now));
         let result = self.coordinate_search(routes, &call.request, Some(batch), deadline).await;
         ForwardReply { clock: self.slots.read_clock(self.runtime.now()), result }
     }
@@ -134,20 +135,33 @@ impl Coordinator {
         let search_locally =
             || -> BoxFuture<'_, _> { Box::pin(self.coordinate_search(routes, request, None, deadline)) };
         match outcome {
-            Ok(Some(result)) => return result,
-            Ok(None) => return search_locally().await,
+            Ok(Some(result)) if is_final(&result) => return result,
+            // No time is left to find out which shards this node reaches.
+            Ok(Some(Err(error)))
+                if error.code == ErrorCode::ShardsUnreachable
+                    && self.runtime.now() + 2 * compute_reply_time(deadline - now) >= deadline =>
+            {
+                return Err(error);
+            }
+            Ok(_) => return search_locally().await,
             Err(_) => hedges.increment(1),
         }
         let mut hedge = search_locally();
         tokio::select! {
             biased;
             result = &mut forwarded => match result {
-                Some(Ok(response)) => Ok(response),
+                Some(Ok(response)) if response.unreachable_shards.is_empty() => Ok(response),
                 _ => hedge.await,
             },
             result = &mut hedge => match result {
                 // The search itself was not refused.
-                Err(error) if is_refusal(&error) => forwarded.await.unwrap_or(Err(error)),
+                Err(error) if is_refusal(&error) => forwarded.await.filter(is_final).unwrap_or(Err(error)),
+                Ok(response) if response.unreachable_shards.is_empty() && self.runtime.now() >= half_time => {
+                    // Only the owner is stalled, so the hedge was no excess load.
+                    self.forwarding.credits.deposit(LATE_HEDGE_COST);
+                    self.health.penalize(owner, self.runtime.now());
+                    Ok(response)
+                }
                 result => result,
             },
         }
@@ -165,19 +179,23 @@ impl Coordinator {
             || self.health.try_acquire_hedges(routes.get_cover(now).assignments.len())
     }
 
-    /// Returns the owner's result if that is complete or a refusal. This node's own search decides on any other error,
-    /// because the owner may be cut off or have older metadata.
     async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {
         let response = self.cluster.call(owner, Request::Forward(Box::new(call)), deadline).await;
-        let now = self.runtime.now();
-        if let Ok(Response::Forward(reply)) = response {
-            self.slots.advance_clock(reply.clock, now);
-            let is_final =
-                reply.result.as_ref().map_or_else(is_refusal, |response| response.unreachable_shards.is_empty());
-            return is_final.then_some(reply.result);
-        }
-        None
+        let Ok(Response::Forward(reply)) = response else { return None };
+        self.slots.advance_clock(reply.clock, self.runtime.now());
+        Some(reply.result)
     }
+}
+
+/// Returns whether an owner's result is complete or a refusal. This node's own search decides on any other, because the
+/// owner may be cut off or have older metadata.
+fn is_final(result: &Result<SearchResponse>) -> bool {
+    result.as_ref().map_or_else(is_refusal, |response| response.unreachable_shards.is_empty())
+}
+
+/// Returns how long before the deadline an owner stops, so that its error still reaches the entry node.
+fn compute_reply_time(remaining_time: Duration) -> Duration {
+    (remaining_time / 16).min(Duration::from_millis(50))
 }
 
 fn is_refusal(error: &Error) -> bool {

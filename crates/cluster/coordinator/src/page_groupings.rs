@@ -73,7 +73,11 @@ impl PageGroupings {
 }
 
 /// Returns the hash that all pages of `request` share, if their order depends on the grouping.
-pub(crate) fn hash_paged_search(routes: &CollectionRoutes, request: &SearchRequest) -> Option<u64> {
+pub(crate) fn hash_paged_search(
+    routes: &CollectionRoutes,
+    request: &SearchRequest,
+    version: FormatVersion,
+) -> Option<u64> {
     (request.is_hybrid() && !request.exact && !request.is_sorted()).then(|| {
         let inputs = [
             request.tenant.as_bytes(),
@@ -81,7 +85,17 @@ pub(crate) fn hash_paged_search(routes: &CollectionRoutes, request: &SearchReque
             request.similar_to.as_deref().unwrap_or_default().as_bytes(),
             bytemuck::cast_slice(request.vector.as_deref().unwrap_or_default()),
         ];
-        inputs.into_iter().fold(routes.first_group, |seed, bytes| xxh3_64_with_seed(bytes, seed))
+        let hash = inputs.into_iter().fold(routes.first_group, |seed, bytes| xxh3_64_with_seed(bytes, seed));
+        // All nodes must compute the same hash, and those of version 2 omit the options.
+        if version < FormatVersion::V3 {
+            return hash;
+        }
+        let options = (
+            (&request.filter, &request.language, &request.shared_tenant, &request.hidden_fields),
+            (&request.text_options, request.use_synonyms, request.min_vector_score),
+            (&request.boosts, &request.group_by, request.rank_window, request.fusion, request.fusion_weights),
+        );
+        xxh3_64_with_seed(&postcard::to_stdvec(&options).expect("a search encodes"), hash)
     })
 }
 

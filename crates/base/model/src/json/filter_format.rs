@@ -32,7 +32,13 @@ fn format_nested_filter(list_key: Option<&str>, filter: &Filter) -> JsonTree {
 }
 
 fn format_predicate(predicate: &Predicate, needs_operator: bool) -> JsonTree {
-    let format_scalar = |scalar: &Scalar| JsonTree::Scalar(scalar.clone());
+    let format_scalar = |scalar: &Scalar| match scalar {
+        // JSON would make it null, which matches a missing key. The decoder refuses a list as an operand.
+        Scalar::Float(number) if !number.is_finite() => {
+            JsonTree::Array(vec![JsonTree::Scalar(Scalar::String(format!("the non-finite number {number}")))])
+        }
+        _ => JsonTree::Scalar(scalar.clone()),
+    };
     let (operator, operand) = match predicate {
         Predicate::Exists => ("$exists", JsonTree::Scalar(Scalar::Boolean(true))),
         Predicate::In(scalars) if scalars.len() == 1 && !needs_operator => return format_scalar(&scalars[0]),

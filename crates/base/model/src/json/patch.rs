@@ -11,7 +11,7 @@ use super::value::decode_bounded_object;
 use super::vector::VectorJson;
 use crate::json_tree::DuplicateKeys;
 use crate::limits::MAX_METADATA_BYTES;
-use crate::{Change, Edit, Error, Metadata, Result};
+use crate::{Change, Edit, Error, Metadata, Result, Text};
 
 /// The changes to a document. Each is optional, and all apply at one version.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -54,6 +54,9 @@ impl<'a> PatchJson<'a> {
         let mut json = Self { text, vector, metadata, ..Self::default() };
         if let Change::Edit(edit) = change {
             let borrow_lists = |lists: &'a Metadata| (*lists != Metadata::default()).then(|| borrow_metadata(lists));
+            if json.text.is_none() && !edit.removed_fields.is_empty() {
+                json.text = Some(TextJson::new(const { &Text::Fields(Vec::new()) }));
+            }
             json.text.iter_mut().for_each(|text| text.null_fields = edit.removed_fields.clone());
             json.append = edit.appended_text.as_ref().map(TextJson::new);
             (json.add, json.remove) = (borrow_lists(&edit.added_values), borrow_lists(&edit.removed_values));

@@ -152,7 +152,7 @@ impl Visitor<'_> for QueryTextVisitor {
     }
 }
 
-/// Encodes a search. Fields with default values are omitted.
+/// Encodes a search. Fields with default values are omitted, so one with totals or facets is linearizable unless it is `Local`.
 pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
     fn omit_default<T: PartialEq>(value: T, default: T) -> Option<T> {
         (value != default).then_some(value)
@@ -175,7 +175,7 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         tokens: omit_default(request.tokens.iter().map(ToString::to_string).collect(), Vec::new()),
         timeout_ms: omit_default(request.timeout, defaults.timeout).map(|timeout| timeout.as_millis() as u64),
         allow_partial: omit_default(request.allow_partial, defaults.allow_partial),
-        consistency: omit_default(request.consistency, choose_default_consistency(request, defaults.consistency)),
+        consistency: omit_default(request.consistency, defaults.consistency),
         include_vector: omit_default(request.include_vector, defaults.include_vector),
         include_positions: omit_default(request.include_positions, defaults.include_positions),
         syntax: omit_default(request.text_options.syntax, Syntax::default()),
@@ -267,9 +267,6 @@ impl SearchRequestJson<'_> {
             group_by: self.group_by,
             shared_tenant: self.shared_tenant,
         };
-        if request.is_sorted() && self.rank_window.is_none() {
-            request.rank_window = request.rank_window.max(limit);
-        }
         request.consistency = self.consistency.unwrap_or(choose_default_consistency(&request, defaults.consistency));
         Ok(request)
     }

@@ -17,6 +17,7 @@ mod query;
 mod ranking;
 mod resources;
 mod rules;
+mod similar;
 mod summary;
 mod tally;
 mod tenants;
@@ -27,8 +28,8 @@ use std::sync::Arc;
 use metrics::{Counter, counter};
 use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{
-    Consistency, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, SearchRequest, SearchResponse,
-    ShardId, get_epoch,
+    Consistency, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, SearchRequest, SearchResponse, ShardId,
+    get_epoch,
 };
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_textquery::TextQuery;
@@ -39,6 +40,7 @@ use self::paging::Pager;
 use self::query::{ParsedText, QueryBuilder, parse_text, select_analyzer};
 pub(crate) use self::resources::SearchResources;
 pub(crate) use self::rules::TimeResolver;
+use self::rules::{add_sort_tags, remove_sort_tag};
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
 use crate::protocol::{Omission, Pin, Vote};
@@ -137,8 +139,9 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let request = &*routes.translate_search(request)?;
+        let request = &*remove_sort_tag(request);
         let vector = match &request.similar_to {
-            Some(id) => Some(self.get_vector(routes, &DocumentKey::new(request.tenant.as_str(), id), deadline).await?),
+            Some(id) => Some(Box::pin(self.read_similar_vector(routes, request, id, deadline)).await?),
             None => request.vector.clone(),
         };
         let (analyzer, weights) = (select_analyzer(routes, request)?, routes.settings.field_weights.clone());
@@ -154,12 +157,13 @@ impl Coordinator {
         let mut search =
             self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
         search.batch = batch;
-        let search_hash = hash_paged_search(routes, request);
+        let search_hash = hash_paged_search(routes, request, self.get_cluster_version());
         if let Some(hash) = search_hash.filter(|_| request.offset > 0) {
             search.page_grouping = Box::pin(self.fetch_page_grouping(routes, hash, deadline)).await;
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
-        let response = search.build_response().await?;
+        let mut response = search.build_response().await?;
+        add_sort_tags(request, self.get_cluster_version(), &mut response.hits);
         self.health.record_search();
         if let Some(hash) = search_hash {
             let assignments = search.parts.iter().map(|part| (part.node, &part.shards));
@@ -179,11 +183,6 @@ impl Coordinator {
         let request = &*routes.translate_search(request)?;
         let queries = QueryBuilder::new(self, routes, request, ParsedText::from_query(text), None)?;
         self.begin_search(routes, request, queries, deadline)?.build_response().await
-    }
-
-    async fn get_vector(&self, routes: &CollectionRoutes, key: &DocumentKey, deadline: Instant) -> Result<Vec<f32>> {
-        let vector = self.get_document(routes, key, deadline).await?.content.vector;
-        vector.ok_or_else(|| Error::invalid_request(format!("`similar_to` is \"{}\", which has no vector", key.id)))
     }
 
     fn begin_search<'a>(

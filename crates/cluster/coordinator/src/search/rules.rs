@@ -1,10 +1,13 @@
 //! The parts of filters and sort orders that depend on the time or on the cluster's version.
 
+use std::borrow::Cow;
+
 use raftsearch_columns::SortOrder;
 use raftsearch_index::RankingOptions;
 use raftsearch_model::{
-    Buckets, Cursor, Error, FacetRequest, Filter, FormatVersion, Result, SearchRequest, SortSource,
+    Buckets, Cursor, Error, FacetRequest, Filter, FormatVersion, Hit, Result, SearchRequest, SortSource,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Coordinator;
 
@@ -70,6 +73,28 @@ impl TimeResolver {
             .map(|facet| facet.buckets.as_ref().map(|buckets| buckets.resolve_times(self.now_ms)).transpose())
             .collect()
     }
+}
+
+/// Returns the hash of the keys of `sort`, if it has any. From cluster version 3 on, a cursor's sort key ends with it.
+fn compute_sort_tag(request: &SearchRequest) -> Option<[u8; 4]> {
+    let fields = request.sort.as_ref().filter(|fields| !fields.is_empty())?;
+    Some((fields.iter().fold(0, |seed, field| xxh3_64_with_seed(field.key.as_bytes(), seed)) as u32).to_le_bytes())
+}
+
+pub(super) fn add_sort_tags(request: &SearchRequest, version: FormatVersion, hits: &mut [Hit]) {
+    if let Some(tag) = compute_sort_tag(request).filter(|_| version >= FormatVersion::V3) {
+        hits.iter_mut().flat_map(|hit| &mut hit.cursor).for_each(|cursor| cursor.sort_key.extend(tag));
+    }
+}
+
+/// Removes the tag of the request's own `sort` from its cursor. [`check_sort`] refuses a cursor with any other.
+pub(super) fn remove_sort_tag(request: &SearchRequest) -> Cow<'_, SearchRequest> {
+    let remove_tag = || {
+        let (Cursor { sort_key, id }, tag) = (request.search_after.as_ref()?, compute_sort_tag(request)?);
+        let search_after = Some(Cursor { sort_key: sort_key.strip_suffix(&tag)?.into(), id: id.clone() });
+        Some(SearchRequest { search_after, ..request.clone() })
+    };
+    remove_tag().map_or(Cow::Borrowed(request), Cow::Owned)
 }
 
 /// Checks that nodes of `version` can sort as `request` asks, and that its cursor belongs to that order.

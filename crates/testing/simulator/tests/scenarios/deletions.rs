@@ -91,13 +91,18 @@ fn a_tenant_deletion_without_a_metadata_majority_reports_its_effect_by_its_deadl
         for name in names {
             call_node(harness, |node| create_tickets(node, name, (1, 1))).await.unwrap();
         }
-        [2, 3].into_iter().for_each(|id| harness.cluster.get_member(id).host.kill());
-        let mut codes = Vec::new();
+        harness.isolate_node(1);
+        let (mut codes, start) = (Vec::new(), harness.cluster.simulation.get_elapsed());
         for name in names {
             let result =
                 call_node(harness, async move |node| node.delete_tenant(name, "acme".into(), TIMEOUT).await).await;
             codes.push(result.unwrap_err());
         }
+        assert!(
+            codes.contains(&ErrorCode::OutcomeUnknown)
+                && harness.cluster.simulation.get_elapsed() - start <= 3 * TIMEOUT
+        );
+        harness.cluster.simulation.get_network().heal();
         harness.converge().await;
         for (name, code) in names.into_iter().zip(codes) {
             let [has_documents, _] = call_node(harness, |node| inspect_tenant(node, name)).await.unwrap();

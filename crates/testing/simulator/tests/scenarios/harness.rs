@@ -102,6 +102,12 @@ impl Harness<'_> {
         self.cluster.simulation.sleep(Duration::from_millis(milliseconds)).await;
     }
 
+    /// Cuts the links between the node `id` and all others.
+    pub fn isolate_node(&self, id: usize) {
+        let mut others = self.cluster.list_hosts();
+        self.cluster.simulation.get_network().partition(&[others.remove(id - 1)], &others);
+    }
+
     /// Returns the sum of the counters whose names start with `prefix`.
     pub fn get_counter(&self, prefix: &str) -> u64 {
         self.counters.get_values().iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value).sum()

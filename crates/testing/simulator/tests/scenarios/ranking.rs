@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_model::{Change, Consistency, Content, Hit, Operation, SearchRequest, Text, Token};
-use raftsearch_node::Tuning;
+use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulator::{Cluster, Member};
 
@@ -109,6 +109,8 @@ fn a_later_hybrid_page_reuses_the_grouping_of_another_node_and_outlives_it() {
         let count_reuses = || harness.get_counter("raftsearch_search_reused_groupings_total");
         let mut ids = list_ids(&harness.find_hits(&first, create_page("ticket", 0)).await);
         harness.find_hits(&second, create_page("another ticket", 10)).await;
+        let filter = raftsearch_model::json::decode_filter(r#"{"status": "open"}"#).ok();
+        harness.find_hits(&second, SearchRequest { filter, ..create_page("ticket", 10) }).await;
         assert_eq!(count_reuses(), 0);
         ids.extend(list_ids(&harness.find_hits(&second, create_page("ticket", 10)).await));
         assert_eq!(count_reuses(), 1);
@@ -160,5 +162,27 @@ fn the_document_with_an_identifier_stays_first_if_a_replica_dies_during_its_look
             };
             futures::future::join(futures::future::join_all(searches), kill).await;
         }
+    });
+}
+
+#[test]
+fn without_leaders_a_read_lists_all_shards_and_a_local_search_finds_similar_documents() {
+    run_scenario(0..1, (3, 3), async |harness| {
+        let member = harness.cluster.get_member(1);
+        harness.commit(&member, (0..3).map(|id| create_put(id, "open"))).await;
+        harness.converge().await;
+        harness.isolate_node(1);
+        let read = async |node: Node| {
+            let search = |consistency| {
+                node.search("main", SearchRequest { similar_to: Some("000".into()), consistency, ..Default::default() })
+            };
+            assert_eq!(list_ids(&search(Consistency::Local).await.unwrap().hits), [1, 2]);
+            assert_eq!(search(Consistency::Linearizable).await.unwrap_err().unreachable_shards, [0, 1, 2]);
+            let documents =
+                node.get_documents("main", (0..100).map(create_key).collect(), Duration::from_secs(1)).await;
+            assert_eq!(documents.unwrap_err().unreachable_shards, [0, 1, 2]);
+        };
+        member.call(Duration::from_secs(10), read).await.unwrap();
+        harness.cluster.simulation.get_network().heal();
     });
 }

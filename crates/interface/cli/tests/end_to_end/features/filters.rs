@@ -213,3 +213,24 @@ fn years_and_months_are_periods_in_every_century_and_spelling() {
         collection.search(json!({"filter": {"at": {"$lt": bound}}})).expect_invalid(bound);
     }
 }
+
+#[test]
+fn a_cursor_fits_only_its_own_sort_keys() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_metadata(&cluster, json!([{"a": 1, "b": 2}, {"a": 2, "b": 1}]));
+    let search = |key: &str, cursor: &Value| {
+        collection.search(json!({"sort": [{key: "asc"}], "search_after": cursor, "consistency": "linearizable"}))
+    };
+    let cursor = search("a", &Value::Null).expect_success()["hits"][0]["cursor"].take();
+    assert_eq!(get_ids(&search("a", &cursor).expect_success()), ["2"]);
+    search("b", &cursor).expect_invalid("another `sort`");
+}
+
+#[test]
+fn the_result_set_of_a_sorted_vector_search_ignores_the_limit() {
+    let cluster = TestCluster::get_shared();
+    let collection = cluster.create_collection(json!({"dimensions": 2})).remove(0);
+    collection.load((0..80).map(|id| json!({"id": id.to_string(), "vector": [1, id]})));
+    let body = json!({"vector": [1, 0], "sort": [{"$id": "asc"}], "limit": 70, "track_total_hits": true});
+    assert_eq!(collection.search(body).expect_success()["total_hits"], 50);
+}
