@@ -267,7 +267,7 @@ pub(super) fn is_code(word: &str, version: u8) -> bool {
         units.all(|unit| matches!(unit, "" | "h" | "hr" | "hrs" | "m" | "min" | "mins" | "s" | "sec"))
     };
     !word.contains(['.', ','])
-        && !(run_count >= 3 && is_duration())
+        && (run_count < 3 || !is_duration())
         && (digit_count >= MIN_IDENTIFIER_DIGITS
             || (digit_count >= 3 && (run_count >= 3 || !word.as_bytes()[0].is_ascii_digit()))
             || (run_count >= 4 && word.len() >= 6))
