@@ -36,7 +36,8 @@ pub enum ErrorCode {
     TooLarge,
     /// The request was refused because of load. It was not applied, and never will be.
     Overloaded,
-    /// The write was refused because its group has no majority. It was not applied, and never will be.
+    /// The write was refused because its group has no majority. It was not applied, and never will be. A read gets it
+    /// if it needs the metadata group.
     NoQuorum,
     /// A search or read could not reach some shards.
     ShardsUnreachable,

@@ -63,6 +63,7 @@ impl Coordinator {
         let is_cheap = request.get_page_end() <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
         let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always)
             && deadline - now >= MIN_REMAINING_TIME
+            && routes.find_synonyms(request).is_none()
             && self.get_cluster_version() >= FormatVersion::V2;
         let batch = match is_suitable.then(|| self.choose_owner(routes, now)).flatten() {
             None => None,
@@ -118,7 +119,10 @@ impl Coordinator {
         let (Forwarding { hedge_delay, forwarded_searches, hedges, .. }, now) = (&self.forwarding, self.runtime.now());
         forwarded_searches.increment(1);
         let (collection, clock) = (routes.first_group, self.slots.read_clock(now));
-        let call = ForwardCall { collection, request: request.clone(), clock, slot: slot.0 };
+        // The owner's metadata may be older, so the search must depend on neither its synonyms nor its weights.
+        let mut resolved = SearchRequest { use_synonyms: false, ..request.clone() };
+        resolved.text_options.field_weights.get_or_insert_with(|| routes.settings.field_weights.clone());
+        let call = ForwardCall { collection, request: resolved, clock, slot: slot.0 };
         let mut forwarded = pin!(self.call_owner(owner, call, deadline));
         let half_time = now + (deadline - now) / 2;
         let mut outcome =

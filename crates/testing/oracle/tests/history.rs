@@ -325,9 +325,9 @@ fn a_shard_is_covered_or_named() {
 fn a_failed_search_names_its_shards_unless_the_node_does_not_know_the_collection() {
     let add_failure =
         |error| Builder::new().push(Call::Search { request: SearchRequest::default(), result: Some(Err(error)) });
-    let error = Error::new(ErrorCode::ShardsUnreachable, "");
+    let error = Error::new(ErrorCode::ShardsUnreachable, "no majority of the metadata group");
     add_failure(Error { unreachable_shards: vec![0], ..error.clone() }).assert_accepted();
-    add_failure(Error { message: "no majority of the metadata group".to_owned(), ..error.clone() }).assert_accepted();
+    add_failure(Error { code: ErrorCode::NoQuorum, ..error.clone() }).assert_accepted();
     add_failure(error).assert_rejected(ViolationKind::UnexpectedResponse);
     add_failure(Error::new(ErrorCode::CollectionNotFound, "")).assert_rejected(ViolationKind::UnexpectedResponse);
 }

@@ -186,7 +186,7 @@ impl<'a> Client<'a> {
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
         // A node that has not learned of the collection cannot name its shards.
         let knows_collection = member.is_ready() && member.has_served.get();
-        let is_refusal = |error: &Error| !knows_collection && error.code == ErrorCode::ShardsUnreachable;
+        let is_refusal = |error: &Error| !knows_collection && error.code == ErrorCode::NoQuorum;
         let create_calls = |result: Option<Result<_>>| {
             vec![Call::Search { request, result: result.filter(|result| !result.as_ref().is_err_and(is_refusal)) }]
         };

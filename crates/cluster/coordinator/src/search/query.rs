@@ -53,8 +53,8 @@ pub(super) fn parse_text(
     let Some(text) = &request.text else { return Ok(ParsedText::default()) };
     let needs_parsing = needs_summary(request)
         || request.highlight.is_some()
-        || request.text_options != TextOptions::default()
-        || !default_weights.is_empty()
+        || TextOptions { field_weights: None, ..request.text_options } != TextOptions::default()
+        || !request.text_options.field_weights.as_ref().unwrap_or(default_weights).is_empty()
         || !request.hidden_fields.is_empty()
         || synonyms.is_some()
         || analyzer.is_multilingual();

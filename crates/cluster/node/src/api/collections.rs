@@ -43,17 +43,17 @@ impl Node {
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
-        // The shards confirm that the collection exists, but not its settings or the progress of its reindex.
-        context.try_sync_catalog().await;
         let count = |entry: Arc<CollectionEntry>| async move {
             let document_count = member.coordinator.count_documents(&entry.routes, deadline).await?;
-            let (state, routes) = (member.catalog.get_state(), &entry.routes);
-            if state.find_live_collection(&routes.name).is_some_and(|current| current.id != routes.id) {
-                // The settings of the old shards without a reindex would look like a cancellation.
-                return Err(create_not_found_error(name));
-            }
-            let reindex = state.get_reindex_status(&routes.name);
-            Ok(CollectionInfo { settings: routes.settings.clone(), document_count, reindex })
+            // The shards confirm that the collection exists, but not its settings or the progress of its reindex.
+            context.sync_catalog().await?;
+            let state = member.catalog.get_state();
+            // The settings of the old shards without a reindex would look like a cancellation.
+            let current =
+                state.find_live_collection(&entry.routes.name).filter(|current| current.id == entry.routes.id);
+            let current = current.ok_or_else(|| create_not_found_error(name))?;
+            let reindex = state.get_reindex_status(&current.name);
+            Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex })
         };
         context.run_on_collection(name, |_| false, count).await
     }
@@ -90,11 +90,17 @@ impl Node {
         let timeout = if with_digest { DIGEST_TIMEOUT } else { ADMINISTRATION_TIMEOUT };
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
         let describe = |entry: Arc<CollectionEntry>| async move {
-            member.coordinator.get_shards(&entry.routes, with_digest, deadline).await
+            let shards = member.coordinator.get_shards(&entry.routes, with_digest, deadline).await?;
+            // Only a confirmed leader shows that the collection still exists.
+            let is_replaced = shards.iter().any(|shard| shard.leader.is_none())
+                && context.try_sync_catalog().await
+                && member
+                    .catalog
+                    .find_by_name_or_alias(name)
+                    .is_none_or(|current| current.routes.id != entry.routes.id);
+            if is_replaced { Err(create_not_found_error(name)) } else { Ok(shards) }
         };
-        // Only a confirmed leader shows that the collection still exists.
-        let lacks_leader = |shards: &Vec<ShardStatus>| shards.iter().any(|shard| shard.leader.is_none());
-        context.run_on_collection(name, lacks_leader, describe).await
+        context.run_on_collection(name, |_| false, describe).await
     }
 }
 

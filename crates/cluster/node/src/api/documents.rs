@@ -68,11 +68,14 @@ impl Node {
                     *known_results.lock() = results;
                     fenced.map(|_| Vec::new())
                 }
-                None => Ok(results),
+                None => Ok(withhold_unconfirmed_errors(results)),
             }
         };
         let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
-            results.iter().all(|result| result.as_ref().is_err_and(depends_on_collection))
+            let has_no_effect = |error: &Error| depends_on_collection(error) || is_refusal(error);
+            results.iter().all(|result| result.as_ref().is_err_and(has_no_effect))
+                && (results.is_empty()
+                    || results.iter().any(|result| result.as_ref().is_err_and(depends_on_collection)))
         };
         context.run_on_collection(collection, may_be_outdated, write).await.or_else(|error| {
             let results = std::mem::take(&mut *known_results.lock());
@@ -108,6 +111,19 @@ impl Node {
         permit.finish_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result
     }
+}
+
+/// If no line has committed and some have timed out, nothing confirms the settings by which the others are invalid.
+fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Result<WriteResult>> {
+    let is_unknown = |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
+    if results.iter().all(Result::is_err) && results.iter().any(is_unknown) {
+        let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
+        for error in errors.filter(|error| error.code == ErrorCode::InvalidRequest) {
+            let cause = format!("the node cannot confirm that the line is invalid ({error})");
+            *error = super::create_unavailable_error(Access::Write, &cause);
+        }
+    }
+    results
 }
 
 /// Returns whether `error` says that no shard has evaluated the write.

@@ -20,7 +20,7 @@ use std::time::Duration;
 use raftsearch_admission::{Access, Permit};
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{CollectionId, Error, ErrorCode, Result};
+use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, Result};
 use raftsearch_runtime::Instant;
 
 pub use self::requests::RequestScope;
@@ -35,10 +35,11 @@ const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a fenced request waits for a switch before it checks whether this node's metadata is current.
 const SWITCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FENCE_BACKOFF: Duration = Duration::from_millis(5);
+const NO_METADATA_CAUSE: &str = "the node cannot reach a majority of the metadata group";
 
 fn create_unavailable_error(access: Access, cause: &str) -> Error {
     match access {
-        Access::Read => Error::new(ErrorCode::ShardsUnreachable, cause),
+        Access::Read => Error::new(ErrorCode::NoQuorum, cause),
         Access::Write => Error::new(ErrorCode::NoQuorum, format!("{cause}; the write was not applied")),
     }
 }
@@ -82,7 +83,7 @@ impl<'a> Context<'a> {
     }
 
     fn create_metadata_error(&self) -> Error {
-        create_unavailable_error(self.access, "the node cannot reach a majority of the metadata group")
+        create_unavailable_error(self.access, NO_METADATA_CAUSE)
     }
 
     /// Runs `action` on the collection called `name`. The catalog may be out of date, so an unknown name, or a result
@@ -104,7 +105,7 @@ impl<'a> Context<'a> {
         };
         loop {
             let (version, id) = (catalog.get_cluster_version(), entry.routes.id);
-            let result = action(entry).await;
+            let result = action(entry.clone()).await;
             if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
                 return result;
             }
@@ -113,11 +114,14 @@ impl<'a> Context<'a> {
                 continue;
             }
             if !self.try_sync_catalog().await {
-                // A token or a cursor may be from the new shards of a reindex that this node has not learned of.
-                let is_uncertain = result
-                    .as_ref()
-                    .is_err_and(|error| matches!(error.code, ErrorCode::InvalidToken | ErrorCode::CursorExpired));
-                return if is_uncertain { Err(self.create_metadata_error()) } else { result };
+                if Box::pin(self.is_confirmed_by_shard(&entry)).await {
+                    return result;
+                }
+                if !self.member.sync_catalog(self.deadline).await {
+                    let refusal = result.err().map(|error| format!(" ({error})")).unwrap_or_default();
+                    let cause = format!("{NO_METADATA_CAUSE} to confirm that the request is invalid{refusal}");
+                    return Err(create_unavailable_error(self.access, &cause));
+                }
             }
             entry = catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
             let was_refused_by_version = result.is_err() && version < catalog.get_cluster_version();
@@ -125,6 +129,13 @@ impl<'a> Context<'a> {
                 return result;
             }
         }
+    }
+
+    /// Returns whether a shard of `entry` serves a linearizable read. None does once other shards have taken its name.
+    async fn is_confirmed_by_shard(&self, entry: &CollectionEntry) -> bool {
+        let deadline = self.deadline.min(self.member.runtime.now() + OPTIONAL_SYNC_TIMEOUT);
+        let result = self.member.coordinator.get_document(&entry.routes, &DocumentKey::new("", ""), deadline).await;
+        result.is_err_and(|error| error.code == ErrorCode::NotFound)
     }
 
     /// Returns the entry on which to repeat a request that the shards of `fenced_id` have refused.

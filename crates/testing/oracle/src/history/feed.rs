@@ -43,7 +43,9 @@ impl FeedReader {
                 self.changes.clear();
                 return Ok(Vec::new());
             }
-            Err(Error { code: ErrorCode::ShardsUnreachable | ErrorCode::Overloaded, .. }) => return Ok(Vec::new()),
+            Err(Error { code: ErrorCode::ShardsUnreachable | ErrorCode::NoQuorum | ErrorCode::Overloaded, .. }) => {
+                return Ok(Vec::new());
+            }
             Err(error) => return Err(format!("the change feed returned {error:?}")),
         };
         let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);

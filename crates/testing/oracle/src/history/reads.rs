@@ -34,7 +34,7 @@ pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], v
             Ok(_) => reads.push(read),
             Err(error) => match error.code {
                 ErrorCode::NotFound => reads.push(read),
-                ErrorCode::ShardsUnreachable | ErrorCode::Overloaded => {}
+                ErrorCode::ShardsUnreachable | ErrorCode::NoQuorum | ErrorCode::Overloaded => {}
                 _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("{key:?} returned {error:?}")),
             },
         }

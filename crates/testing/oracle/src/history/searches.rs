@@ -17,7 +17,7 @@ use crate::Oracle;
 const MAX_RANKING_COUNT: usize = 1000;
 /// Wrong rankings are costly to prove, so the comparison ends after this many.
 const MAX_WRONG_RANKING_COUNT: usize = 20;
-/// The messages of a node that has not yet learned of the collection, and so cannot name its shards.
+/// The messages of a node that does not know which shards a collection has.
 const NO_METADATA_CAUSES: [&str; 2] = ["majority of the metadata group", "has not joined its cluster"];
 
 /// A successful search whose hits all lie in its tenant and within its positions.
@@ -42,8 +42,7 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
             Err(error) => match error.code {
                 ErrorCode::Overloaded => {}
                 ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached if !error.unreachable_shards.is_empty() => {}
-                ErrorCode::ShardsUnreachable
-                    if NO_METADATA_CAUSES.iter().any(|cause| error.message.contains(cause)) => {}
+                ErrorCode::NoQuorum if NO_METADATA_CAUSES.iter().any(|cause| error.message.contains(cause)) => {}
                 _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}")),
             },
         }

@@ -34,7 +34,7 @@ fn isolated_node_accepts_no_key_once_its_revocation_has_returned() {
         harness.cluster.isolate_member(&isolated);
         assert_eq!(is_key_accepted(&isolated, "a").await, Ok(true));
         revoke_api_key(&first, "a").await;
-        assert_eq!(is_key_accepted(&isolated, "a").await, Err(ErrorCode::ShardsUnreachable));
+        assert_eq!(is_key_accepted(&isolated, "a").await, Err(ErrorCode::NoQuorum));
         harness.cluster.simulation.get_network().heal();
         harness.converge().await;
         assert_eq!(is_key_accepted(&isolated, "a").await, Ok(false));
@@ -59,7 +59,7 @@ fn keys_work_without_the_metadata_group_on_a_majority_of_nodes_that_missed_no_re
         network.partition(&hosts[..5], &hosts[5..]);
         harness.sleep_millis(10_000).await;
         assert_eq!(is_key_accepted(current, "kept").await, Ok(true));
-        assert_eq!(is_key_accepted(outdated, "revoked").await, Err(ErrorCode::ShardsUnreachable));
+        assert_eq!(is_key_accepted(outdated, "revoked").await, Err(ErrorCode::NoQuorum));
         network.heal();
     });
 }
@@ -74,7 +74,7 @@ fn repeated_revocation_fails_only_once_no_node_accepts_the_key() {
         let revoke = |node: Node| async move { node.revoke_key("a").await.map_err(|error| error.code) };
         assert_eq!(first.call(Duration::from_secs(2), revoke).await, None);
         assert_eq!(first.call(TIMEOUT, revoke).await, Some(Err(ErrorCode::NotFound)));
-        assert_eq!(is_key_accepted(&isolated, "a").await, Err(ErrorCode::ShardsUnreachable));
+        assert_eq!(is_key_accepted(&isolated, "a").await, Err(ErrorCode::NoQuorum));
         harness.cluster.simulation.get_network().heal();
     });
 }

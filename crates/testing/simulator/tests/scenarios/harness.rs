@@ -2,12 +2,14 @@
 
 use std::ops::{Deref, Range};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_model::{
     Change, CollectionRequest, Consistency, Content, DocumentKey, Hit, Metadata, Operation, SearchRequest, Text, Token,
     WriteOptions,
 };
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_node::Tuning;
 use raftsearch_simulation::{Simulation, initialize_logging};
 use raftsearch_simulator::{Client, Cluster, Counters, Member};
@@ -87,6 +89,10 @@ pub fn create_search(consistency: Consistency) -> SearchRequest {
     SearchRequest { text: Some("ticket".into()), limit: 1000, rank_window: 1000, consistency, ..Default::default() }
 }
 
+pub fn get_metadata_replica(member: &Member) -> Arc<ReplicaHandle> {
+    member.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId::METADATA).unwrap()
+}
+
 pub fn list_ids(hits: &[Hit]) -> Vec<usize> {
     hits.iter().map(|hit| hit.document.key.id.parse().unwrap()).collect()
 }
@@ -117,6 +123,12 @@ impl Harness<'_> {
     pub async fn list_roles(&self) -> [Rc<Member>; 3] {
         let find_leader = async || self.get_shards(&self.cluster.get_member(1)).await?[0].leader.ok_or("none".into());
         let leader = self.cluster.wait_until(Duration::from_secs(1), find_leader).await.unwrap();
+        [0, 1, 2].map(|offset| self.cluster.get_member((leader + offset - 1) % 3 + 1))
+    }
+
+    /// Returns the leader of the metadata group and the two other nodes.
+    pub fn list_metadata_roles(&self) -> [Rc<Member>; 3] {
+        let leader = get_metadata_replica(&self.cluster.get_member(1)).get_leader().unwrap();
         [0, 1, 2].map(|offset| self.cluster.get_member((leader + offset - 1) % 3 + 1))
     }
 

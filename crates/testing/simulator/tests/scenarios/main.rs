@@ -15,6 +15,7 @@ mod loading;
 mod membership;
 mod memory;
 mod metadata_requests;
+mod outdated_metadata;
 mod purge;
 mod ranking;
 mod readiness;

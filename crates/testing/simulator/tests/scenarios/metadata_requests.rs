@@ -6,7 +6,6 @@ use raftsearch_model::{
     Action, ApiKey, CollectionRequest, DeletionRequest, ErrorCode, FormatVersion, Grant, ReindexRequest, Result,
     SearchRequest,
 };
-use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, RequestScope, Tuning};
 use raftsearch_simulator::{Cluster, Member};
 use serde_json::json;
@@ -91,16 +90,11 @@ fn proposal_without_a_reply_does_not_revert_a_later_change() {
             |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(version));
         for setting in SETTINGS {
             run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
-                let get_handle = |member: &Member| {
-                    member.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId::METADATA).unwrap()
-                };
-                let mut members = harness.cluster.list_members();
-                members.sort_by_key(|member| get_handle(member).is_leader());
-                let (follower, leader) = (&members[0], &members[2]);
+                let [leader, follower, _] = &harness.list_metadata_roles();
                 harness.commit(leader, (0..100).map(|id| create_put(id, "open"))).await;
-                let last_entry = get_handle(leader).get_last_term_and_index();
+                let last_entry = get_metadata_replica(leader).get_last_term_and_index();
                 let revert_in_partition = async {
-                    while get_handle(leader).get_last_term_and_index() == last_entry {
+                    while get_metadata_replica(leader).get_last_term_and_index() == last_entry {
                         harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
                     }
                     harness.cluster.isolate_member(follower);

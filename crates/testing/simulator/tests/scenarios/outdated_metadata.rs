@@ -1,0 +1,121 @@
+//! Requests that meet a node whose metadata is behind.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use raftsearch_model::json::decode_content;
+use raftsearch_model::{Change, CollectionRequest, Consistency, ErrorCode, ReindexRequest, SearchRequest};
+use raftsearch_node::{Node, SlotMode, Tuning};
+use raftsearch_simulator::{Cluster, Member};
+use serde_json::json;
+
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn create_other_collection(member: &Member, dimensions: u32) {
+    let create = async move |node: Node| node.create_collection("other", CollectionRequest::new(dimensions)).await;
+    member.call(TIMEOUT, create).await.unwrap().unwrap();
+}
+
+async fn drop_other_collection(member: &Member) {
+    member.call(TIMEOUT, async |node| node.drop_collection("other").await).await.unwrap().unwrap();
+}
+
+#[test]
+fn isolated_node_refuses_nothing_by_the_settings_of_a_dropped_collection() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [first, _, isolated] = harness.list_roles().await;
+        create_other_collection(&isolated, 3).await;
+        harness.cluster.isolate_member(&isolated);
+        harness.sleep_millis(3000).await;
+        drop_other_collection(&first).await;
+        create_other_collection(&first, 2).await;
+        let send_requests = async |node: Node| {
+            let search = SearchRequest { vector: Some(vec![1.0, 0.0]), ..SearchRequest::default() };
+            let errors = [
+                node.write("other", create_put(0, "open"), Default::default()).await.err(),
+                node.write_bulk("other", vec![create_put(0, "open"), create_delete(1)], Default::default()).await.err(),
+                node.search("other", search.clone()).await.err(),
+                node.search("unknown", search).await.err(),
+            ];
+            errors.map(|error| error.map(|error| error.code))
+        };
+        assert_eq!(isolated.call(TIMEOUT, send_requests).await, Some([Some(ErrorCode::NoQuorum); 4]));
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn lagging_node_uses_no_replaced_synonyms_or_settings() {
+    let tuning = || Tuning { slot_mode: SlotMode::Always, ..Tuning::default() };
+    run_scenario_on(
+        0..1,
+        |simulation| Cluster::new(simulation, 3, 0, tuning()),
+        (3, 3),
+        async |harness| {
+            let [leader, first, lagging] = harness.list_metadata_roles();
+            create_other_collection(&first, 2).await;
+            let mut ticket = create_put(0, "open");
+            ticket.change =
+                Change::Put(decode_content(br#"{"text": {"subject": "ticket", "body": "invoice"}}"#).unwrap());
+            first
+                .call(TIMEOUT, async |node| node.write("other", ticket, Default::default()).await)
+                .await
+                .unwrap()
+                .unwrap();
+            harness.sleep_millis(1000).await;
+            harness.cluster.simulation.get_network().block_link(&leader.host, &lagging.host);
+            let change_and_search = async |node: Node| {
+                let synonyms = serde_json::from_value(json!({"rules": [{"terms": ["bill", "invoice"]}]})).unwrap();
+                node.set_synonyms("other", "", synonyms).await.unwrap();
+                let update = serde_json::from_value(json!({"field_weights": {"subject": 0}})).unwrap();
+                node.update_settings("other", update).await.unwrap();
+                for (text, use_synonyms, expected) in [("bill", true, 1), ("ticket", false, 0)].repeat(20) {
+                    let search =
+                        SearchRequest { text: Some(text.into()), use_synonyms, ..create_search(Consistency::Local) };
+                    assert_eq!(node.search("other", search).await.unwrap().hits.len(), expected, "{text}");
+                    node.get_runtime().sleep(Duration::from_millis(1)).await;
+                }
+            };
+            first.call(TIMEOUT, change_and_search).await.unwrap();
+            let description = lagging.call(TIMEOUT, async |node| node.get_collection("other").await).await.unwrap();
+            assert!(!description.is_ok_and(|info| info.settings.field_weights.is_empty()));
+            harness.cluster.simulation.get_network().heal();
+        },
+    );
+}
+
+#[test]
+fn repeated_creation_succeeds_during_switches() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let ([first, second, _], is_finished) = (harness.list_roles().await, Cell::new(false));
+        create_other_collection(&first, 2).await;
+        let reindex = async |node: Node| {
+            for shard_count in 1..6 {
+                let request =
+                    ReindexRequest { shards: Some(shard_count), analyzer: None, max_documents_per_second: None };
+                node.begin_reindex("other", request).await.unwrap();
+                while node.get_collection("other").await.unwrap().reindex.is_some() {
+                    node.get_runtime().sleep(Duration::from_millis(10)).await;
+                }
+            }
+        };
+        futures::join!(async { is_finished.set(first.call(TIMEOUT, reindex).await.is_some()) }, async {
+            while !is_finished.get() {
+                create_other_collection(&second, 2).await;
+            }
+        });
+    });
+}
+
+#[test]
+fn drop_succeeds_while_one_node_pauses() {
+    run_scenario(0..20, (1, 3), async |harness| {
+        let [first, paused] = [2, 3].map(|node| harness.cluster.get_member(node));
+        create_other_collection(&first, 2).await;
+        paused.host.pause();
+        drop_other_collection(&first).await;
+        paused.host.resume();
+    });
+}
