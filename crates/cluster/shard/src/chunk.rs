@@ -92,7 +92,10 @@ impl Chunk {
     }
 }
 
-/// Turns a failure of [`Chunk::load`] into the error that has the replica repaired.
+/// Turns a failure of [`Chunk::load`] into damage, unless a file that exists could not be opened.
 pub(crate) fn convert_load_error(error: anyhow::Error) -> IndexError {
-    Corruption::new(format!("{error:#}")).into()
+    match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(kind) if kind != io::ErrorKind::NotFound => io::Error::new(kind, format!("{error:#}")).into(),
+        _ => error.downcast().unwrap_or_else(|error| Corruption::new(format!("{error:#}"))).into(),
+    }
 }

@@ -12,13 +12,13 @@ use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{Command, Fence, Import};
 
 use super::commit_command;
+use super::pages::{MAX_PAGE_BYTES, PageBudget};
 use super::reports::Reports;
 use crate::catalog::{CollectionEntry, LocalReplica};
 use crate::member::Member;
 
 /// Reading a page visits each segment and each patch of the shard, whatever its size.
 const BATCHES_PER_PAGE: usize = 8;
-const MAX_PAGE_BYTES: usize = 4 << 20;
 const MAX_PAGE_VERSIONS: usize = 4096;
 /// A page of large documents waits for those of the other shards, and takes seconds to apply. Sending it again would only
 /// lengthen that queue.
@@ -36,6 +36,7 @@ const SETTLING_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) struct Copier<'a> {
     member: &'a Member,
     reports: &'a Reports,
+    pages: &'a PageBudget,
     replica: &'a LocalReplica,
     target: CollectionId,
     shard: ShardId,
@@ -57,10 +58,16 @@ enum PageOutcome {
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(member: &'a Member, reports: &'a Reports, replica: &'a LocalReplica, target: CollectionId) -> Self {
+    pub fn new(
+        member: &'a Member,
+        reports: &'a Reports,
+        pages: &'a PageBudget,
+        replica: &'a LocalReplica,
+        target: CollectionId,
+    ) -> Self {
         let shard = replica.reader.get_descriptor().shard;
         let (import_indexes, next_page_time) = (BTreeMap::new(), member.runtime.now());
-        Self { member, reports, replica, target, shard, import_indexes, next_page_time, settling: None }
+        Self { member, reports, pages, replica, target, shard, import_indexes, next_page_time, settling: None }
     }
 
     /// Returns once the reindex has ended or the replica no longer leads.
@@ -173,11 +180,13 @@ impl<'a> Copier<'a> {
         let shard_rate = max_rate.map(|rate| f64::from(rate) / reindex.shards.len() as f64);
         let page_size = config.tuning.reindex_batch_size * BATCHES_PER_PAGE;
         let limit = shard_rate.map_or(page_size, |rate| page_size.min(rate.ceil() as usize));
+        let mut permit = self.pages.acquire_permit().await;
         let start_time = runtime.now();
         let ShardChanges { changes, next, is_complete } = match self.read_page(progress.cursor, limit).await {
             Ok(page) => page,
             Err(outcome) => return outcome,
         };
+        permit.set_byte_count(changes.iter().map(DocumentChange::estimate_byte_count).sum());
         let is_initial = |change: &&DocumentChange| change.get_version() <= progress.start_index;
         let initial_count = changes.iter().filter(is_initial).count() as u64;
         let is_bulk = !is_complete || initial_count > 0;

@@ -5,6 +5,7 @@
 
 mod control;
 mod copier;
+mod pages;
 mod reports;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_shard::{Command, Fence};
 
 use self::copier::Copier;
+use self::pages::PageBudget;
 use self::reports::Reports;
 use super::PROPOSAL_TIMEOUT;
 use crate::catalog::LocalReplica;
@@ -70,6 +72,7 @@ async fn wait_for_next_check(member: &Member, state: Arc<ClusterState>) {
 /// Runs at most one copier and one cleanup at a time for each shard that this node leads. They are separate, so that a
 /// slow import does not keep a fence in place.
 async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
+    let pages = &PageBudget::new(&member.runtime.memory);
     let (mut duties, mut running_duties) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
         let snapshot = member.catalog.snapshot.load_full();
@@ -84,7 +87,9 @@ async fn lead_shards(member: &Member, reports: &Reports) -> Infallible {
                     if running_duties.insert(key) {
                         duties.push(async move {
                             match duty {
-                                Duty::Copy(target) => Copier::new(member, reports, &replica, target).copy_shard().await,
+                                Duty::Copy(target) => {
+                                    Copier::new(member, reports, pages, &replica, target).copy_shard().await
+                                }
                                 Duty::SetFence(fence) => {
                                     commit_command(member, &replica, Command::SetFence(fence)).await;
                                 }
