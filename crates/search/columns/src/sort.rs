@@ -103,11 +103,15 @@ impl SortOrder {
         Ok(())
     }
 
-    /// Returns whether `key` has the fields and the directions of this order.
+    /// Returns whether `key` has the fields and the directions of this order, and only values that it would choose. A key of
+    /// version 1 may have a null, or a time as a string.
     pub fn accepts_key(&self, key: &[u8]) -> bool {
         let mut bytes = key.iter().copied();
         let has_fields = self.fields.iter().all(|field| match field.decode_value(&mut bytes) {
             Some(None) if field.source == SortSource::MetadataOrId => field.decode_value(&mut bytes).is_some(),
+            Some(Some(value)) if !field.get_columns().is_empty() => {
+                field.choose_value(None, &value).is_some_and(|chosen| chosen == value)
+            }
             value => value.is_some(),
         });
         has_fields && bytes.eq([END])

@@ -233,6 +233,17 @@ fn sort_keys_order_every_pair_of_boundary_values() {
 }
 
 #[test]
+fn sort_key_of_version_1_is_accepted_only_if_it_keeps_its_position() {
+    let fields = [SortField { key: "k".into(), direction: Direction::Ascending }];
+    let [old, new] = [V1, FormatVersion::LATEST].map(|version| SortOrder::new(&fields, version));
+    for row in list_scalars().into_iter().chain([json!("2024-03-03")]).map(|value| json!({"k": value})) {
+        let [old_key, new_key] = [&old, &new].map(|order| compute_sort_key(order, &row));
+        assert!(old.accepts_key(&old_key) && new.accepts_key(&new_key), "{row}");
+        assert_eq!(new.accepts_key(&old_key), old_key == new_key, "{row}");
+    }
+}
+
+#[test]
 fn sort_keys_of_version_1_order_types_and_then_values() {
     let rank_type = |scalar: &Scalar| match scalar {
         Scalar::Null => 0,
