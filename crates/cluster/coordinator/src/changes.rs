@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedPosition, FeedStart,
     FormatVersion, LogIndex, Result, ShardChanges, ShardId,
@@ -34,6 +34,7 @@ impl Coordinator {
         self.get_cluster_version().check_feature(FormatVersion::V2, "the change feed")?;
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
+        self.wait_for_feed_support(routes, deadline).await?;
         let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
         for (position, &read_index) in cursor.positions.iter_mut().zip(&read_indexes) {
             if request.start == FeedStart::Now {
@@ -128,7 +129,33 @@ impl Coordinator {
         }
     }
 
-    async fn get_all_read_indexes(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<Vec<LogIndex>> {
+    /// Waits until every shard has left format version 1, which records no deletions. An earlier position would expire.
+    async fn wait_for_feed_support(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<()> {
+        if !routes.generation.began_at_version_1 || routes.feed_support.get().is_some() {
+            return Ok(());
+        }
+        let query = ChangeQuery {
+            after: FeedPosition::default(),
+            tenant: None,
+            filter: None,
+            limit: 1,
+            max_bytes: 0,
+            requires_progress: false,
+            include_vector: false,
+            include_deletions: false,
+        };
+        for shards in Vec::from_iter(0..routes.settings.shards).chunks(MAX_CONCURRENT_CALLS) {
+            try_join_all(
+                shards.iter().map(|&shard| self.read_shard_changes(routes, shard, query.clone(), 0, deadline)),
+            )
+            .await?;
+        }
+        routes.feed_support.set(()).ok();
+        Ok(())
+    }
+
+    /// Returns the read index of every shard, or fails with those that have no leader with a majority.
+    pub async fn get_all_read_indexes(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<Vec<LogIndex>> {
         let mut shards: Vec<_> = (0..routes.settings.shards).collect();
         let indexes = self.get_read_indexes(routes, &shards, deadline).await?;
         shards.retain(|&shard| indexes[shard as usize].is_none());

@@ -13,7 +13,7 @@ use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, Import, decode_output};
 
 use crate::protocol::LeaderAction;
-use crate::{CollectionRoutes, Coordinator};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
 /// How a collection's shards relate to those that they replace.
 #[derive(Clone, Default)]
@@ -22,6 +22,8 @@ pub struct Generation {
     pub is_closed: bool,
     /// Whether the shards have been replaced, so that a write only asks what they remember of it.
     pub is_retired: bool,
+    /// Whether the shards began at format version 1.
+    pub began_at_version_1: bool,
     /// All replaced generations.
     pub lineage: Arc<Lineage>,
     /// The replaced generations that still remember their idempotency keys, oldest first.
@@ -58,7 +60,9 @@ impl CollectionRoutes {
                 translated.push(*token);
                 continue;
             };
-            if ancestor.epochs.get(token.shard as usize) != Some(&get_epoch(token.index)) {
+            if ancestor.epochs.get(token.shard as usize) != Some(&get_epoch(token.index))
+                || self.has_recovered_copy(token, ancestor)
+            {
                 let message = format!("`tokens` contains \"{token}\", which is from before a forced recovery");
                 return Err(Error::new(ErrorCode::InvalidToken, message));
             }
@@ -82,12 +86,31 @@ impl CollectionRoutes {
         Ok(Cow::Owned(SearchRequest { tokens: self.translate_tokens(&request.tokens)?, ..request.clone() }))
     }
 
+    /// Returns whether a generation between `ancestor` and this one has held documents of the shard of `token` in a shard that
+    /// was recovered by force. Each generation begins one epoch after the last of its predecessor.
+    fn has_recovered_copy(&self, token: &Token, ancestor: &ReplacedGeneration) -> bool {
+        self.generation.lineage.ancestors.windows(2).skip_while(|pair| pair[0].id != ancestor.id).any(|pair| {
+            let (first_epoch, epochs) = (pair[0].epochs.iter().max().unwrap_or(&0) + 1, &pair[1].epochs);
+            let modulus = compute_greatest_common_divisor(ancestor.epochs.len() as u32, epochs.len() as u32) as usize;
+            epochs.iter().skip(token.shard as usize % modulus).step_by(modulus).any(|&epoch| epoch > first_epoch)
+        })
+    }
+
     fn find_ancestor(&self, token: &Token) -> Option<&ReplacedGeneration> {
         self.generation.lineage.ancestors.iter().find(|ancestor| ancestor.id == token.collection)
     }
 }
 
 impl Coordinator {
+    /// Returns whether a shard of `routes` refuses reads as replaced, or `None` if that is unknown.
+    pub async fn has_retired_shard(&self, routes: &CollectionRoutes, deadline: Instant) -> Option<bool> {
+        let action = LeaderAction::Get(DocumentKey::new("", ""));
+        let results =
+            join_all(routes.shards.iter().map(|route| self.call_leader(&route.group, action.clone(), deadline))).await;
+        let is_retired = results.iter().any(|result| matches!(result, Err(LeaderFailure::Dropped)));
+        (is_retired || results.iter().all(Result::is_ok)).then_some(is_retired)
+    }
+
     /// Divides `page` among the shards of `target`, and commits it. Returns the log index of each entry. After an
     /// error, the same or a later page of changes may be imported again.
     pub async fn import_changes(

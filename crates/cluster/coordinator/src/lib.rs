@@ -32,7 +32,7 @@ mod write;
 use std::sync::Arc;
 
 use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
 pub use deletion::DeletionProgress;
@@ -73,6 +73,10 @@ pub trait Cluster: Send + Sync {
 
     /// Returns a version that every member supports. It never falls.
     fn get_version(&self) -> FormatVersion;
+
+    /// Returns a metadata index through which every attempt to switch from the generation `id` was aborted, unless this node
+    /// knows of one that was not.
+    fn get_last_aborted_switch(&self, id: CollectionId) -> Option<LogIndex>;
 
     /// Returns this node's threads for searches.
     fn get_executor(&self) -> &SearchExecutor;

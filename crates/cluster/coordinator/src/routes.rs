@@ -51,6 +51,8 @@ pub struct CollectionRoutes {
     pub(crate) shares: Shares,
     pub(crate) read_index_rounds: ReadIndexRounds,
     pub(crate) last_feed_read: Mutex<Option<Instant>>,
+    /// It is set once every shard is known to record its deletions.
+    pub(crate) feed_support: std::sync::OnceLock<()>,
 }
 
 impl CollectionRoutes {
@@ -73,6 +75,7 @@ impl CollectionRoutes {
             shares: Shares::default(),
             read_index_rounds: ReadIndexRounds::default(),
             last_feed_read: Mutex::default(),
+            feed_support: Default::default(),
         })
     }
 

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{AttemptId, Command, Idempotency, IdempotencyScope, decode_output, encode_write};
+use raftsearch_shard::{AttemptId, Command, Fence, Idempotency, IdempotencyScope, decode_output, encode_write};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
@@ -101,7 +101,14 @@ impl Coordinator {
         let start = self.runtime.now();
         let last_offer = if is_bulk { start + (deadline - start) / 2 } else { start };
         let reply = self.offer_to_leader(&route.group, action, last_offer, deadline).await;
-        decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output)
+        let results = decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output);
+        // The shard's leader may not have learned that the switch was aborted. The caller repeats the write.
+        if is_fenced(&results)
+            && let Some(index) = self.cluster.get_last_aborted_switch(routes.id)
+        {
+            Box::pin(self.commit_command(routes, shard, &Command::SetFence(Fence::Lifted(index)), deadline)).await.ok();
+        }
+        results
     }
 }
 

@@ -118,6 +118,13 @@ pub enum ReindexCommand {
     Cancel(CollectionId),
     /// Drops a generation that a finished reindex has replaced.
     DropAncestor(CollectionId),
+    /// Switches at once, because the source has been retired by a switch that a forced recovery has lost. It needs version 3.
+    RepeatSwitch {
+        /// The new generation.
+        target: CollectionId,
+        /// A current log index of each of its shards.
+        import_indexes: Vec<LogIndex>,
+    },
 }
 
 /// Returns the settings of `source` after `request`, whose analyzer has `analyzer_version`.
@@ -242,6 +249,17 @@ impl ClusterState {
                 }
             }
             ReindexCommand::Cancel(target) => self.cancel_reindex(target),
+            ReindexCommand::RepeatSwitch { target, import_indexes } => {
+                if let Some(reindex) = self.find_reindex_mut(target).filter(|it| it.phase != Phase::Retiring) {
+                    // A recovered shard keeps an index of its earlier epoch, which refuses the source's tokens.
+                    let pairs = reindex.import_indexes.iter_mut().zip(import_indexes);
+                    pairs
+                        .filter(|(last, index)| get_epoch(**last) == get_epoch(*index))
+                        .for_each(|(last, index)| *last = index);
+                    self.switch_generations(target);
+                    self.extension.reindexes.retain(|_, reindex| reindex.target != target);
+                }
+            }
             ReindexCommand::DropAncestor(id) => {
                 let mut ancestors = self.extension.lineages.values().flat_map(|lineage| &lineage.ancestors);
                 if ancestors.any(|ancestor| ancestor.id == id)

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use raftsearch_admission::SearchExecutor;
 use raftsearch_coordinator::{CallError, Cluster};
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_metadata::Phase;
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_service};
 use raftsearch_protocol::{
@@ -88,6 +89,14 @@ impl Cluster for Peers {
 
     fn get_version(&self) -> FormatVersion {
         self.0.catalog.get_cluster_version()
+    }
+
+    fn get_last_aborted_switch(&self, id: CollectionId) -> Option<LogIndex> {
+        let state = self.0.catalog.get_state();
+        let current = state.find_successor(id).filter(|current| current.id == id)?;
+        let reindex = state.extension.reindexes.get(&current.name);
+        let has_reindexed = state.extension.last_settings_index > 0;
+        (has_reindexed && reindex.is_none_or(|it| matches!(it.phase, Phase::Copying { .. }))).then_some(state.index)
     }
 
     fn is_node_alive(&self, node: NodeId) -> bool {

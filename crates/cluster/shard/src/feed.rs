@@ -79,7 +79,9 @@ pub(crate) fn read_changes(
         let is_full = changes.len() >= query.limit || byte_count > query.max_bytes;
         // No position lies between two keys of equal hashes.
         if is_full && order != last_order && !(changes.is_empty() && query.requires_progress) {
-            let next = if changes.is_empty() { after } else { create_position(last_order) };
+            // After a whole version, the reader lacks none of its deletions, whose keys a purge may erase.
+            let end = if order.0 > last_order.0 { (last_order.0, u64::MAX) } else { last_order };
+            let next = if changes.is_empty() { after } else { create_position(end) };
             return Ok(Ok(ShardChanges { changes, next, is_complete: false }));
         }
         changes.push(change);

@@ -6,10 +6,10 @@ use raftsearch_metadata::{
 };
 use raftsearch_model::{
     CollectionId, CollectionSettings, Error, ErrorCode, FormatVersion, ReindexRequest, ReindexStatus, Result,
-    SettingsUpdate, Token,
+    SettingsUpdate, Token, get_epoch,
 };
 
-use super::capacity::check_replica_memory;
+use super::capacity::{check_copy_space, check_replica_memory};
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -49,6 +49,7 @@ impl Node {
                     let target =
                         plan_reindex(state, source, id, settings, |node| member.multiraft.is_node_alive(node))?;
                     check_replica_memory(&member.runtime.memory, state, &target)?;
+                    check_copy_space(member, source, &target)?;
                     ReindexCommand::Begin {
                         source: source.id,
                         target,
@@ -89,9 +90,14 @@ impl Node {
         update.check()?;
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let plan = |state: &ClusterState, current: &Collection| {
+            let settings = update.apply_to(&current.settings);
+            if settings.replicas > current.settings.replicas {
+                let resized = plan_reindex(state, current, current.id, settings.clone(), |_| true)?;
+                check_replica_memory(&context.member.runtime.memory, state, &resized)?;
+            }
             let command =
                 Command::UpdateSettings { collection: current.id, update: update.clone(), base_index: state.index };
-            Ok((update.apply_to(&current.settings) != current.settings).then_some(command))
+            Ok((settings != current.settings).then_some(command))
         };
         context.change_collection(name, "a change of the settings", plan).await
     }
@@ -108,7 +114,8 @@ impl Node {
         }
         tokens.retain(|token| routes.has_issued(token));
         let mut tokens = routes.translate_tokens(&tokens)?;
-        tokens.sort_unstable_by_key(|token| (token.shard, std::cmp::Reverse(token.index)));
+        // No token stands for one from before a forced recovery, whose write may be lost.
+        tokens.sort_unstable_by_key(|token| (token.shard, get_epoch(token.index), std::cmp::Reverse(token.index)));
         tokens.dedup_by_key(|token| token.shard);
         Ok(tokens)
     }

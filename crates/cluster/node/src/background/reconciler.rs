@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
-use raftsearch_model::{NodeId, ShardId, get_epoch};
+use raftsearch_model::{FormatVersion, NodeId, ShardId, get_epoch};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
 use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
@@ -162,6 +162,7 @@ fn describe_generation(
     Generation {
         is_closed,
         is_retired: false,
+        began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,
         lineage: state.extension.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
     }

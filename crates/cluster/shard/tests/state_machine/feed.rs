@@ -146,6 +146,18 @@ fn erased_keys_expire_only_the_readers_that_lack_them() {
 }
 
 #[test]
+fn a_purge_does_not_expire_a_page_that_ended_at_the_erased_deletion() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::new(&simulation, "replica");
+    for operation in [create_put("1", "a"), create_delete("1"), create_put("2", "b")] {
+        replica.write_one(None, operation).unwrap();
+    }
+    let page = read_page(&replica, &create_query(FeedPosition::after_version(1), None, 1)).unwrap();
+    replica.apply_command(&Command::EraseKeys { last_version: 3 }).unwrap();
+    assert_eq!(read_page(&replica, &create_query(page.next, None, 9)).unwrap().changes.len(), 1);
+}
+
+#[test]
 fn a_filter_hides_documents_from_pages_and_positions() {
     let simulation = Simulation::new(1);
     let mut replica = Replica::new(&simulation, "replica");

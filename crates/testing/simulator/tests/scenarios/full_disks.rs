@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use futures::future::join_all;
-use raftsearch_model::{ErrorCode, HealthCode, NodeId, WriteOptions};
+use raftsearch_model::{ErrorCode, HealthCode, NodeId, ReindexRequest, WriteOptions};
 use raftsearch_runtime::Pool;
 
 use crate::harness::*;
 use crate::loading::*;
+use crate::reindex::request_shards;
 
 const CAPACITY_BYTES: u64 = 6 << 20;
 
@@ -137,4 +138,24 @@ fn drop_frees_disks_that_another_program_has_filled() {
             harness.wait_for_health(&[]).await;
         });
     }
+}
+
+#[test]
+fn a_reindex_that_does_not_fit_is_cancelled_or_refused() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        create_collection_on_small_disks(harness, 1..4).await;
+        for batch in 0..10 {
+            load_batch(harness, batch).await.unwrap();
+        }
+        let reindex = async |max_documents_per_second| {
+            let request = ReindexRequest { max_documents_per_second, ..request_shards(2) };
+            call_node(harness, async |node| node.begin_reindex(COLLECTION, request).await).await.map(drop)
+        };
+        reindex(Some(1)).await.unwrap();
+        fill_disks(harness).await;
+        harness.sleep_millis(20_000).await;
+        let collection = call_node(harness, async |node| node.get_collection(COLLECTION).await).await.unwrap();
+        assert_eq!((collection.settings.shards, collection.reindex), (8, None));
+        assert_eq!(reindex(None).await, Err(ErrorCode::DiskFull));
+    });
 }

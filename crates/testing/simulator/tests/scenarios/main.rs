@@ -20,6 +20,7 @@ mod purge;
 mod ranking;
 mod readiness;
 mod reindex;
+mod reindex_faults;
 mod shared_tenant;
 mod time_slots;
 mod upgrade;

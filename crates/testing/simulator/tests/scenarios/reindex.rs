@@ -10,13 +10,13 @@ use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
 
-const TIMEOUT: Duration = Duration::from_secs(40);
+pub const TIMEOUT: Duration = Duration::from_secs(40);
 
-fn request_shards(shard_count: u32) -> ReindexRequest {
+pub fn request_shards(shard_count: u32) -> ReindexRequest {
     ReindexRequest { shards: Some(shard_count), ..ReindexRequest::default() }
 }
 
-fn request_slowly(shard_count: u32) -> ReindexRequest {
+pub fn request_slowly(shard_count: u32) -> ReindexRequest {
     ReindexRequest { max_documents_per_second: Some(10), ..request_shards(shard_count) }
 }
 
@@ -193,6 +193,7 @@ fn a_reindex_does_not_switch_while_a_new_shard_has_no_majority() {
         // An empty collection causes no import, which would notice the lost shard.
         harness.begin_reindex(&request_shards(3)).await.unwrap();
         let check_source = async {
+            stopped.host.kill();
             harness.sleep_millis(10_000).await;
             assert_eq!(harness.find_hits(&member, create_search(Consistency::Linearizable)).await, []);
             harness.commit(&member, (0..10).map(|id| create_put(id, "open"))).await;
@@ -227,5 +228,16 @@ fn a_retired_shard_of_a_dropped_collection_acknowledges_no_write() {
             .unwrap();
         assert_eq!(stale.call(TIMEOUT, write).await.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
         harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn a_raised_rate_shortens_the_current_pause() {
+    run_scenario(0..1, (16, 3), async |harness| {
+        harness.commit(&harness.cluster.get_member(1), (0..60).map(|id| create_put(id, "open"))).await;
+        let create_request = |rate| ReindexRequest { max_documents_per_second: Some(rate), ..request_shards(2) };
+        harness.begin_reindex(&create_request(1)).await.unwrap();
+        harness.sleep_millis(1000).await;
+        harness.finish_reindex(&create_request(1000), Duration::from_secs(5)).await.unwrap();
     });
 }

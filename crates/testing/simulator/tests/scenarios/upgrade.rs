@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{Change, Content, ErrorCode, FormatVersion, Operation, ReindexRequest, Text, WriteOptions};
+use raftsearch_model::{
+    Change, ChangesRequest, Content, ErrorCode, FeedStart, FormatVersion, Operation, ReindexRequest, Text, WriteOptions,
+};
 use raftsearch_node::{Node, Tuning};
 use raftsearch_simulator::Cluster;
 
@@ -58,5 +60,24 @@ fn retired_shards_do_not_delay_the_end_of_an_upgrade() {
         harness.finish_reindex(&request, TIMEOUT).await.unwrap();
         harness.cluster.wait_until_upgraded().await.unwrap();
         harness.assert_tickets(0..10).await;
+    });
+}
+
+#[test]
+fn a_feed_cursor_from_right_after_the_upgrade_does_not_expire() {
+    run_held_scenario(FormatVersion::V1, async |harness| {
+        let [member, _] = create_collection(harness).await;
+        let read_changes = |node: Node, start| async move {
+            node.read_changes(COLLECTION, ChangesRequest { start, ..ChangesRequest::default() }).await.unwrap().cursor
+        };
+        let upgrade = move |node: Node| async move {
+            node.finish_upgrade().await.unwrap();
+            read_changes(node, FeedStart::Now).await
+        };
+        let cursor = member.call(TIMEOUT, upgrade).await.unwrap();
+        // The next leader appends an entry.
+        harness.cluster.list_hosts().iter().for_each(|host| host.cut_power());
+        harness.converge().await;
+        member.call(TIMEOUT, |node| read_changes(node, FeedStart::Cursor(cursor))).await.unwrap();
     });
 }

@@ -1,11 +1,11 @@
 //! The metadata leader's decisions that depend on time: when to attempt, abort and restart, and when to drop old shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use raftsearch_metadata::{ClusterState, Command, Phase, Reindex, ReindexCommand, plan_reindex};
-use raftsearch_model::CollectionId;
+use raftsearch_metadata::{ClusterState, Collection, Command, Phase, Reindex, ReindexCommand, plan_reindex};
+use raftsearch_model::{CollectionId, FormatVersion, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
@@ -22,6 +22,8 @@ const MAX_SWITCH_BACKOFF: Duration = Duration::from_secs(30);
 pub(super) async fn control_reindexes(member: &Member) -> Infallible {
     // When this leader first saw each target's phase and each retired generation. A new leader waits anew.
     let mut first_seen = BTreeMap::<CollectionId, (Option<Phase>, Instant)>::new();
+    // The targets, each with an epoch of the metadata, whose sources are known not to be retired.
+    let mut unswitched = BTreeSet::new();
     loop {
         let (state, now) = (member.catalog.get_state(), member.runtime.now());
         let previous = std::mem::take(&mut first_seen);
@@ -33,7 +35,16 @@ pub(super) async fn control_reindexes(member: &Member) -> Infallible {
         let mut commands = Vec::new();
         if member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader()) {
             for reindex in state.extension.reindexes.values() {
-                commands.extend(plan_step(member, &state, reindex, measure_age(reindex.target, Some(reindex.phase))));
+                let phase_age = measure_age(reindex.target, Some(reindex.phase));
+                let key = (reindex.target, get_epoch(state.index));
+                if may_have_lost_switch(&state, reindex) && !unswitched.contains(&key) {
+                    match find_lost_switch(member, reindex).await {
+                        Some(None) => drop(unswitched.insert(key)),
+                        result => commands.extend(result.flatten().filter(|_| state.version >= FormatVersion::V3)),
+                    }
+                } else {
+                    commands.extend(plan_step(member, &state, reindex, phase_age));
+                }
             }
             let retired = state.extension.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
             for generation in
@@ -52,6 +63,38 @@ pub(super) async fn control_reindexes(member: &Member) -> Infallible {
     }
 }
 
+fn may_have_lost_switch(state: &ClusterState, reindex: &Reindex) -> bool {
+    matches!(reindex.phase, Phase::Copying { round: index } | Phase::Freezing { attempt: index }
+        if get_epoch(index) < get_epoch(state.index))
+}
+
+/// Returns the command that repeats a switch which a forced recovery of the metadata has lost, if a shard of the source is
+/// retired. Only the target has the documents then. Returns `None` if the shards do not answer.
+async fn find_lost_switch(member: &Member, reindex: &Reindex) -> Option<Option<ReindexCommand>> {
+    let (snapshot, deadline) = (member.catalog.snapshot.load_full(), member.runtime.now() + FREEZE_TIMEOUT);
+    let (source, target) = (snapshot.find_by_id(reindex.source)?, snapshot.find_by_id(reindex.target)?);
+    if !member.coordinator.has_retired_shard(&source.routes, deadline).await? {
+        return Some(None);
+    }
+    let import_indexes = member.coordinator.get_all_read_indexes(&target.routes, deadline).await.ok()?;
+    Some(Some(ReindexCommand::RepeatSwitch { target: reindex.target, import_indexes }))
+}
+
+/// Returns whether each shard of `target` would begin with a majority. After a forced recovery, the metadata names the lost
+/// disks until their nodes have joined again.
+fn has_majorities(member: &Member, target: &Collection) -> bool {
+    let recovery = member.multiraft.get_recovery();
+    let is_up = |&&(node, disk): &&_| {
+        node == member.config.id
+            || (member.multiraft.is_node_alive(node) && recovery.get_peer_disk_id(node) == Some(disk))
+    };
+    target
+        .shards
+        .iter()
+        .map(|it| &it.initial_members)
+        .all(|members| 2 * members.iter().filter(is_up).count() > members.len())
+}
+
 fn plan_step(member: &Member, state: &ClusterState, reindex: &Reindex, phase_age: Duration) -> Option<ReindexCommand> {
     match reindex.phase {
         Phase::Freezing { attempt } if phase_age >= FREEZE_TIMEOUT || reindex.needs_restart => {
@@ -62,6 +105,7 @@ fn plan_step(member: &Member, state: &ClusterState, reindex: &Reindex, phase_age
                 (state.find_generation(reindex.source)?, &state.find_generation(reindex.target)?.settings);
             let (id, is_alive) = (member.runtime.random.generate_u64(), |node| member.multiraft.is_node_alive(node));
             Some(match plan_reindex(state, source, id, settings.clone(), is_alive) {
+                Ok(target) if !has_majorities(member, &target) => return None,
                 Ok(target) => ReindexCommand::Begin {
                     source: source.id,
                     target,

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_metadata::{Phase, ProgressReport, Reindex, ShardProgress};
+use raftsearch_metadata::{Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress};
 use raftsearch_model::{
-    ChangeQuery, CollectionId, DocumentChange, FeedPosition, FormatVersion, LogIndex, ShardChanges, ShardId, get_epoch,
+    ChangeQuery, CollectionId, DocumentChange, Error, ErrorCode, FeedPosition, FormatVersion, LogIndex, ShardChanges,
+    ShardId, get_epoch,
 };
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{Command, Fence, Import};
@@ -14,6 +15,7 @@ use raftsearch_shard::{Command, Fence, Import};
 use super::commit_command;
 use super::pages::{MAX_PAGE_BYTES, PageBudget};
 use super::reports::Reports;
+use crate::background::PROPOSAL_TIMEOUT;
 use crate::catalog::{CollectionEntry, LocalReplica};
 use crate::member::Member;
 
@@ -26,6 +28,7 @@ const IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait between two reads of a shard that has no further change. Its changes are the work of the switch.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const DISK_FULL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_BACKOFF: Duration = Duration::from_millis(20);
 /// The throttle delays a batch for at most this long, so that the copy ends under any load.
 const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(500);
@@ -41,8 +44,10 @@ pub(super) struct Copier<'a> {
     target: CollectionId,
     shard: ShardId,
     import_indexes: BTreeMap<ShardId, LogIndex>,
-    /// When the rate limit allows the next page.
-    next_page_time: Instant,
+    /// When the last page began, and how many of its documents count for the rate limit.
+    last_page: (Instant, u64),
+    /// Since when every import has been refused for a full disk.
+    disk_full_start: Option<Instant>,
     /// The local shards of the target whose builds have not ended since the copy, and the end of the wait for them.
     settling: Option<(Vec<ShardId>, Instant)>,
 }
@@ -57,6 +62,11 @@ enum PageOutcome {
     Expired,
 }
 
+/// Returns the limit of each shard of the source, in documents per second.
+fn get_shard_rate(reindex: &Reindex) -> Option<f64> {
+    reindex.max_documents_per_second.map(|rate| f64::from(rate) / reindex.shards.len() as f64)
+}
+
 impl<'a> Copier<'a> {
     pub fn new(
         member: &'a Member,
@@ -66,8 +76,19 @@ impl<'a> Copier<'a> {
         target: CollectionId,
     ) -> Self {
         let shard = replica.reader.get_descriptor().shard;
-        let (import_indexes, next_page_time) = (BTreeMap::new(), member.runtime.now());
-        Self { member, reports, pages, replica, target, shard, import_indexes, next_page_time, settling: None }
+        let (import_indexes, last_page) = (BTreeMap::new(), (member.runtime.now(), 0));
+        Self {
+            member,
+            reports,
+            pages,
+            replica,
+            target,
+            shard,
+            import_indexes,
+            last_page,
+            disk_full_start: None,
+            settling: None,
+        }
     }
 
     /// Returns once the reindex has ended or the replica no longer leads.
@@ -127,9 +148,12 @@ impl<'a> Copier<'a> {
         let (member, replica, phase) = (self.member, self.replica, reindex.phase);
         let (stored, now) = (reindex.shards[self.shard as usize].as_ref(), member.runtime.now());
         let was_finished = progress.finished_phase == Some(phase);
+        let (page_time, page_count) = self.last_page;
+        let next_page_time = page_time
+            + get_shard_rate(reindex).map_or(Duration::ZERO, |rate| Duration::from_secs_f64(page_count as f64 / rate));
         let outcome = match phase {
-            Phase::Copying { .. } if now < self.next_page_time && reindex.max_documents_per_second.is_some() => {
-                return FOLLOW_INTERVAL.min(self.next_page_time - now);
+            Phase::Copying { .. } if now < next_page_time => {
+                return FOLLOW_INTERVAL.min(next_page_time - now);
             }
             Phase::Copying { .. } => self.copy_page(reindex, target, progress).await,
             Phase::Freezing { .. } | Phase::Retiring if was_finished => PageOutcome::Complete,
@@ -176,8 +200,7 @@ impl<'a> Copier<'a> {
         let Member { runtime, config, .. } = self.member;
         // Later changes are copied as fast as they are made, or the copy would never end.
         let is_throttled = progress.copied_count < progress.total_count;
-        let max_rate = reindex.max_documents_per_second.filter(|_| is_throttled);
-        let shard_rate = max_rate.map(|rate| f64::from(rate) / reindex.shards.len() as f64);
+        let shard_rate = get_shard_rate(reindex).filter(|_| is_throttled);
         let page_size = config.tuning.reindex_batch_size * BATCHES_PER_PAGE;
         let limit = shard_rate.map_or(page_size, |rate| page_size.min(rate.ceil() as usize));
         let mut permit = self.pages.acquire_permit().await;
@@ -207,6 +230,7 @@ impl<'a> Copier<'a> {
         let page = Import { source: self.shard, is_bulk, changes, deleted_versions };
         if let Err(error) = self.import_page(target, page, is_throttled).await {
             tracing::debug!(shard = self.shard, "cannot import a page: {error}");
+            self.cancel_if_disk_is_full(target, &error).await;
             return PageOutcome::Failed;
         }
         (progress.cursor, progress.deleted_versions_index) = (next, versions_index);
@@ -215,10 +239,23 @@ impl<'a> Copier<'a> {
             true => progress.total_count,
             false => progress.total_count.min(progress.copied_count + initial_count),
         };
-        if let Some(rate) = shard_rate {
-            self.next_page_time = start_time + Duration::from_secs_f64(initial_count as f64 / rate);
-        }
+        (self.last_page, self.disk_full_start) = ((start_time, initial_count), None);
         if is_complete && has_all_versions { PageOutcome::Complete } else { PageOutcome::Incomplete }
+    }
+
+    /// A copy that does not fit would never end, and would keep the disk full for all collections.
+    async fn cancel_if_disk_is_full(&mut self, target: &CollectionEntry, error: &Error) {
+        let now = self.member.runtime.now();
+        self.disk_full_start = (error.code == ErrorCode::DiskFull).then(|| self.disk_full_start.unwrap_or(now));
+        if self.disk_full_start.is_some_and(|start| now - start >= DISK_FULL_TIMEOUT) {
+            tracing::error!(
+                "the reindex of collection \"{}\" is cancelled, because its copy has filled a disk",
+                target.routes.name
+            );
+            let command = raftsearch_metadata::Command::Reindex(ReindexCommand::Cancel(self.target));
+            self.member.propose_command(command, now + PROPOSAL_TIMEOUT).await.ok();
+            self.disk_full_start = None;
+        }
     }
 
     /// Commits `page` in batches that are short enough not to delay the searches and writes of the target's nodes.

@@ -7,6 +7,7 @@ mod control;
 mod copier;
 mod pages;
 mod reports;
+mod retirement;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -55,8 +56,12 @@ impl Duty {
 
 pub(super) async fn run_reindexes(member: &Member) -> Infallible {
     let reports = Reports::default();
-    let tasks =
-        futures::join!(lead_shards(member, &reports), reports.send_reports(member), control::control_reindexes(member));
+    let tasks = futures::join!(
+        lead_shards(member, &reports),
+        reports.send_reports(member),
+        control::control_reindexes(member),
+        retirement::retire_remaining_shards(member, &reports)
+    );
     tasks.0
 }
 

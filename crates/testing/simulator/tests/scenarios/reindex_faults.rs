@@ -1,0 +1,178 @@
+//! Reindexes that meet a broken link or a forced recovery.
+//!
+//! The history checker allows no loss, so forced recoveries run on a cluster without it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use raftsearch_model::{
+    CollectionRequest, Consistency, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest, Token,
+    WriteOptions,
+};
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::{Node, Tuning};
+use raftsearch_simulation::{Simulation, initialize_logging};
+use raftsearch_simulator::{Cluster, Member};
+
+use crate::harness::*;
+use crate::reindex::{TIMEOUT, request_shards, request_slowly};
+
+const COLLECTION: &str = "main";
+
+/// Returns the metadata leader and the two other nodes.
+fn list_metadata_roles(cluster: &Cluster) -> [Rc<Member>; 3] {
+    let leader = cluster.get_multiraft(1).unwrap().get_replica(GroupId::METADATA).unwrap().get_leader().unwrap();
+    [0, 1, 2].map(|offset| cluster.get_member((leader + offset - 1) % 3 + 1))
+}
+
+fn cut_link(cluster: &Cluster, left: &Member, right: &Member) {
+    cluster.simulation.get_network().partition(std::slice::from_ref(&left.host), std::slice::from_ref(&right.host));
+}
+
+#[test]
+fn a_link_that_breaks_at_any_step_of_the_switch_blocks_no_write_through_the_third_node() {
+    for delay_ms in 0..12 {
+        run_scenario(0..1, (6, 3), async |harness| {
+            let [leader, stale, third] = list_metadata_roles(harness.cluster);
+            harness.begin_reindex(&request_shards(4)).await.unwrap();
+            let metadata = harness.cluster.get_multiraft(stale.id).unwrap().get_replica(GroupId::METADATA).unwrap();
+            let reader = metadata.get_reader().unwrap().downcast_ref::<raftsearch_metadata::MetadataReader>().unwrap();
+            while reader.get_state().get_reindex_status(COLLECTION).is_none_or(|it| it.phase != ReindexPhase::Switching)
+            {
+                harness.cluster.simulation.sleep(Duration::from_micros(100)).await;
+            }
+            harness.sleep_millis(delay_ms).await;
+            cut_link(harness.cluster, &leader, &stale);
+            harness.sleep_millis(3000).await;
+            harness.commit(&third, (0..30).map(|id| create_put(id, "open"))).await;
+            harness.cluster.simulation.get_network().heal();
+            harness.finish_reindex(&request_shards(4), TIMEOUT).await.unwrap();
+            harness.assert_tickets(0..30).await;
+        });
+    }
+}
+
+/// Repeats `request` until it succeeds.
+async fn retry_call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    cluster: &Cluster,
+    member: &Member,
+    request: impl Fn(Node) -> F,
+) -> T {
+    let call = async || member.call(TIMEOUT, &request).await.ok_or("no answer")?.map_err(|error| error.to_string());
+    cluster.wait_until(TIMEOUT, call).await.unwrap()
+}
+
+/// Runs `scenario` with the tokens of 60 tickets in a collection of 1 shard.
+fn run_recovery_scenario(replicas: u32, scenario: impl AsyncFn(&Cluster, Vec<Token>)) {
+    initialize_logging();
+    for seed in 0..3 {
+        let cluster = Cluster::new(Simulation::new(seed), 3, 0, Tuning::create_for_simulation());
+        cluster.run(async {
+            let create = |node: Node| async move {
+                let request =
+                    CollectionRequest { shards: Some(1), replicas: Some(replicas), ..CollectionRequest::new(2) };
+                node.create_collection(COLLECTION, request).await
+            };
+            retry_call(&cluster, &cluster.get_member(1), create).await;
+            scenario(&cluster, write_tickets(&cluster).await).await;
+        });
+    }
+}
+
+async fn write_tickets(cluster: &Cluster) -> Vec<Token> {
+    let write = |node: Node| async move {
+        let lines = (0..60).map(|id| create_put(id, "open")).collect();
+        let results = node.write_bulk(COLLECTION, lines, WriteOptions::default()).await?;
+        results.into_iter().map(|result| Ok(result?.token)).collect()
+    };
+    retry_call(cluster, &cluster.get_member(1), write).await
+}
+
+async fn finish_reindex(cluster: &Cluster, member: &Member, shard_count: u32) {
+    let reindex = |node: Node| async move { node.begin_reindex(COLLECTION, request_shards(shard_count)).await };
+    let check =
+        async || retry_call(cluster, member, reindex).await.1.map_or(Ok(()), |status| Err(format!("{status:?}")));
+    cluster.wait_until(TIMEOUT, check).await.unwrap();
+}
+
+async fn begin_slow_reindex(cluster: &Cluster, member: &Member) {
+    retry_call(cluster, member, |node| async move { node.begin_reindex(COLLECTION, request_slowly(3)).await }).await;
+    cluster.simulation.sleep(Duration::from_secs(1)).await;
+}
+
+/// Erases the disks of one or two `lost_nodes`, which start again only after the recovery.
+async fn recover_from_loss(cluster: &Cluster, survivor: &Member, lost_nodes: &[NodeId]) {
+    let recover = async {
+        for member in lost_nodes.iter().map(|&node| cluster.get_member(node)) {
+            member.host.cut_power();
+            member.host.get_disk().wipe();
+        }
+        cluster.simulation.get_network().heal();
+        cluster.simulation.sleep(Duration::from_secs(3)).await;
+        let force = |node: Node| {
+            let request =
+                RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss: true, ..Default::default() };
+            async move { node.force_recovery(&request).await }
+        };
+        retry_call(cluster, survivor, force).await;
+        cluster.simulation.sleep(Duration::from_secs(2)).await;
+    };
+    let [first, last] = [0, lost_nodes.len() - 1].map(|index| cluster.get_member(lost_nodes[index]));
+    cluster.keep_stopped(&first, cluster.keep_stopped(&last, recover)).await;
+}
+
+async fn count_tickets(member: &Member, tokens: Vec<Token>) -> Result<usize, ErrorCode> {
+    let search = |node: Node| async move {
+        let tokens = node.resolve_tokens(COLLECTION, tokens).await?;
+        node.search(COLLECTION, SearchRequest { tokens, ..create_search(Consistency::Linearizable) }).await
+    };
+    member.call(TIMEOUT, search).await.unwrap().map(|response| response.hits.len()).map_err(|error| error.code)
+}
+
+#[test]
+fn the_token_of_a_lost_write_stays_invalid_beside_later_tokens_and_after_a_reindex() {
+    run_recovery_scenario(1, async |cluster, first_tokens| {
+        let [member, lost, _] = list_metadata_roles(cluster);
+        finish_reindex(cluster, &member, 6).await;
+        let second_tokens = write_tickets(cluster).await;
+        recover_from_loss(cluster, &member, &[lost.id]).await;
+        let last_tokens = write_tickets(cluster).await;
+        assert_eq!(
+            count_tickets(&member, [second_tokens, last_tokens.clone()].concat()).await,
+            Err(ErrorCode::InvalidToken)
+        );
+        finish_reindex(cluster, &member, 2).await;
+        assert_eq!(count_tickets(&member, first_tokens).await, Err(ErrorCode::InvalidToken));
+        assert_eq!(count_tickets(&member, last_tokens).await, Ok(60));
+    });
+}
+
+#[test]
+fn a_reindex_restarts_on_the_new_disks_after_a_forced_recovery() {
+    run_recovery_scenario(3, async |cluster, _| {
+        let survivor = cluster.get_member(1);
+        begin_slow_reindex(cluster, &survivor).await;
+        recover_from_loss(cluster, &survivor, &[2, 3]).await;
+        finish_reindex(cluster, &survivor, 3).await;
+        assert_eq!(count_tickets(&survivor, Vec::new()).await, Ok(60));
+    });
+}
+
+#[test]
+fn a_switch_that_a_forced_recovery_of_the_metadata_has_lost_is_repeated() {
+    run_recovery_scenario(3, async |cluster, _| {
+        let [leader, survivor, third] = list_metadata_roles(cluster);
+        // Each node leads some of these shards.
+        finish_reindex(cluster, &leader, 6).await;
+        begin_slow_reindex(cluster, &leader).await;
+        survivor.host.kill();
+        cluster.keep_stopped(&survivor, finish_reindex(cluster, &leader, 3)).await;
+        cut_link(cluster, &leader, &survivor);
+        cluster.simulation.sleep(Duration::from_secs(10)).await;
+        recover_from_loss(cluster, &survivor, &[leader.id, third.id]).await;
+        finish_reindex(cluster, &survivor, 3).await;
+        // The survivor has the new shards that the third node led.
+        assert!(count_tickets(&survivor, Vec::new()).await.unwrap() >= 20);
+        assert_eq!(count_tickets(&survivor, write_tickets(cluster).await).await, Ok(60));
+    });
+}
