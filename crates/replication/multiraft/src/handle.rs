@@ -347,9 +347,9 @@ impl ReplicaHandle {
         result
     }
 
-    /// Returns whether a requested removal of unused files has not finished.
+    /// Returns whether a requested removal of unused files has not finished. A damaged replica removes none.
     pub(crate) fn is_cleanup_pending(&self) -> bool {
-        self.is_cleanup_requested.load(Acquire) || self.is_cleanup_running.load(Acquire)
+        !self.is_damaged() && (self.is_cleanup_requested.load(Acquire) || self.is_cleanup_running.load(Acquire))
     }
 
     pub(crate) fn close(&self) {

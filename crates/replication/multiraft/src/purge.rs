@@ -36,9 +36,8 @@ impl MultiRaft {
 
     /// Removes every entry that is applied now from the WAL's files, and every file that only older checkpoints need.
     ///
-    /// `groups`, and all others with such entries, are checkpointed. It waits for live followers that still need the
-    /// entries, for a full disk and for the repair of a damaged replica, so the caller sets a timeout. Nothing is
-    /// promised after an error or a timeout, or for a replica that is closed meanwhile.
+    /// `groups`, and all others with such entries, are checkpointed. It waits for a full disk, so the caller sets a
+    /// timeout. Nothing is promised after an error or a timeout, or for a replica that is damaged or closed meanwhile.
     pub async fn purge_log(&self, groups: Range<GroupId>) -> anyhow::Result<()> {
         // The checkpoints come first, because the clean segment gets a copy of each group's newest one.
         join_all(self.call_driver(|sender| Command::CheckpointGroups(groups, sender)).await?).await;

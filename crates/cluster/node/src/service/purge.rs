@@ -71,7 +71,7 @@ impl Service {
             }
             awaited = "the checkpoints that truncate the log".into();
             let groups = GroupId(first_group)..GroupId(first_group + indexes.len() as u64);
-            if is_final { self.finish_purge(groups, &handles).await } else { Ok(()) }
+            if is_final { self.finish_purge(groups, handles).await } else { Ok(()) }
         };
         let result = self.runtime.timeout_at(deadline, purge).await;
         let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
@@ -109,10 +109,23 @@ impl Service {
     }
 
     /// `handles` has the replicas of `groups` whose rewrites have finished.
-    async fn finish_purge(&self, groups: Range<GroupId>, handles: &[Arc<ReplicaHandle>]) -> anyhow::Result<()> {
+    async fn finish_purge(&self, groups: Range<GroupId>, mut handles: Vec<Arc<ReplicaHandle>>) -> anyhow::Result<()> {
+        // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
+        let entry = self.catalog.snapshot.load().entries.get(&groups.start.0).cloned();
+        for routes in entry.iter().flat_map(|entry| &entry.routes.generation.retired_routes) {
+            let retired_groups = (routes.first_group..).take(routes.shards.len());
+            for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
+                ensure!(handle.is_ready(), "the replica of group {} is not ready", handle.get_group());
+                handles.push(handle);
+            }
+        }
         self.multiraft.purge_log(groups).await?;
         for handle in handles {
-            ensure!(!handle.is_closed(), "the replica of group {} was replaced", handle.get_group());
+            ensure!(
+                !handle.is_closed() && !handle.is_damaged(),
+                "the replica of group {} was replaced or is damaged",
+                handle.get_group()
+            );
         }
         // It may be the last copy of other data, so the operator decides.
         let paths = self.multiraft.get_recovery().list_quarantines().await?;

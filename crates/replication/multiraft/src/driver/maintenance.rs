@@ -38,11 +38,16 @@ const MIN_WRITE_ALLOWANCE_BYTES: u64 = 128 << 10;
 /// One pass writes entries again only up to the free space divided by this.
 const REWRITE_DIVISOR: u64 = 16;
 
+/// A purge waits this many quorum timeouts for lagging followers, which afterward need a snapshot.
+const PURGE_QUORUM_TIMEOUTS: u64 = 2;
+
 pub(super) struct Maintenance {
     pub is_requested: bool,
     tick_delay: metrics::Histogram,
     /// No record below this WAL position may be kept.
-    pub purge_position: u64,
+    purge_position: u64,
+    /// The tick at which the oldest unfinished purge began.
+    purge_tick: u64,
     pub sync_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
     disk: DiskMonitor,
     space_account: SpaceAccount,
@@ -86,6 +91,7 @@ impl Maintenance {
             is_requested: false,
             tick_delay: metrics::histogram!("raftsearch_raft_tick_delay_seconds"),
             purge_position: 0,
+            purge_tick: 0,
             sync_waiters: Vec::new(),
             disk: DiskMonitor::new(&shared.tuning),
             space_account: shared.disk_budget.open_account(Default::default()),
@@ -212,6 +218,20 @@ impl Driver {
         gauges.is_disk_slow.set(u8::from(self.maintenance.disk.is_slow()));
     }
 
+    /// Lets no record below the WAL byte `position` remain, and ends the leases on older checkpoints.
+    pub(super) fn purge_below(&mut self, position: u64) {
+        if !self.is_purging() {
+            self.maintenance.purge_tick = self.context.tick;
+        }
+        self.maintenance.purge_position = self.maintenance.purge_position.max(position);
+        self.groups.values_mut().for_each(|group| group.end_superseded_leases());
+    }
+
+    fn is_purging(&self) -> bool {
+        let log = self.context.writer.get_log();
+        log.get_end_position().saturating_sub(log.get_byte_count()) < self.maintenance.purge_position
+    }
+
     fn compute_horizons(&self) -> Horizons {
         let (tuning, writer) = (&self.context.shared.tuning, &self.context.writer);
         let end_position = writer.get_log().get_end_position();
@@ -230,14 +250,20 @@ impl Driver {
             && self.context.tick >= self.maintenance.rewrite_tick + QUIESCENCE_DELAY_TICKS;
         let rewrite_interval_bytes = u64::from(tuning.wal_segment_bytes).min(limits.retained_bytes / 4);
         let purge_position = self.maintenance.purge_position;
-        let is_purging = end_position.saturating_sub(writer.get_log().get_byte_count()) < purge_position;
+        let is_purging = self.is_purging();
+        let is_purge_overdue =
+            self.context.tick >= self.maintenance.purge_tick + PURGE_QUORUM_TIMEOUTS * self.context.quorum_ticks;
         Horizons {
             checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(purge_position),
             retention_position: end_position.saturating_sub(limits.retained_bytes).max(purge_position),
             backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
             is_purging,
             rewrite_budget_bytes: self.context.space.free_bytes / REWRITE_DIVISOR,
-            limit_position: end_position.saturating_sub(limit_bytes),
+            limit_position: end_position.saturating_sub(limit_bytes).max(if is_purge_overdue {
+                purge_position
+            } else {
+                0
+            }),
             checkpoint_budget: tuning.max_concurrent_checkpoints.saturating_sub(running_checkpoint_count),
             // Rewritten records must not be the only cause of the next rewrite.
             may_rewrite: writer.is_durable(self.maintenance.pending_release.map_or(0, |(batch, _)| batch))

@@ -268,8 +268,7 @@ impl Driver {
                 self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender))
             }
             Command::PurgeBelow(position, sender) => {
-                self.maintenance.purge_position = self.maintenance.purge_position.max(position);
-                self.groups.values_mut().for_each(|group| group.end_superseded_leases());
+                self.purge_below(position);
                 let _ = sender.send(());
             }
             Command::Shutdown(sender) => {

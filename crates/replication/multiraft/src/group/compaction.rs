@@ -102,7 +102,7 @@ impl Group {
         self.checkpoints.required_index = self.checkpoints.required_index.max(index);
     }
 
-    /// Requests a checkpoint that starts after this call. The receiver fails if the replica is closed first.
+    /// Requests a checkpoint that starts after this call. The receiver fails if the replica is closed or damaged first.
     pub fn request_new_checkpoint(&mut self) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.checkpoints.next_waiters.retain(|waiter| !waiter.is_closed());
@@ -216,6 +216,10 @@ impl Group {
 
     fn request_checkpoint_if_due(&mut self, context: &Context, horizons: &mut Horizons) {
         let checkpoints = &mut self.checkpoints;
+        if self.handle.is_damaged() {
+            checkpoints.next_waiters.clear();
+            return checkpoints.running_waiters.clear();
+        }
         let (checkpoint_index, applied_index) = (checkpoints.newest.index, self.handle.get_applied_index());
         if checkpoints.is_running || applied_index < checkpoint_index || horizons.checkpoint_budget == 0 {
             return;
@@ -234,7 +238,7 @@ impl Group {
                 .is_some_and(|flag| flag.load(Relaxed))
             || !checkpoints.next_waiters.is_empty()
             || (checkpoint_index + 1..=applied_index).contains(&checkpoints.required_index);
-        if checkpoints.retry_tick.map_or(is_due, |tick| context.tick >= tick) && !self.handle.is_damaged() {
+        if checkpoints.retry_tick.map_or(is_due, |tick| context.tick >= tick) {
             horizons.checkpoint_budget -= 1;
             (checkpoints.is_running, checkpoints.start_tick) = (true, context.tick);
             checkpoints.running_waiters.append(&mut checkpoints.next_waiters);
@@ -276,7 +280,8 @@ impl Group {
         let is_old = |group: &Self| {
             group.raft.store().get_location(first_index).is_some_and(|location| location.position < retention_position)
         };
-        let awaits_checkpoint = horizons.is_purging && self.handle.get_applied_index() >= first_index;
+        let awaits_checkpoint =
+            horizons.is_purging && !self.handle.is_damaged() && self.handle.get_applied_index() >= first_index;
         if is_old(self) && !awaits_checkpoint && first_index >= self.raft.store().get_first_cached_index() {
             let Some(remainder) = horizons.rewrite_budget_bytes.checked_sub(self.get_cache_bytes()) else { return };
             horizons.rewrite_budget_bytes = remainder;

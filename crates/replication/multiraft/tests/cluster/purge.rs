@@ -3,7 +3,7 @@
 use raftsearch_multiraft::{GroupId, Tuning};
 use raftsearch_runtime::Pool;
 
-use crate::harness::{Cluster, GROUP, milliseconds, run_group};
+use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 
 const SECRET: &[u8] = b"text that must be purged";
 
@@ -78,5 +78,45 @@ fn a_purge_covers_entries_that_were_applied_before_they_were_durable() {
         cluster.get_host(2).run(async move { multi_raft.purge_log(GROUP..GROUP).await }).await.unwrap().unwrap();
         cluster.sleep(500).await;
         assert!(!is_secret_in_wal(cluster, 2));
+    });
+}
+
+/// Purges on node 1, and returns whether that ended within 10 s.
+async fn purge_within_timeout(cluster: &Cluster) -> bool {
+    let multi_raft = cluster.find_node(1).unwrap();
+    tokio::select! {
+        biased;
+        result = cluster.get_host(1).run(async move { multi_raft.purge_log(GROUP..GroupId(2)).await }) => result.unwrap().is_ok(),
+        () = cluster.sleep(10_000) => false,
+    }
+}
+
+#[test]
+fn a_damaged_replica_of_another_group_blocks_neither_a_purge_nor_the_wal() {
+    run_group(Tuning::create_for_small_logs(), async |cluster| {
+        let damaged = GroupId(2);
+        cluster.create_group(damaged, &[1], 1);
+        cluster.write_many(damaged, 1).await;
+        cluster.get_replica(1, damaged).discard_state();
+        assert!(purge_within_timeout(cluster).await);
+        cluster.write_many(GROUP, 1000).await;
+        assert!(cluster.count_file_bytes(1, "wal") < 160 << 10);
+    });
+}
+
+#[test]
+fn a_full_follower_of_another_group_does_not_block_a_purge() {
+    run_cluster(1, 3, Tuning::default(), async |cluster| {
+        let lagging = GroupId(2);
+        cluster.create_group(GROUP, &[1, 2], 1);
+        cluster.create_group(lagging, &[1, 2, 3], 1);
+        cluster.wait_until_converged(lagging, &[1, 2, 3]).await;
+        cluster.get_host(3).get_disk().set_available_bytes(Some(0));
+        for _ in 0..10 {
+            cluster.write_through(&[1], lagging, 100 << 10).await;
+        }
+        assert!(purge_within_timeout(cluster).await);
+        cluster.get_host(3).get_disk().set_available_bytes(None);
+        cluster.wait_until_converged(lagging, &[1, 2, 3]).await;
     });
 }
