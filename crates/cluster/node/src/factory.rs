@@ -3,11 +3,15 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use raftsearch_analyzer::Analyzer;
 use raftsearch_index::IndexOptions;
 use raftsearch_metadata::MetadataStateMachine;
 use raftsearch_multiraft::{Checkpoint, EntryClass, GroupId, StateMachine, StateMachineFactory};
 use raftsearch_runtime::Runtime;
-use raftsearch_shard::ShardStateMachine;
+use raftsearch_shard::{ShardDescriptor, ShardStateMachine};
+
+/// A text of distinct compounds has more postings than bytes.
+const COMPOUND_EXPANSION_FACTOR: u64 = 40;
 
 pub(crate) struct Factory {
     runtime: Runtime,
@@ -39,6 +43,14 @@ impl StateMachineFactory for Factory {
 
     fn needs_warmup(&self, group: GroupId) -> bool {
         group != GroupId::METADATA
+    }
+
+    fn get_expansion_factor(&self, group: GroupId, descriptor: &Bytes) -> Option<u64> {
+        let splits_compounds = |ShardDescriptor { settings, .. }| {
+            Analyzer::new(&settings.analyzer, settings.analyzer_version).is_ok_and(Analyzer::splits_compounds)
+        };
+        (group != GroupId::METADATA && ShardDescriptor::decode(descriptor).is_ok_and(splits_compounds))
+            .then_some(COMPOUND_EXPANSION_FACTOR)
     }
 
     fn classify_entry(&self, data: &[u8]) -> EntryClass {

@@ -24,11 +24,15 @@ const MAX_INLINE_BATCH_BYTES: u64 = 32 << 10;
 const MAX_INLINE_STATE_BYTES: u64 = 128 << 10;
 /// A longer backlog is published in several batches.
 const MAX_BATCH_BYTES: u64 = 2 << 20;
-/// What applying a batch that leaves the shared workers is expected to allocate.
+/// About the most state that a batch reads before it is full.
+const MAX_BATCH_STATE_BYTES: u64 = 8 << 20;
+/// What applying a batch that leaves the shared workers is expected to allocate, unless its state machine expands it.
 const BATCH_MEMORY_BYTES: u64 = 64 << 20;
 /// A wait for memory or for builds polls at an eighth of its duration, because hundreds of replicas may wait at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A batch above [`BATCH_MEMORY_BYTES`] waits this long for the next build, so that it does not start between two.
+const BUILD_START_TIMEOUT: Duration = Duration::from_millis(500);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint's data must fit into one WAL record.
 const MAX_CHECKPOINT_DATA_BYTES: usize = 32 << 20;
@@ -149,16 +153,27 @@ impl Applier {
 
     async fn apply_batch(&mut self, mut machine: Machine, mut entries: Vec<LogEntry>) -> anyhow::Result<Machine> {
         let first_index = self.applied.index + 1;
-        let is_small = entries.iter().map(LogEntry::get_size).sum::<u64>() <= MAX_INLINE_BATCH_BYTES;
-        let costs = entries.iter().filter(|entry| entry.is_command()).map(|entry| machine.estimate_cost(&entry.data));
+        let entry_bytes: u64 = entries.iter().map(LogEntry::get_size).sum();
         // A cold replica's reads wait for the disk.
-        let is_inline = is_small && !self.handle.is_cold() && costs.sum::<u64>() <= MAX_INLINE_STATE_BYTES;
+        let is_inline = entry_bytes <= MAX_INLINE_BATCH_BYTES
+            && !self.handle.is_cold()
+            && estimate_state_bytes(&machine, &entries) <= MAX_INLINE_STATE_BYTES;
         let pool = if self.is_catching_up() { Pool::Background } else { Pool::Compute };
         let outputs;
         if is_inline {
             outputs = apply_entries(&mut machine, first_index, &entries);
         } else {
-            let _memory = self.reserve_batch_memory().await;
+            let factor =
+                self.shared.factory.get_expansion_factor(self.handle.get_group(), self.handle.get_descriptor());
+            let mut excess_bytes = 0;
+            if let Some(factor) = factor {
+                let state_bytes;
+                let job = move || (estimate_state_bytes(&machine, &entries), machine, entries);
+                (state_bytes, machine, entries) = self.shared.runtime.run_blocking(pool, job).await;
+                let input_bytes = entry_bytes + state_bytes.min(MAX_BATCH_STATE_BYTES);
+                excess_bytes = (input_bytes * factor).saturating_sub(BATCH_MEMORY_BYTES);
+            }
+            let _memory = self.reserve_batch_memory(excess_bytes).await;
             let job = move || (apply_entries(&mut machine, first_index, &entries), machine, entries);
             (outputs, machine, entries) = self.shared.runtime.run_blocking(pool, job).await;
         }
@@ -177,14 +192,22 @@ impl Applier {
     }
 
     /// Limits how many costly batches a node applies at once. They also wait while the state machines exceed their
-    /// share of memory by half and a build is about to free some.
-    async fn reserve_batch_memory(&mut self) -> Option<Reservation> {
+    /// share of memory by half and a build is about to free some. `excess_bytes` is what the batch may allocate beyond
+    /// [`BATCH_MEMORY_BYTES`].
+    async fn reserve_batch_memory(&mut self, excess_bytes: u64) -> Option<Reservation> {
         let (memory, start) = (&self.shared.runtime.memory, self.shared.runtime.now());
+        let mut build_time = start;
         while !self.must_stop() && self.handle.get_group() != GroupId::METADATA {
             let used_bytes = memory.get_used_bytes(MemoryUse::Memtables) + memory.get_used_bytes(MemoryUse::Views);
-            let is_full = used_bytes > memory.get_share_bytes(MemoryUse::Memtables) / 2 * 3;
-            if !(is_full && memory.get_used_bytes(MemoryUse::Builds) > 0)
-                && let Ok(reservation) = memory.try_reserve(MemoryUse::Entries, BATCH_MEMORY_BYTES)
+            let is_full =
+                used_bytes + excess_bytes.min(used_bytes) > memory.get_share_bytes(MemoryUse::Memtables) / 2 * 3;
+            let (now, is_building) = (self.shared.runtime.now(), memory.get_used_bytes(MemoryUse::Builds) > 0);
+            if is_building {
+                build_time = now;
+            }
+            let expects_build = is_building || (excess_bytes > 0 && now < build_time + BUILD_START_TIMEOUT);
+            if !(is_full && expects_build)
+                && let Ok(reservation) = memory.try_reserve(MemoryUse::Entries, BATCH_MEMORY_BYTES + excess_bytes)
             {
                 return Some(reservation);
             }
@@ -283,6 +306,10 @@ impl Applier {
 /// Clears `flag` and returns its previous value, without a write in the common case.
 fn take_flag(flag: &std::sync::atomic::AtomicBool) -> bool {
     flag.load(Relaxed) && flag.swap(false, AcqRel)
+}
+
+fn estimate_state_bytes(machine: &Machine, entries: &[LogEntry]) -> u64 {
+    entries.iter().filter(|entry| entry.is_command()).map(|entry| machine.estimate_cost(&entry.data)).sum()
 }
 
 fn is_disk_full(error: &anyhow::Error) -> bool {

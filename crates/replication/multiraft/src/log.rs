@@ -70,6 +70,10 @@ impl ReplicaLog {
         self.start_index
     }
 
+    pub fn set_start_term(&mut self, term: u64) {
+        self.start_term = term;
+    }
+
     pub fn get_last_index(&self) -> LogIndex {
         self.start_index + self.slots.len() as u64
     }
@@ -120,6 +124,12 @@ impl ReplicaLog {
         self.slots.push_back(Slot { term: entry.term, location: None });
         self.cache_bytes += entry.get_size();
         self.cache.push_back(entry);
+    }
+
+    /// Appends a stored entry, without its data, to a log that caches nothing. Removes the previous entries from `index` on.
+    pub fn append_evicted(&mut self, index: LogIndex, term: u64, location: RecordLocation) {
+        self.slots.truncate((index - self.start_index - 1) as usize);
+        self.slots.push_back(Slot { term, location: Some(location) });
     }
 
     /// Puts back the data of the entries that directly precede the cache.

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_recovery::{Recovery, RecoveryConfig};
-use raftsearch_runtime::{DiskBudget, Instant, Runtime};
+use raftsearch_runtime::{DiskBudget, Instant, Pool, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{Command, Driver, Inbox, NodeProblems};
-use crate::replay::replay_records;
+use crate::replay::replay_log;
 use crate::shared::{ByteBudget, Registry, Shared};
 use crate::snapshot::register_snapshot_service;
 use crate::subscription::Subscribers;
@@ -60,8 +60,9 @@ impl Startup {
 
     /// Waits until the cluster is founded or joined, then starts the replicas that are on the disk.
     pub async fn finish(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
-        let (recovery, records) = self.recovery.finish().await?;
-        let restored = replay_records(records)?;
+        let recovery = self.recovery.finish().await?;
+        let log = recovery.get_log().clone();
+        let restored = self.runtime.run_blocking(Pool::Log, move || replay_log(&log)).await?;
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let (proposals, proposal_receiver) = mpsc::unbounded_channel();
         let inbox = Inbox { commands: command_receiver, proposals: proposal_receiver };

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
-use raftsearch_wal::Batch;
+use raftsearch_recovery::Log;
+use raftsearch_wal::{Batch, RecordLocation};
 use serde::{Deserialize, Serialize};
 
 use crate::log::LogEntry;
@@ -129,4 +130,16 @@ impl WalRecord {
 pub(crate) fn decode_entry(payload: &Bytes) -> anyhow::Result<(EntryHeader, Bytes)> {
     let (header, data) = postcard::take_from_bytes(payload)?;
     Ok((header, payload.slice_ref(data)))
+}
+
+/// Reads the entry of `group` at `index` from `location`. It blocks.
+pub(crate) fn read_entry(
+    wal: &Log,
+    group: GroupId,
+    index: LogIndex,
+    location: RecordLocation,
+) -> anyhow::Result<LogEntry> {
+    let (header, data) = decode_entry(&wal.read_record(location)?)?;
+    ensure!((header.group, header.index) == (group, index), "the record at {location:?} is {header:?}");
+    Ok(header.create_entry(data))
 }

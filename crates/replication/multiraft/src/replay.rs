@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use raftsearch_model::LogIndex;
+use raftsearch_recovery::Log;
 use raftsearch_wal::{Record, RecordLocation};
 
-use crate::log::{LogEntry, ReplicaLog};
-use crate::record::{HardState, ReplicaRecord, WalRecord};
+use crate::log::ReplicaLog;
+use crate::record::{HardState, ReplicaRecord, WalRecord, read_entry};
 use crate::{GroupId, ReplicaId};
 
 /// A replica that the WAL describes.
@@ -31,24 +32,21 @@ pub(crate) struct RestoredNode {
 struct ReplayedGroup {
     record: Option<(ReplicaRecord, RecordLocation)>,
     hard_state: HardState,
-    first_index: LogIndex,
-    entries: Vec<(LogEntry, RecordLocation)>,
+    /// It has no data, because a checkpoint may cover gigabytes of entries. Its start term is unknown.
+    log: ReplicaLog,
 }
 
 impl ReplayedGroup {
-    fn add_entry(&mut self, index: LogIndex, entry: LogEntry, location: RecordLocation) {
-        match index.checked_sub(self.first_index).filter(|&offset| offset <= self.entries.len() as u64) {
-            Some(offset) => match self.entries.get_mut(offset as usize) {
-                // The entry was written again so that its old segment could be released.
-                Some(existing) if existing.0.term == entry.term => return existing.1 = location,
-                _ => self.entries.truncate(offset as usize),
-            },
-            None => {
-                self.entries.clear();
-                self.first_index = index;
-            }
+    fn add_entry(&mut self, index: LogIndex, term: u64, location: RecordLocation) {
+        if !(self.log.get_start_index() + 1..=self.log.get_last_index() + 1).contains(&index) {
+            self.log = ReplicaLog::new(index - 1, 0);
         }
-        self.entries.push((entry, location));
+        if self.log.get_term(index) == Some(term) {
+            // The entry was written again so that its old segment could be released.
+            self.log.set_location(index, term, location);
+        } else {
+            self.log.append_evicted(index, term, location);
+        }
     }
 
     fn set_hard_state(&mut self, state: HardState) {
@@ -58,23 +56,20 @@ impl ReplayedGroup {
     fn restore(self, mut record: ReplicaRecord, location: RecordLocation) -> anyhow::Result<RestoredReplica> {
         let checkpoint = &record.checkpoint;
         checkpoint.configuration.validate()?;
-        let mut log = ReplicaLog::new(checkpoint.index, checkpoint.term);
-        let mut entries = (self.first_index..).zip(self.entries).peekable();
-        if let Some((index, (entry, _))) = entries.next_if(|(index, _)| *index <= checkpoint.index) {
-            log = ReplicaLog::new(index, entry.term);
-        }
-        for (index, (entry, location)) in entries {
-            ensure!(index == log.get_last_index() + 1, "the entries before index {index} are missing");
-            let term = entry.term;
-            log.append(index, entry);
-            log.set_location(index, term, location);
+        let (mut log, first_index) = (self.log, checkpoint.index + 1);
+        if log.get_start_index() == log.get_last_index() {
+            log = ReplicaLog::new(checkpoint.index, checkpoint.term);
+        } else if log.get_start_index() < checkpoint.index {
+            log.compact_through(log.get_start_index() + 1);
+        } else {
+            ensure!(log.get_start_index() == checkpoint.index, "entry {first_index} is missing");
+            log.set_start_term(checkpoint.term);
         }
         ensure!(
             log.get_term(checkpoint.index) == Some(checkpoint.term),
             "the log does not contain the checkpoint's index {}",
             checkpoint.index
         );
-        log.evict_through(checkpoint.index);
         let commit_index = self.hard_state.commit_index.max(checkpoint.index);
         ensure!(commit_index <= log.get_last_index(), "the committed entry {commit_index} is missing");
         record.hard_state = HardState { commit_index, ..self.hard_state };
@@ -82,17 +77,22 @@ impl ReplayedGroup {
     }
 }
 
-/// Returns the replicas and tombstones that `records` describe.
-pub(crate) fn replay_records(records: Vec<Record>) -> anyhow::Result<RestoredNode> {
-    let mut groups = BTreeMap::<GroupId, ReplayedGroup>::new();
-    let mut node = RestoredNode::default();
-    for Record { location, kind, payload } in records {
-        let sequence = location.sequence;
+/// The records so far.
+#[derive(Default)]
+pub(crate) struct Replay {
+    groups: BTreeMap<GroupId, ReplayedGroup>,
+    node: RestoredNode,
+}
+
+impl Replay {
+    pub fn add_record(&mut self, Record { location, kind, payload }: Record) -> anyhow::Result<()> {
+        let (Self { groups, node }, sequence) = (self, location.sequence);
         match WalRecord::decode(kind, &payload).with_context(|| format!("WAL record {sequence} is invalid"))? {
-            WalRecord::Entry(header, data) => {
+            WalRecord::Entry(header, _) => {
+                ensure!(header.index > 0, "WAL record {sequence} has the log index 0");
                 let group = groups.entry(header.group).or_default();
                 group.hard_state.commit_index = group.hard_state.commit_index.max(header.commit_index);
-                group.add_entry(header.index, header.create_entry(data), location);
+                group.add_entry(header.index, header.term, location);
             }
             WalRecord::HardState(group, state) => groups.entry(group).or_default().set_hard_state(state),
             WalRecord::Replica(record) => {
@@ -111,13 +111,38 @@ pub(crate) fn replay_records(records: Vec<Record>) -> anyhow::Result<RestoredNod
                 }
             }
         }
+        Ok(())
     }
-    for (id, mut group) in groups {
-        let tombstone = node.tombstones.get(&id).copied().unwrap_or(0);
-        if let Some((record, location)) = group.record.take().filter(|(record, _)| record.replica > tombstone) {
-            let replica = group.restore(record, location).with_context(|| format!("the WAL of group {id} is invalid"));
-            node.replicas.push(replica?);
+
+    /// Returns the tombstones and the replicas, whose logs have no data yet.
+    pub fn finish(self) -> anyhow::Result<RestoredNode> {
+        let mut node = self.node;
+        for (id, mut group) in self.groups {
+            let tombstone = node.tombstones.get(&id).copied().unwrap_or(0);
+            if let Some((record, location)) = group.record.take().filter(|(record, _)| record.replica > tombstone) {
+                let replica =
+                    group.restore(record, location).with_context(|| format!("the WAL of group {id} is invalid"));
+                node.replicas.push(replica?);
+            }
         }
+        Ok(node)
+    }
+}
+
+/// Returns the replicas and tombstones that `wal` describes, with the entries that no checkpoint covers. It blocks.
+pub(crate) fn replay_log(wal: &Log) -> anyhow::Result<RestoredNode> {
+    let (mut replay, mut result) = (Replay::default(), Ok(()));
+    wal.replay_records(|record| {
+        if result.is_ok() {
+            result = replay.add_record(record);
+        }
+    })?;
+    let mut node = result.and_then(|()| replay.finish())?;
+    for RestoredReplica { record, log, .. } in &mut node.replicas {
+        let entries = (record.checkpoint.index + 1..=log.get_last_index()).map(|index| {
+            read_entry(wal, record.group, index, log.get_location(index).expect("a replayed entry has a location"))
+        });
+        log.extend_cache_backward(entries.collect::<anyhow::Result<_>>()?);
     }
     Ok(node)
 }

@@ -114,6 +114,11 @@ pub trait StateMachineFactory: Send + Sync {
         false
     }
 
+    /// Returns the bytes of memory that a replica may take for each byte that an entry has or reads, if that is unusually many.
+    fn get_expansion_factor(&self, _group: GroupId, _descriptor: &Bytes) -> Option<u64> {
+        None
+    }
+
     /// Returns the class of the entry `data`. The driver calls it while disk space is short.
     fn classify_entry(&self, _data: &[u8]) -> EntryClass {
         EntryClass::Write

@@ -100,11 +100,13 @@ impl Tuning {
         }
     }
 
-    /// Returns a copy whose cached and unapplied entries fit a node with `limit_bytes` of memory.
+    /// Returns a copy whose cached, unapplied and replayed entries fit a node with `limit_bytes` of memory.
     pub fn fit_memory(&self, limit_bytes: u64) -> Self {
         Self {
             entry_cache_bytes: self.entry_cache_bytes.min(limit_bytes / 64),
             max_node_unapplied_bytes: self.max_node_unapplied_bytes.min(limit_bytes / 32),
+            checkpoint_wal_bytes: self.checkpoint_wal_bytes.min(limit_bytes / 4),
+            bulk_checkpoint_wal_bytes: self.bulk_checkpoint_wal_bytes.min(limit_bytes / 4),
             ..self.clone()
         }
     }

@@ -8,7 +8,7 @@ use event_listener::Event;
 use parking_lot::Mutex;
 use raftsearch_runtime::{FileIdentity, Pool, Runtime};
 use raftsearch_transport::{NodeId, Transport};
-use raftsearch_wal::{Record, Wal};
+use raftsearch_wal::Wal;
 
 use crate::directory::OpenDirectory;
 use crate::history::Watermark;
@@ -44,8 +44,8 @@ impl Boot {
         config: Arc<RecoveryConfig>,
         transport: Transport,
         directory: OpenDirectory,
-    ) -> (Arc<Self>, Vec<Record>) {
-        let OpenDirectory { files, identity, data_path, wal, records } = directory;
+    ) -> Arc<Self> {
+        let OpenDirectory { files, identity, data_path, wal } = directory;
         let is_copy = identity.file_identity != files.file_identity;
         let boot = Self {
             runtime,
@@ -62,7 +62,7 @@ impl Boot {
             files: Mutex::new(Some(files)),
             saved_revision: AtomicU64::new(0),
         };
-        (Arc::new(boot), records)
+        Arc::new(boot)
     }
 
     /// Completes once `condition` holds.

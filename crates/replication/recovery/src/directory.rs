@@ -37,7 +37,6 @@ pub(crate) struct OpenDirectory {
     pub identity: Identity,
     pub data_path: PathBuf,
     pub wal: Wal,
-    pub records: Vec<Record>,
 }
 
 /// Creates `directory` durably if it is missing, and locks it.
@@ -85,7 +84,7 @@ pub(crate) fn open_directory(
         None => create_identity(runtime, config, &mut files, is_greeted)?,
     };
     let data_path = config.data_directory.join(DATA_NAME);
-    let (wal, mut records) = loop {
+    let (wal, mut identity) = loop {
         if identity.is_rejected {
             quarantine_data(runtime, &config.data_directory, &identity)?;
             identity.replace_disk(runtime);
@@ -95,9 +94,15 @@ pub(crate) fn open_directory(
         runtime.disk.create_directory(&wal_path)?;
         runtime.disk.sync_directory(&data_path)?;
         runtime.disk.sync_directory(&config.data_directory)?;
-        let damage = match Wal::open(runtime, &wal_path, wal_config.clone()) {
-            Ok((wal, records)) => match find_missing_records(&wal, &identity) {
-                None => break (wal, records),
+        let (mut replayed_identity, mut replay_result) = (identity.clone(), Ok(()));
+        let visit = |record: Record| {
+            if record.kind == RESERVED_RECORD_KIND && replay_result.is_ok() {
+                replay_result = log::replay_watermarks(&mut replayed_identity, &record.payload);
+            }
+        };
+        let damage = match Wal::open(runtime, &wal_path, wal_config.clone(), visit) {
+            Ok(wal) => match find_missing_records(&wal, &identity) {
+                None => break replay_result.map(|()| (wal, replayed_identity))?,
                 Some(damage) => damage,
             },
             Err(error @ WalError::Corruption { .. }) => error.to_string(),
@@ -110,15 +115,12 @@ pub(crate) fn open_directory(
         identity.is_rejected = true;
         files.save(&identity)?;
     };
-    for record in records.extract_if(.., |record| record.kind == RESERVED_RECORD_KIND) {
-        log::replay_watermarks(&mut identity, &record.payload)?;
-    }
     if identity.history.current.boot_number == 0 {
         identity.file_identity = files.file_identity;
     }
     identity.history.begin_boot(generate_id(runtime), wal.get_synced_sequence());
     files.save(&identity)?;
-    Ok(OpenDirectory { files, identity, data_path, wal, records })
+    Ok(OpenDirectory { files, identity, data_path, wal })
 }
 
 /// The identity is durable before `data` is created, so `data` without an identity is damage.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raftsearch_runtime::{Pool, SpaceLevel};
 use raftsearch_transport::NodeId;
-use raftsearch_wal::{Batch, DiskFull, RecordLocation, SegmentInfo, Sequence, WalError};
+use raftsearch_wal::{Batch, DiskFull, Record, RecordLocation, SegmentInfo, Sequence, WalError};
 
 use crate::RESERVED_RECORD_KIND;
 use crate::boot::Boot;
@@ -50,6 +50,15 @@ impl Log {
                 None => std::future::pending().await,
             }
         }
+    }
+
+    /// Passes all records to `visit`, of which a new disk id has none. It blocks, and must precede the first append.
+    pub fn replay_records(&self, mut visit: impl FnMut(Record)) -> Result<(), WalError> {
+        self.boot.wal.replay_records(|record| {
+            if record.kind != RESERVED_RECORD_KIND {
+                visit(record);
+            }
+        })
     }
 
     /// Reads the payload of a record and verifies its checksum. It blocks, so it belongs in a job of [`Pool::Disk`].

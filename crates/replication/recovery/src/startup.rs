@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_transport::Transport;
-use raftsearch_wal::Record;
 
 use crate::boot::Boot;
 use crate::bootstrap::FOUNDING_DELAY;
@@ -26,7 +25,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A node that listens, but may not take part in Raft yet. Dropping it closes the transport and the directory.
 pub struct Startup {
     boot: Arc<Boot>,
-    records: Vec<Record>,
     /// `None` once it has passed to the [`Recovery`].
     lock: Option<DirectoryLock>,
 }
@@ -52,8 +50,8 @@ impl Startup {
             }
             result => (result?, start_transport().await?),
         };
-        let (boot, records) = Boot::new(runtime, config, transport, directory);
-        let startup = Self { boot, records, lock: Some(lock) };
+        let boot = Boot::new(runtime, config, transport, directory);
+        let startup = Self { boot, lock: Some(lock) };
         startup.boot.check_configured_cluster().await?;
         startup.boot.start_handshakes();
         Ok(startup)
@@ -64,21 +62,18 @@ impl Startup {
         &self.boot.transport
     }
 
-    /// Waits until the cluster is founded or joined and peers have checked the disk. Returns the replayed records, of
-    /// which a new disk id has none.
-    pub async fn finish(mut self) -> Result<(Recovery, Vec<Record>), RecoveryError> {
+    /// Waits until the cluster is founded or joined and peers have checked the disk.
+    pub async fn finish(mut self) -> Result<Recovery, RecoveryError> {
         loop {
             self.wait_until_member().await;
             self.wait_until_checked().await;
             if self.accept_disk().await? {
-                let recovery = Recovery::start(Arc::clone(&self.boot), self.lock.take());
-                return Ok((recovery, std::mem::take(&mut self.records)));
+                return Ok(Recovery::start(Arc::clone(&self.boot), self.lock.take()));
             }
-            self.records = Vec::new();
             check_saved(self.boot.close().await)?;
             let Boot { runtime, config, transport, .. } = &*self.boot;
             let directory = begin_boot(runtime, config, false).await?;
-            (self.boot, self.records) = Boot::new(runtime.clone(), Arc::clone(config), transport.clone(), directory);
+            self.boot = Boot::new(runtime.clone(), Arc::clone(config), transport.clone(), directory);
             self.boot.start_handshakes();
         }
     }

@@ -37,7 +37,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             offset += payload_bytes as u64;
         });
         let config = WalConfig { segment_bytes: SEGMENT_BYTES, spare_segment_count: 4 };
-        let (wal, _) = Wal::open(&runtime, &directory.path().join("wal"), config)?;
+        let wal = Wal::open(&runtime, &directory.path().join("wal"), config, drop)?;
         for name in ["new segments", "recycled segments"] {
             measure_appends(name, payload_bytes, || {
                 let mut batch = Batch::default();

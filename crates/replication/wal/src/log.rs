@@ -33,9 +33,14 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Opens or creates the log in `directory`, and returns it with its records, all of which are durable.
-    /// The caller makes the name of `directory` durable.
-    pub fn open(runtime: &Runtime, directory: &Path, config: WalConfig) -> Result<(Self, Vec<Record>), WalError> {
+    /// Opens or creates the log in `directory`, and passes its records to `visit`. After a success, all of them are
+    /// durable. The caller makes the name of `directory` durable.
+    pub fn open(
+        runtime: &Runtime,
+        directory: &Path,
+        config: WalConfig,
+        mut visit: impl FnMut(Record),
+    ) -> Result<Self, WalError> {
         let disk = &*runtime.disk;
         let segment_bytes = u64::from(config.segment_bytes);
         disk.create_directory(directory)?;
@@ -43,16 +48,17 @@ impl Wal {
         // The previous process may have been killed between a rename and its sync.
         disk.sync_directory(directory)?;
 
-        let mut records = Vec::new();
-        let mut replayed: Vec<ReplayedSegment> = Vec::new();
+        let mut replayed = None;
         for name in disk.list_directory(directory)? {
             if name.ends_with(SEGMENT_SUFFIX) {
-                replayed.push(ReplayedSegment::read(disk, directory.join(name), replayed.last(), &mut records)?);
+                let segment = ReplayedSegment::open_segment(disk, directory.join(name), replayed)?;
+                segments.live.lock().push_back(Arc::clone(&segment));
+                replayed = Some(ReplayedSegment::read(segment, &mut visit)?);
             } else if name.ends_with(SPARE_SUFFIX) {
                 segments.spares.lock().push(directory.join(name));
             }
         }
-        let (end_offset, next_sequence) = match replayed.last() {
+        let (end_offset, next_sequence) = match replayed {
             Some(last) => {
                 last.check_tail()?;
                 last.sync_last_batch()?;
@@ -60,13 +66,12 @@ impl Wal {
             }
             None => (SECTOR_BYTES as u64, 1),
         };
-        segments.live.lock().extend(replayed.into_iter().map(|replayed| Arc::new(replayed.segment)));
         let last_segment = match segments.find_segment(u64::MAX) {
             Some(segment) => segment,
             None => segments.create_segment(next_sequence, 0)?,
         };
         let writer = Writer::new(last_segment, segment_bytes, end_offset, next_sequence)?;
-        let wal = Self {
+        Ok(Self {
             runtime: runtime.clone(),
             segments,
             synced_sequence: writer.get_synced_sequence().into(),
@@ -77,8 +82,20 @@ impl Wal {
             written_bytes: metrics::counter!("raftsearch_wal_written_bytes_total"),
             written_records: metrics::counter!("raftsearch_wal_written_records_total"),
             size_bytes: metrics::gauge!("raftsearch_wal_size_bytes"),
-        };
-        Ok((wal, records))
+        })
+    }
+
+    /// Reads all records again, one batch at a time, and passes them to `visit`. No append or release may run meanwhile.
+    pub fn replay_records(&self, mut visit: impl FnMut(Record)) -> Result<(), WalError> {
+        let segments = self.segments.live.lock().clone();
+        let end_sequences = segments.iter().skip(1).map(|next| next.header.first_sequence);
+        for (segment, end_sequence) in segments.iter().zip(end_sequences.chain([self.get_synced_sequence() + 1])) {
+            let replayed = ReplayedSegment::read(Arc::clone(segment), &mut visit)?;
+            if replayed.next_sequence != end_sequence {
+                return Err(replayed.create_corruption("the segment has changed since the log was opened"));
+            }
+        }
+        Ok(())
     }
 
     /// Makes `batch` durable with one write and one `fdatasync`, and returns one location per record.

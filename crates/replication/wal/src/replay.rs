@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_runtime::{Disk, File};
@@ -15,9 +16,9 @@ use crate::{Record, RecordLocation, Sequence, WalError};
 /// The size of one read in the search for a batch after the end of the log.
 const SCAN_BYTES: usize = 1 << 20;
 
-/// A segment and the end of its valid batches.
+/// A segment and the end of the valid batches that have been read.
 pub(crate) struct ReplayedSegment {
-    pub segment: Segment,
+    pub segment: Arc<Segment>,
     pub end_offset: u64,
     pub next_sequence: Sequence,
     file_length: u64,
@@ -26,13 +27,8 @@ pub(crate) struct ReplayedSegment {
 }
 
 impl ReplayedSegment {
-    /// Opens the segment at `path`, which follows `previous`, and adds its records to `records`.
-    pub fn read(
-        disk: &dyn Disk,
-        path: PathBuf,
-        previous: Option<&Self>,
-        records: &mut Vec<Record>,
-    ) -> Result<Self, WalError> {
+    /// Opens the segment at `path`, which follows `previous`.
+    pub fn open_segment(disk: &dyn Disk, path: PathBuf, previous: Option<Self>) -> Result<Arc<Segment>, WalError> {
         let file = disk.open_file(&path)?;
         let file_length = file.get_length()?;
         let mut sector = [0; SECTOR_BYTES];
@@ -53,14 +49,19 @@ impl ReplayedSegment {
             Some(previous) => previous.segment.base_position + previous.end_offset,
             None => 0,
         };
+        Ok(Arc::new(Segment { header, base_position, path, file }))
+    }
+
+    /// Passes the records of the valid batches of `segment` to `visit`.
+    pub fn read(segment: Arc<Segment>, visit: &mut impl FnMut(Record)) -> Result<Self, WalError> {
         let mut replayed = Self {
-            segment: Segment { header, base_position, path, file },
             end_offset: SECTOR_BYTES as u64,
-            next_sequence: header.first_sequence,
-            file_length,
+            next_sequence: segment.header.first_sequence,
+            file_length: segment.file.get_length()?,
+            segment,
             last_batch: Default::default(),
         };
-        while replayed.read_batch(records)? {}
+        while replayed.read_batch(visit)? {}
         Ok(replayed)
     }
 
@@ -87,7 +88,7 @@ impl ReplayedSegment {
     }
 
     /// Reads the batch at `end_offset`, and returns whether it is valid.
-    fn read_batch(&mut self, records: &mut Vec<Record>) -> Result<bool, WalError> {
+    fn read_batch(&mut self, visit: &mut impl FnMut(Record)) -> Result<bool, WalError> {
         let body_offset = self.end_offset + BATCH_HEADER_BYTES as u64;
         let Some(remaining_length) = self.file_length.checked_sub(body_offset) else { return Ok(false) };
         let mut encoded_header = [0; BATCH_HEADER_BYTES];
@@ -107,7 +108,7 @@ impl ReplayedSegment {
         self.last_batch = (self.end_offset, bytes);
         self.next_sequence += batch.len() as u64;
         self.end_offset = (body_offset + header.body_length).next_multiple_of(SECTOR_BYTES as u64);
-        records.extend(batch);
+        batch.into_iter().for_each(visit);
         Ok(true)
     }
 
@@ -127,7 +128,7 @@ impl ReplayedSegment {
         (body_hasher.finalize() == header.body_checksum).then_some(records)
     }
 
-    fn create_corruption(&self, reason: &'static str) -> WalError {
+    pub fn create_corruption(&self, reason: &'static str) -> WalError {
         WalError::Corruption { path: self.segment.path.clone(), offset: self.end_offset, reason }
     }
 }

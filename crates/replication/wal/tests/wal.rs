@@ -30,7 +30,7 @@ impl Fixture {
     /// Starts a new process and opens the log.
     fn open_log(&self) -> Result<(Wal, Vec<Record>), WalError> {
         let config = WalConfig { segment_bytes: self.segment_bytes, spare_segment_count: 2 };
-        Wal::open(&self.host.start(), Path::new(DIRECTORY), config)
+        open_with_records(&self.host.start(), Path::new(DIRECTORY), config)
     }
 
     fn list_files(&self, extension: &str) -> Vec<PathBuf> {
@@ -41,6 +41,14 @@ impl Fixture {
     fn modify_segment(&self, index: usize, modify: impl FnOnce(&mut Vec<u8>)) {
         self.host.get_disk().modify_file(&self.list_files("wal")[index], modify).unwrap();
     }
+}
+
+fn open_with_records(runtime: &Runtime, directory: &Path, config: WalConfig) -> Result<(Wal, Vec<Record>), WalError> {
+    let (mut records, mut replayed) = (Vec::new(), Vec::new());
+    let wal = Wal::open(runtime, directory, config, |record| records.push(record))?;
+    wal.replay_records(|record| replayed.push(record))?;
+    assert!(records == replayed);
+    Ok((wal, records))
 }
 
 /// The payload depends on the sequence, so that any replayed record can be checked by itself.
@@ -278,11 +286,11 @@ fn truncated_batch_keeps_its_first_records() {
 async fn largest_record_round_trips_through_real_files() {
     let runtime: Runtime = raftsearch_runtime::system::create_runtime();
     let directory = tempfile::tempdir().unwrap();
-    let (wal, _) = Wal::open(&runtime, directory.path(), WalConfig::default()).unwrap();
+    let (wal, _) = open_with_records(&runtime, directory.path(), WalConfig::default()).unwrap();
     for length in [100, MAX_RECORD_BYTES, 100] {
         append_records(&wal, &[length]);
     }
-    let (wal, records) = Wal::open(&runtime, directory.path(), WalConfig::default()).unwrap();
+    let (wal, records) = open_with_records(&runtime, directory.path(), WalConfig::default()).unwrap();
     assert_eq!((check_records(&wal, &records), wal.list_segments().len()), (3, 3));
     wal.release_below(3).unwrap();
     let lengths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());

@@ -2,20 +2,18 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::ensure;
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use raftsearch_model::LogIndex;
-use raftsearch_recovery::Log;
 use raftsearch_runtime::Pool;
 use raftsearch_wal::{RecordLocation, WalError};
 
 use super::{Context, Group};
+use crate::ReplicaId;
 use crate::driver::{Command, WalRead};
 use crate::log::LogEntry;
-use crate::record::decode_entry;
+use crate::record::read_entry;
 use crate::wire::{Body, Envelope};
-use crate::{GroupId, ReplicaId};
 
 /// A follower is probed again after this many heartbeat responses without progress.
 const STALLED_RESPONSE_LIMIT: u32 = 2;
@@ -229,10 +227,4 @@ impl Group {
             self.send_entries(read.replica, read.entries);
         }
     }
-}
-
-fn read_entry(wal: &Log, group: GroupId, index: LogIndex, location: RecordLocation) -> anyhow::Result<LogEntry> {
-    let (header, data) = decode_entry(&wal.read_record(location)?)?;
-    ensure!((header.group, header.index) == (group, index), "the record at {location:?} is {header:?}");
-    Ok(header.create_entry(data))
 }

@@ -208,12 +208,12 @@ async fn real_directory_admits_one_process_and_one_node_id() {
         };
         Startup::open(runtime.clone(), config)
     };
-    let (first, _) = open_node(1, 1).await.unwrap().finish().await.unwrap();
+    let first = open_node(1, 1).await.unwrap().finish().await.unwrap();
     assert!(matches!(open_node(1, 1).await, Err(RecoveryError::Locked(_))));
     first.shutdown().await;
     assert!(matches!(open_node(1, 2).await, Err(RecoveryError::NotAFounder { .. })));
     assert!(matches!(open_node(2, 2).await, Err(RecoveryError::WrongNode { stored: 1, configured: 2 })));
-    let (second, _) = open_node(1, 1).await.unwrap().finish().await.unwrap();
+    let second = open_node(1, 1).await.unwrap().finish().await.unwrap();
     assert_eq!((second.get_disk_id(), second.get_genesis()), (first.get_disk_id(), first.get_genesis()));
     second.shutdown().await;
 }

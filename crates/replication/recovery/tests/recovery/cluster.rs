@@ -132,7 +132,9 @@ impl Cluster {
 }
 
 async fn start_node(runtime: Runtime, config: RecoveryConfig) -> Result<Node, RecoveryError> {
-    let (recovery, records) = Startup::open(runtime.clone(), config).await?.finish().await?;
+    let recovery = Startup::open(runtime.clone(), config).await?.finish().await?;
+    let mut records = Vec::new();
+    recovery.get_log().replay_records(|record| records.push(record))?;
     let node = Node { recovery: recovery.clone(), records, heard: Arc::default() };
     let receiver = node.clone();
     recovery.get_transport().register_service(HEARTBEAT_SERVICE, move |request| {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use charabia::segmenter::{GermanSegmenter, Segmenter};
 
+use crate::Analyzer;
 use crate::language::Language;
 
 /// The dictionary has these, but they start derived words such as "Einstellung", not compounds.
@@ -14,6 +15,13 @@ const UNKNOWN_PART_LENGTHS: RangeInclusive<usize> = 4..=13;
 /// The byte length from which a dictionary word is a part although the rest of the compound is unknown.
 const MIN_DISTINCTIVE_BYTES: usize = 5;
 const MAX_COMPOUND_BYTES: usize = 48;
+
+impl Analyzer {
+    /// Returns whether a word may yield up to 20 further terms, its parts.
+    pub fn splits_compounds(self) -> bool {
+        self.version > 1 && (self.is_multilingual || self.language.is_some_and(Language::has_compounds))
+    }
+}
 
 /// Calls `visit(part, is_known)` for the parts of the case-folded `word`. Without a dictionary, each start and end of a
 /// long word may be a part.

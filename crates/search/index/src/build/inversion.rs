@@ -134,7 +134,9 @@ impl Inverter {
         let terms = tokens.chunk_by(|left, right| { left.hash } == { right.hash });
         // Terms arrive in the order of their slots. In a table that is too small for all, they would form one cluster.
         if !self.vocabulary.has_capacity(token_count) {
-            self.vocabulary.reserve(terms.clone().count());
+            // The terms beyond the text of terms are in the table already.
+            let may_be_new = |tokens: &&[Token]| (tokens[0].term_offset as usize) < MAX_TERM_TEXT_BYTES;
+            self.vocabulary.reserve(terms.clone().filter(may_be_new).count());
         }
         for tokens in terms {
             let first = &tokens[0];

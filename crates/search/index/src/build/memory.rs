@@ -15,6 +15,8 @@ const ROW_BYTES: u64 = 128;
 const VALUE_BYTES: u64 = 48;
 /// A token's entry in the inverter, with its spare capacity or its copy in the sorter, and its normalized text.
 const TOKEN_BYTES: u64 = 56;
+/// The same for a word and its parts, which the length of a row does not count.
+const COMPOUND_BYTES: u64 = 720;
 const BUFFER_BYTES: u64 = 256 << 10;
 const SAMPLE_ROW_COUNT: u32 = 16;
 
@@ -44,7 +46,8 @@ impl Builder {
                 column_bytes += rows.map(|row| estimate_column_bytes(&row.metadata)).sum::<u64>();
                 // The inverter holds all tokens of a row at once, however few terms they have.
                 let max_row_length = (0..input.counts.rows).map(|row| memtable.rows.get_length(row)).max();
-                let token_bytes = u64::from(max_row_length.unwrap_or(0)) * TOKEN_BYTES;
+                let token_bytes = u64::from(max_row_length.unwrap_or(0))
+                    * if self.analyzer.splits_compounds() { COMPOUND_BYTES } else { TOKEN_BYTES };
                 // Every posting may have its own term, and every value its own column.
                 u64::from(memtable.rows.postings.get_posting_count()) * TERM_BYTES + token_bytes + 4 * column_bytes
             }

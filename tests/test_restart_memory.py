@@ -1,0 +1,43 @@
+"""Committed entries never make a node exceed its memory, now or at its next start."""
+
+import contextlib
+import json
+import random
+import string
+
+from support.cluster import Cluster
+from support.disks import MemoryVolume
+from support.requests import encode_lines
+from support.system import wait_until
+
+
+def test_start_does_not_load_the_log_that_is_kept_for_a_full_follower():
+    volume = MemoryVolume(256)
+    with Cluster(volumes={3: volume}) as cluster:
+        collection = cluster.create_collection()
+        with contextlib.suppress(OSError):
+            (volume.path / "filler").write_bytes(bytes(256 << 20))
+        wait_until(lambda: "disk_full" in json.dumps(cluster.get_health()))
+        body = json.dumps({"text": "refund" + " " * (2 << 20)}).encode()
+        for _ in range(300):
+            wait_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/1", body).status == 200)
+        node = cluster.list_shards(collection)[0]["leader"]
+        assert cluster.read_metric(node, "raftsearch_wal_size_bytes") > 550 << 20
+        cluster.restart_node(node)
+        assert cluster.read_memory_mib(node, "VmHWM") < 500
+
+
+def test_documents_of_distinct_compounds_stay_within_the_memory_limit():
+    generator, letters = random.Random(1), (string.ascii_lowercase * 10)[:256].encode()
+
+    def generate_text():
+        return b" ".join(generator.randbytes(17).translate(letters) for _ in range(230_000)).decode()
+
+    with Cluster(1, arguments=("--cores", "2", "--memory-limit", "2GiB", "--max-cache-mib", "16")) as cluster:
+        collection = cluster.create_collection(shards=12, analyzer="dutch")
+        body = encode_lines({"id": str(index), "text": generate_text()} for index in range(5))
+        # The entries commit at once, although the last ones are applied after the timeout.
+        cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=5000", body)
+        wait_until(lambda: cluster.read_metric(1, "raftsearch_index_built_rows_total") > 0, 180)
+        assert cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="memtables"}') < 512 << 20
+        assert cluster.read_memory_mib(1, "VmHWM") < 1600
