@@ -113,7 +113,7 @@ impl Service {
         // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
         let entry = self.catalog.snapshot.load().entries.get(&groups.start.0).cloned();
         for routes in entry.iter().flat_map(|entry| &entry.routes.generation.retired_routes) {
-            let retired_groups = (routes.first_group..).take(routes.shards.len());
+            let retired_groups = (routes.first_group..).take(routes.settings.shards as usize);
             for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
                 ensure!(handle.is_ready(), "the replica of group {} is not ready", handle.get_group());
                 handles.push(handle);
