@@ -11,6 +11,16 @@ use crate::{CollectionBackup, Repository, RestoreOptions};
 
 /// Returns `None` if no tenant has synonyms.
 pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Option<EncodedObject>> {
+    let synonyms = fetch_synonyms(client, name).await?;
+    Ok((!synonyms.is_empty()).then(|| serde_json::to_vec(&synonyms)).transpose()?.map(EncodedObject::new))
+}
+
+async fn fetch_synonyms(client: &Client, name: &str) -> Result<TenantSynonyms> {
+    for node in client.split_by_node() {
+        if let Ok(synonyms) = node.open_collection(name).export_synonyms().await {
+            return Ok(synonyms);
+        }
+    }
     let export = async |node: &Client| match node.open_collection(name).export_synonyms().await {
         // A node of the first release lacks the route. If it serves the collection, the cluster has no synonyms.
         Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
@@ -18,8 +28,7 @@ pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Optio
         }
         result => result,
     };
-    let synonyms = client.run_on_one_node(export).await?;
-    Ok((!synonyms.is_empty()).then(|| serde_json::to_vec(&synonyms)).transpose()?.map(EncodedObject::new))
+    Ok(client.run_on_one_node(export).await?)
 }
 
 pub(crate) async fn read_synonyms(repository: &Repository, backup: &CollectionBackup) -> Result<TenantSynonyms> {

@@ -11,9 +11,10 @@ use crate::{ClientError, Result};
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
 pub(crate) const MAX_DELAY: Duration = Duration::from_secs(1);
 
-/// Exponential backoff with jitter, up to the client's `retry_timeout`.
+/// Exponential backoff with jitter, up to the client's `retry_timeout` after the first failure.
 struct Backoff {
-    deadline: Instant,
+    retry_timeout: Duration,
+    deadline: Option<Instant>,
     delay: Duration,
     /// Nodes that may still be tried at once, whatever the deadline, after a node failed to respond.
     failover_count: usize,
@@ -21,8 +22,8 @@ struct Backoff {
 
 impl Backoff {
     fn new(transport: &Transport) -> Self {
-        let deadline = Instant::now() + transport.options.retry_timeout;
-        Self { deadline, delay: INITIAL_DELAY, failover_count: transport.get_node_count() - 1 }
+        let retry_timeout = transport.options.retry_timeout;
+        Self { retry_timeout, deadline: None, delay: INITIAL_DELAY, failover_count: transport.get_node_count() - 1 }
     }
 
     /// Waits for the next attempt after a failure. Returns false if there is none.
@@ -30,12 +31,13 @@ impl Backoff {
         if !error.is_transient() {
             return false;
         }
+        let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + self.retry_timeout);
         if error.get_code().is_none() && self.failover_count > 0 {
             self.failover_count -= 1;
             return true;
         }
         let delay = self.delay.mul_f64(rand::random_range(0.5..1.0)).saturating_add(*retry_after);
-        if delay > self.deadline.saturating_duration_since(Instant::now()) {
+        if delay > deadline.saturating_duration_since(Instant::now()) {
             return false;
         }
         tokio::time::sleep(delay).await;

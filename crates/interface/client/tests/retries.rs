@@ -177,3 +177,17 @@ async fn mutation_after_a_lost_attempt_is_unknown_unless_its_result_is_recorded(
     let requests = node.requests.lock();
     assert!(requests[0].0.is_some() && requests[0] == requests[1]);
 }
+
+#[tokio::test]
+async fn attempt_that_outlasts_the_retry_timeout_is_retried() {
+    let retry_timeout = Duration::from_millis(500);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let slow_node = MockNode { url: listener.local_addr().unwrap().to_string(), ..start_mock_node(Vec::new()).await };
+    let refuse_late = move || async move {
+        tokio::time::sleep(retry_timeout).await;
+        create_failure(ErrorCode::NoQuorum)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse_late)).into_future());
+    let node = start_mock_node(vec![create_success(create_result(0, 5))]).await;
+    open_collection(&[&slow_node, &node], retry_timeout).delete(DocumentKey::new("", "1")).await.unwrap();
+}
