@@ -157,7 +157,7 @@ fn owners_that_stay_cut_off_from_the_replicas_fail_no_search() {
         let (hosts, network) = (harness.cluster.list_hosts(), harness.cluster.simulation.get_network());
         network.partition(&[2, 5].map(|index| hosts[index].clone()), &[1, 3, 4].map(|index| hosts[index].clone()));
         harness.sleep_millis(5000).await;
-        harness.offer_searches(&harness.cluster.list_members()[..1], 1000, 1000, FORWARDED).await;
+        harness.offer_searches(&harness.cluster.list_members()[..1], 4000, 1000, FORWARDED).await;
         network.heal();
     });
 }
@@ -168,11 +168,11 @@ fn a_forwarded_search_names_only_the_unreachable_shard() {
         harness.load_tickets().await;
         harness.isolate_node(6);
         let search = async |index| {
-            harness.sleep_millis(index).await;
+            harness.sleep_millis(3 * index).await;
             let result = harness.search(&harness.cluster.get_member(1), create_search(Consistency::Validated)).await;
             assert_eq!(result.unwrap().unwrap_err().unreachable_shards.len(), 1);
         };
-        join_all((0..300).map(search)).await;
+        join_all((0..1500).map(search)).await;
         harness.cluster.simulation.get_network().heal();
     });
 }
