@@ -9,7 +9,8 @@ use crate::{LogIndex, NodeId, ShardId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RecoveryRequest {
-    /// The nodes whose disks never return. Every other node must be running.
+    /// The nodes whose disks never return. Every other node must be running. Of a running node, only the damaged
+    /// replicas count as lost.
     #[schema(value_type = Vec<u64>)]
     pub lost_nodes: Vec<NodeId>,
     /// Whether to carry out the recovery. Without it, the response only describes what would be done.
@@ -58,4 +59,7 @@ pub struct RecoveryReport {
     pub executed: bool,
     /// The metadata group first, if it is affected.
     pub groups: Vec<GroupRecovery>,
+    /// One message for each shard that is left as it is, because all of its remaining replicas are damaged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped: Vec<String>,
 }

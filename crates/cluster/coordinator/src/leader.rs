@@ -123,6 +123,11 @@ impl Coordinator {
                 Refusal::NotLeader(leader) => (hint, may_have_leader) = (leader, true),
                 Refusal::Overloaded if !is_unresolved => break LeaderFailure::Overloaded,
                 Refusal::DiskFull if !is_unresolved => break LeaderFailure::DiskFull,
+                // Its followers would only name it again, and a call that one of them does not answer has no known outcome.
+                Refusal::NoQuorum if self.cluster.get_known_leader(route.group) == Some(node) => {
+                    may_have_leader |= self.choose_leader(route, None, &asked).is_some();
+                    asked.extend(route.get_placement().nodes.iter().copied());
+                }
                 Refusal::NoQuorum | Refusal::Overloaded | Refusal::DiskFull => {}
                 Refusal::Unknown if !may_retry() => break LeaderFailure::Unknown,
                 Refusal::Unknown => {

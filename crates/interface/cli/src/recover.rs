@@ -1,14 +1,15 @@
 //! `raftsearch recover`.
 
-use anyhow::Result;
-use raftsearch_model::{GroupRecovery, NodeId, RecoveryCause, RecoveryRequest};
+use anyhow::{Result, ensure};
+use raftsearch_model::{GroupRecovery, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest};
 
 use crate::connection::{ConnectionArguments, INTERACTIVE_RETRY_TIMEOUT};
 use crate::output::{format_table, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The nodes whose disks never return, separated by commas. Every other node must be running.
+    /// The nodes whose disks never return, separated by commas. Every other node must be running. Of a running node,
+    /// only the damaged replicas count as lost.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     lost_nodes: Vec<NodeId>,
     /// Keep this node's replicas where it has one, instead of the replicas with the newest logs.
@@ -25,9 +26,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { lost_nodes, source_node, accept_data_loss, connection } = arguments;
     let client = connection.create_client(INTERACTIVE_RETRY_TIMEOUT)?;
     let report = client.force_recovery(&RecoveryRequest { lost_nodes, accept_data_loss, source_node }).await?;
-    if report.groups.is_empty() {
-        return Ok(print_line("No group needs a forced recovery.")?);
+    if !report.groups.is_empty() {
+        print_groups(&report)?;
+    } else if report.skipped.is_empty() {
+        print_line("No group needs a forced recovery.")?;
     }
+    ensure!(report.skipped.is_empty(), "{}", report.skipped.join("\n"));
+    Ok(())
+}
+
+fn print_groups(report: &RecoveryReport) -> Result<()> {
     let header = ["COLLECTION", "SHARD", "CAUSE", "KEPT ON NODE", "MAY BE LOST", "NEW EPOCH"];
     print_line(format_table(header, report.groups.iter().map(format_row)))?;
     let conclusion = if report.executed {

@@ -56,7 +56,7 @@ pub enum ForcedRecoveryError {
     /// This node has no replica of the group, or it was closed meanwhile.
     #[error("this node has no replica of the group")]
     NoReplica,
-    /// The group cannot start empty, because this node has a replica.
+    /// The group cannot start empty, because this node has an intact replica.
     #[error("this node has a replica of the group")]
     ReplicaExists,
     /// The replica's state machine is damaged.

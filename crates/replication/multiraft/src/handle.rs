@@ -63,6 +63,7 @@ pub struct ReplicaHandle {
     /// The applied index from which the replica counts as caught up.
     pub(crate) ready_index: AtomicU64,
     pub(crate) durable_configuration_index: AtomicU64,
+    pub(crate) reported_configuration_index: AtomicU64,
     /// [`Recovery::count_other_disks`] when the replica was last known to have every committed entry.
     pub(crate) confirmed_other_disk_count: AtomicU64,
     pub(crate) has_quorum_contact: AtomicBool,
@@ -105,6 +106,7 @@ impl ReplicaHandle {
             durable_vote: Mutex::default(),
             ready_index: AtomicU64::new(ABSENT),
             durable_configuration_index: AtomicU64::new(0),
+            reported_configuration_index: AtomicU64::new(0),
             confirmed_other_disk_count: AtomicU64::new(ABSENT),
             has_quorum_contact: AtomicBool::new(false),
             is_commit_stalled: AtomicBool::new(false),
@@ -223,6 +225,12 @@ impl ReplicaHandle {
     /// before `configuration`. Only then may the replicas that it removed disappear.
     pub fn is_configuration_durable(&self, configuration: &Configuration) -> bool {
         self.durable_configuration_index.load(Relaxed) >= configuration.index
+    }
+
+    /// States that the metadata lists the members of the configuration at `index`. Until then, a leader gives no further
+    /// node a vote, because nothing would keep that node from leaving the cluster. The metadata group is exempt.
+    pub fn mark_configuration_reported(&self, index: LogIndex) {
+        self.reported_configuration_index.store(index, Relaxed);
     }
 
     /// Returns the term and the index of the last entry of the local log, which need not be committed.

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use raftsearch_model::{
-    Document, ErrorCode, NodeId, RecoveryCause, RecoveryRequest, SearchRequest, ShardId, Token, get_epoch,
+    Document, ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, SearchRequest, ShardId, Token,
+    get_epoch,
 };
 use raftsearch_node::Node;
 
@@ -25,13 +26,10 @@ impl Workload<'_> {
         if cluster.list_members().iter().any(|member| member.is_damaged.get()) {
             return Ok(());
         }
-        let lost_nodes = self.destroy_nodes(survivor.id);
+        self.destroy_nodes(survivor.id);
         let mut emptied_shards = BTreeSet::new();
         let mut recover = async |accept_data_loss| {
-            let request = RecoveryRequest { lost_nodes: lost_nodes.clone(), accept_data_loss, source_node: None };
-            let call = |node: Node| async move { node.force_recovery(&request).await };
-            let report = require_success(survivor.call(ADMINISTRATION_TIMEOUT, call).await)?;
-            tracing::info!(?report);
+            let report = self.request_recovery(&survivor, accept_data_loss).await?;
             let emptied_groups = report.groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
             let emptied_groups = emptied_groups.filter(|group| group.collection.as_deref() == Some(COLLECTION_NAME));
             emptied_shards.extend(emptied_groups.filter_map(|group| group.shard));
@@ -56,8 +54,29 @@ impl Workload<'_> {
         Ok(())
     }
 
-    /// Wipes or replaces most nodes but `survivor`. Returns the cluster's nodes that never start again.
-    fn destroy_nodes(&self, survivor: NodeId) -> Vec<NodeId> {
+    /// Recovers the pairs of voters that have stopped, and checks that no other group needs that.
+    pub async fn recover_stopped_pairs(&self) -> Result<(), String> {
+        let cluster = self.client.cluster;
+        let recover = async |accept_data_loss| self.request_recovery(&cluster.choose_member(), accept_data_loss).await;
+        let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || recover(false).await).await?;
+        if plan.groups.len() > cluster.count_stopped_pairs() {
+            return Err(format!("{plan:?} has more groups than the stopped pairs"));
+        }
+        metrics::counter!("simulator_stopped_pairs_total").increment(1);
+        cluster.wait_until(PROGRESS_TIMEOUT, async || recover(true).await).await.map(drop)
+    }
+
+    async fn request_recovery(&self, member: &Member, accept_data_loss: bool) -> Result<RecoveryReport, String> {
+        let is_lost = |member: &Rc<Member>| member.is_retired.get() && !member.is_leaving.get();
+        let lost_members = self.client.cluster.list_all_members().into_iter().filter(is_lost);
+        let lost_nodes = lost_members.map(|member| member.id).collect();
+        let request = RecoveryRequest { lost_nodes, accept_data_loss, source_node: None };
+        let call = |node: Node| async move { node.force_recovery(&request).await };
+        require_success(member.call(ADMINISTRATION_TIMEOUT, call).await).inspect(|report| tracing::info!(?report))
+    }
+
+    /// Wipes or replaces most nodes but `survivor`.
+    fn destroy_nodes(&self, survivor: NodeId) {
         let cluster = self.client.cluster;
         for member in cluster.list_members().iter().filter(|member| member.id != survivor && cluster.sample_event(0.8))
         {
@@ -69,8 +88,6 @@ impl Workload<'_> {
                 cluster.join_node();
             }
         }
-        let is_lost = |member: &Rc<Member>| member.is_retired.get() && !member.is_leaving.get();
-        cluster.list_all_members().into_iter().filter(is_lost).map(|member| member.id).collect()
     }
 
     async fn check_old_token(&self, old: Token, new: Token, emptied_shards: &BTreeSet<ShardId>) -> Result<(), String> {

@@ -39,10 +39,10 @@ impl Cluster {
         newest_configurations
     }
 
-    /// Returns whether a pair of voters rightly waits for a forced recovery: one has lost its disk, and the other has
+    /// Counts the pairs of voters that rightly wait for a forced recovery: one has lost its disk, and the other has
     /// not caught up since its own restart, so it may be outdated.
-    pub(crate) fn has_unconfirmed_survivor(&self) -> bool {
-        self.find_newest_configurations().into_iter().any(|(group, configuration)| {
+    pub(crate) fn count_stopped_pairs(&self) -> usize {
+        let is_stopped = |&(group, ref configuration): &(GroupId, Arc<Configuration>)| {
             let is_lost = |voter: &raftsearch_multiraft::Member| {
                 let disk = self.get_multiraft(voter.node).map(|multiraft| multiraft.get_recovery().get_disk_id());
                 disk.is_some_and(|disk| configuration.iter_members().all(|member| member.disk != disk))
@@ -59,7 +59,8 @@ impl Cluster {
             [&configuration.voters, &configuration.outgoing_voters]
                 .into_iter()
                 .any(|voters| voters.len() == 2 && voters.iter().any(is_lost) && voters.iter().any(is_unconfirmed))
-        })
+        };
+        self.find_newest_configurations().into_iter().filter(is_stopped).count()
     }
 
     /// Fails if a node still holds a replica that its group has removed.

@@ -58,11 +58,8 @@ fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bo
         scenario.tuning.clone(),
         held_version,
     );
-    match cluster.run(run_scenario(&cluster, &scenario)) {
-        Ok(()) => {}
-        // The history up to that point has been checked.
-        Err(_) if cluster.has_unconfirmed_survivor() => metrics::counter!("simulator_stopped_pairs_total").increment(1),
-        Err(problem) => cluster.report_violation("progress", format!("{problem}\n{}", cluster.describe())),
+    if let Err(problem) = cluster.run(run_scenario(&cluster, &scenario)) {
+        cluster.report_violation("progress", format!("{problem}\n{}", cluster.describe()));
     }
     Report {
         violations: cluster.list_violations(),
@@ -88,6 +85,11 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     let result = run_workload(&workload, &injector, scenario).await;
     // A forced recovery may lose writes, so the history ends before it.
     client.check_history();
+    if result.is_err() && cluster.count_stopped_pairs() > 0 {
+        workload.recover_stopped_pairs().await?;
+        injector.finish_drains().await?;
+        return workload.check_progress().await;
+    }
     if result.is_ok() && scenario.has_forced_recovery {
         return workload.check_forced_recovery().await;
     }

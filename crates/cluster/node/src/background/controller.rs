@@ -73,7 +73,17 @@ fn plan_commands(
         commands.push(Command::ApplyMoves(moves));
     }
     let voters = plan_metadata_voters(state, liveness);
-    if voters != state.metadata_target.voters {
+    // Moves need the metadata group, so it shrinks only when a running node's drain has no more of them.
+    let is_handing_over = |node: &NodeId| {
+        let mut placements = state.collections.values().flat_map(|collection| &collection.shards);
+        state.nodes.get(node).is_some_and(|record| record.is_draining)
+            && !liveness.down_nodes.contains(node)
+            && placements.any(|placement| placement.current_nodes.contains(node))
+    };
+    let current_voters = &state.metadata_target.voters;
+    if voters != *current_voters
+        && (voters.len() >= current_voters.len() || !current_voters.iter().any(is_handing_over))
+    {
         commands.push(Command::SetMetadataVoters { base_version: state.metadata_target.version, voters });
     }
     for (&node, record) in &state.nodes {

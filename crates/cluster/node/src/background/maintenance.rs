@@ -29,7 +29,8 @@ struct Activity {
     interval_count: u32,
 }
 
-/// Tells the metadata group of each newer configuration of the shards that this node leads.
+/// Tells the metadata group of each newer configuration of the shards that this node leads, and lets their moves
+/// continue once it knows.
 pub(super) async fn report_configurations(member: &Member) -> Infallible {
     loop {
         member.runtime.sleep(REPORT_INTERVAL).await;
@@ -49,6 +50,10 @@ fn collect_reports(member: &Member) -> Vec<ConfigurationReport> {
         for ((group, placement), replica) in collection.iter_groups().zip(entry.replicas.load().by_shard.iter()) {
             let Some(replica) = replica.as_ref().filter(|replica| replica.handle.is_leader()) else { continue };
             let configuration = replica.handle.get_configuration();
+            // A learner's node can leave the cluster before the report arrives.
+            if placement.current_nodes.iter().all(|node| snapshot.state.nodes.contains_key(node)) {
+                replica.handle.mark_configuration_reported(placement.configuration_index);
+            }
             // A report lets a drained node exit.
             if configuration.index > placement.configuration_index
                 && replica.handle.is_configuration_durable(&configuration)

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use raftsearch_metadata::Command;
 use raftsearch_model::{Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_multiraft::ForcedRecoveryError;
 use raftsearch_protocol::recovery::{Call, Inventory, Progress, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
@@ -95,13 +96,16 @@ pub(crate) async fn recover_groups(
     let plan = create_plan(member, request, deadline).await?;
     if !request.accept_data_loss {
         let steps = plan.metadata_step.into_iter().chain(plan.shard_steps);
-        return Ok(RecoveryReport { executed: false, groups: steps.map(|(group, _)| group).collect() });
+        return Ok(RecoveryReport {
+            executed: false,
+            groups: steps.map(|(group, _)| group).collect(),
+            skipped: plan.skipped,
+        });
     }
-    let groups = execute_plan(member, request, plan, deadline).await.map_err(|error| {
+    execute_plan(member, request, plan, deadline).await.map_err(|error| {
         let message = format!("the recovery is incomplete: {}; repeat the request", error.message);
         Error::new(ErrorCode::OutcomeUnknown, message)
-    })?;
-    Ok(RecoveryReport { executed: true, groups })
+    })
 }
 
 async fn execute_plan(
@@ -109,29 +113,38 @@ async fn execute_plan(
     request: &RecoveryRequest,
     mut plan: Plan,
     deadline: Instant,
-) -> Result<Vec<GroupRecovery>> {
+) -> Result<RecoveryReport> {
     let mut groups = Vec::new();
-    if let Some(step) = plan.metadata_step {
-        groups.push(execute_step(member, step, deadline).await?);
-        // That has applied the uncommitted end of the metadata log, which can add collections and nodes.
+    loop {
+        // The metadata's recovery applies the uncommitted end of its log, which can add collections and nodes.
+        let mut must_plan_again = plan.metadata_step.is_some();
+        let steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
+        for result in join_all(steps.into_iter().map(|step| execute_step(member, step, deadline))).await {
+            match result? {
+                Some(group) => groups.push(group),
+                None => must_plan_again = true,
+            }
+        }
+        if !must_plan_again {
+            break;
+        }
         plan = create_plan(member, request, deadline).await?;
-    }
-    for result in join_all(plan.shard_steps.into_iter().map(|step| execute_step(member, step, deadline))).await {
-        groups.push(result?);
     }
     if !groups.is_empty() || plan.is_unfinished {
         member.propose_command(Command::FinishRecovery, deadline).await?;
     }
-    Ok(groups)
+    Ok(RecoveryReport { executed: true, groups, skipped: plan.skipped })
 }
 
+/// Returns `None` if the replica has turned out to be damaged.
 async fn execute_step(
     member: &Member,
     (group, call): (GroupRecovery, Call),
     deadline: Instant,
-) -> Result<GroupRecovery> {
+) -> Result<Option<GroupRecovery>> {
     let cause = match call_node(member, group.node, call, deadline).await {
-        Some(Reply::Recovered(Ok(_))) => return Ok(group),
+        Some(Reply::Recovered(Ok(_))) => return Ok(Some(group)),
+        Some(Reply::Recovered(Err(cause))) if cause == ForcedRecoveryError::Damaged.to_string() => return Ok(None),
         Some(Reply::Recovered(Err(cause))) => cause,
         _ => "the node did not answer".to_owned(),
     };

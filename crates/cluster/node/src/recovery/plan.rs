@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use raftsearch_metadata::{ClusterState, Collection, ShardPlacement};
 use raftsearch_model::{
-    Error, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+    EPOCH_SHIFT, Error, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, Member};
 
@@ -16,6 +16,8 @@ use crate::catalog::create_descriptor;
 pub(super) struct Plan {
     pub metadata_step: Option<(GroupRecovery, Call)>,
     pub shard_steps: Vec<(GroupRecovery, Call)>,
+    /// See [`raftsearch_model::RecoveryReport::skipped`].
+    pub skipped: Vec<String>,
     /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
     pub is_unfinished: bool,
 }
@@ -60,13 +62,20 @@ pub(super) fn plan_recovery(
         )));
     }
     let planner = Planner { request, state, inventories, progresses };
-    let (metadata_step, mut shard_steps) = (planner.plan_group(GroupId::METADATA, None)?, Vec::new());
+    let mut plan = Plan {
+        metadata_step: planner.plan_group(GroupId::METADATA, None)?,
+        is_unfinished: get_epoch(state.next_group) < get_epoch(state.index),
+        ..Plan::default()
+    };
     for collection in state.collections.values() {
         for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
-            shard_steps.extend(planner.plan_group(group, Some((collection, shard, placement)))?);
+            match planner.plan_group(group, Some((collection, shard, placement))) {
+                Ok(step) => plan.shard_steps.extend(step),
+                Err(error) => plan.skipped.push(error.message),
+            }
         }
     }
-    Ok(Plan { metadata_step, shard_steps, is_unfinished: get_epoch(state.next_group) < get_epoch(state.index) })
+    Ok(plan)
 }
 
 impl Planner<'_> {
@@ -93,9 +102,7 @@ impl Planner<'_> {
         };
         let find_disk = |node| self.inventories.get(&node).map(|inventory| inventory.disk);
         let lost_voters = configuration.list_lost_voters(find_disk, || configuration.iter_voters().any(is_confirmed));
-        let has_intact_replica = replicas.iter().any(|(_, replica)| !replica.is_damaged);
-        configuration.has_quorum(can_vote)
-            || (has_intact_replica && configuration.has_survivor_quorum(lost_voters, can_vote))
+        configuration.has_quorum(can_vote) || configuration.has_survivor_quorum(lost_voters, can_vote)
     }
 
     /// Returns the version up to which `replica` on `node` has every acknowledged write of `group`.
@@ -109,6 +116,7 @@ impl Planner<'_> {
         if replica.is_halted || import_index.is_some_and(|&index| commit_index < index) { 0 } else { commit_index }
     }
 
+    /// Fails if `group` has only damaged replicas, or is the metadata group and has none.
     fn plan_group(
         &self,
         group: GroupId,
@@ -132,13 +140,22 @@ impl Planner<'_> {
         };
 
         let configurations = replicas.iter().map(|(_, replica)| &replica.configuration);
-        let Some(configuration) = configurations.max_by_key(|configuration| configuration.index) else {
+        let is_dropping = shard.is_some_and(|(collection, ..)| collection.is_dropping);
+        let is_given_up = |(node, replica): &(NodeId, &ReplicaInventory)| {
+            replica.is_damaged && (is_dropping || self.request.lost_nodes.contains(node))
+        };
+        let configuration = configurations.max_by_key(|configuration| configuration.index);
+        let is_unreported = shard.is_none_or(|(collection, _, placement)| {
+            placement.configuration_index == collection.first_epoch << EPOCH_SHIFT
+        });
+        let Some(configuration) = configuration.filter(|_| !replicas.iter().all(is_given_up)) else {
             let (collection, shard, placement) = shard.ok_or_else(|| {
                 Error::invalid_request(
                     "no running node has a replica of the metadata group; restore a backup into a new cluster",
                 )
             })?;
-            let is_being_created = placement.configuration_index == 0
+            let is_being_created = replicas.is_empty()
+                && is_unreported
                 && placement.initial_members.iter().any(|&(node, disk)| self.has_disk(node, disk));
             let mut nodes = placement.target.voters.iter().chain(self.inventories.keys());
             let node = nodes.find(|node| self.inventories.contains_key(node)).filter(|_| !is_being_created);
@@ -151,9 +168,10 @@ impl Planner<'_> {
         let is_halted = |(_, replica): &(NodeId, &ReplicaInventory)| {
             replica.is_halted && !configuration.is_removed(replica.replica)
         };
-        let is_initial =
-            configuration.index == 0 && shard.is_none_or(|(_, _, placement)| placement.configuration_index == 0);
-        let cause = if !self.can_elect_leader(group, configuration, &replicas, is_initial) {
+        let first_epoch = shard.map_or(0, |(collection, ..)| collection.first_epoch);
+        let is_initial = is_unreported && configuration.index == first_epoch << EPOCH_SHIFT;
+        let has_intact_replica = replicas.iter().any(|(_, replica)| !replica.is_damaged);
+        let cause = if !has_intact_replica || !self.can_elect_leader(group, configuration, &replicas, is_initial) {
             RecoveryCause::MajorityLost
         } else if replicas.iter().any(is_halted) {
             RecoveryCause::Diverged
@@ -169,9 +187,14 @@ impl Planner<'_> {
             )
         });
         let Some(&(node, replica)) = source else {
-            let (node, name) = (replicas[0].0, format_group(&describe(cause, 0, 0)));
+            let (nodes, name) =
+                (Vec::from_iter(replicas.iter().map(|(node, _)| node)), format_group(&describe(cause, 0, 0)));
+            let remedy = match shard {
+                Some(_) => "restore its files, or give up its documents by listing these nodes in `lost_nodes`",
+                None => "restore a backup into a new cluster",
+            };
             return Err(Error::invalid_request(format!(
-                "every remaining replica of {name} is damaged; to give up its data, empty the data directory of node {node}"
+                "every remaining replica of {name} is damaged, on the nodes {nodes:?}; {remedy}"
             )));
         };
         Ok(Some((

@@ -4,37 +4,70 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
+use raftsearch_runtime::Pool;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::Driver;
 use super::command::ForcedRecoverySender;
 use crate::group::{check_next_epoch, create_epoch_checkpoint};
 use crate::record::StoredCheckpoint;
 use crate::snapshot::Snapshot;
-use crate::{ForcedRecoveryError, GroupId, Target};
+use crate::{ForcedRecoveryError, GroupId, ReplicaHandle, Target};
+
+/// A recovery that waits for its checkpoint, and then for the verification of that checkpoint's files.
+pub(super) struct ForcedRecovery {
+    epoch: u64,
+    sender: ForcedRecoverySender,
+    /// It closes when the verification has ended.
+    verification: Option<oneshot::Receiver<()>>,
+}
+
+/// Starts to verify the files of `checkpoint`. The new epoch deletes all other replicas, so none could repair them later.
+fn start_verification(handle: Arc<ReplicaHandle>, checkpoint: Arc<StoredCheckpoint>) -> oneshot::Receiver<()> {
+    let ((sender, receiver), tasks) = (oneshot::channel(), handle.shared.runtime.tasks.clone());
+    let job = move || {
+        let (shared, group) = (&handle.shared, handle.get_group());
+        let mut paths = checkpoint.get_files().iter().map(|name| shared.get_group_directory(group).join(name));
+        if let Err(error) = paths.try_for_each(|path| shared.factory.verify_file(group, &path)) {
+            tracing::error!(%group, "a forced recovery cannot keep this replica: {error:#}");
+            handle.report_corruption();
+        }
+        drop(sender);
+    };
+    tasks.spawn_blocking(Pool::Disk, Box::new(job));
+    receiver
+}
 
 impl Driver {
     pub(super) fn begin_forced_recovery(&mut self, id: GroupId, epoch: u64, sender: ForcedRecoverySender) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         match group.begin_forced_recovery(&mut self.context, epoch) {
-            Ok(()) => _ = self.forced_recoveries.insert(id, (epoch, sender)),
+            Ok(()) => {
+                let verification = self.forced_recoveries.remove(&id).and_then(|repeated| repeated.verification);
+                self.forced_recoveries.insert(id, ForcedRecovery { epoch, sender, verification });
+            }
             Err(error) => _ = sender.send(Err(error)),
         }
         self.update_group(id, |_, _| true);
         self.maintenance.is_requested = true;
     }
 
-    /// Finishes the recoveries whose checkpoint is complete.
+    /// Finishes the recoveries whose checkpoint is complete and intact.
     pub(super) fn continue_forced_recoveries(&mut self) {
-        for (id, (epoch, sender)) in std::mem::take(&mut self.forced_recoveries) {
+        for (id, mut recovery) in std::mem::take(&mut self.forced_recoveries) {
             let Some(group) = self.groups.get(&id).filter(|group| group.handle.is_halted()) else { continue };
+            let start = || start_verification(group.handle.clone(), group.get_checkpoint().clone());
+            let is_verified = group.is_fully_checkpointed()
+                && recovery.verification.get_or_insert_with(start).try_recv() != Err(TryRecvError::Empty);
             if group.handle.is_damaged() {
-                let _ = sender.send(Err(ForcedRecoveryError::Damaged));
-            } else if group.is_fully_checkpointed() {
+                let _ = recovery.sender.send(Err(ForcedRecoveryError::Damaged));
+            } else if is_verified {
+                let ForcedRecovery { epoch, sender, .. } = recovery;
                 let (previous, target) = (group.get_checkpoint(), group.get_target().clone());
                 let checkpoint = create_epoch_checkpoint(&self.context.shared, epoch, previous.state.clone(), target);
                 self.start_epoch(id, group.handle.get_descriptor().clone(), checkpoint, previous.index, sender);
             } else {
-                self.forced_recoveries.insert(id, (epoch, sender));
+                self.forced_recoveries.insert(id, recovery);
             }
         }
     }
@@ -47,7 +80,8 @@ impl Driver {
         target: Target,
         sender: ForcedRecoverySender,
     ) {
-        let is_vacant = if self.groups.contains_key(&id) { Err(ForcedRecoveryError::ReplicaExists) } else { Ok(()) };
+        let has_intact_replica = self.groups.get(&id).is_some_and(|group| !group.handle.is_damaged());
+        let is_vacant = if has_intact_replica { Err(ForcedRecoveryError::ReplicaExists) } else { Ok(()) };
         if let Err(error) = is_vacant.and(check_next_epoch(0, epoch)) {
             let _ = sender.send(Err(error));
             return;

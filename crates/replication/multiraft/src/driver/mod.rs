@@ -22,9 +22,9 @@ use raftsearch_transport::Lane;
 use raftsearch_wal::RecordLocation;
 use tokio::sync::{mpsc, oneshot};
 
-use self::command::ForcedRecoverySender;
 pub(crate) use self::command::{Command, Inbox, Proposal, ReadSender, WalRead};
 use self::fetches::Fetches;
+use self::forced_recovery::ForcedRecovery;
 use self::lifecycle::Tombstones;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
@@ -60,7 +60,7 @@ pub(crate) struct Driver {
     /// For each group directory, a channel that closes when the last task that was given the directory has ended.
     directory_users: HashMap<GroupId, oneshot::Receiver<()>>,
     fetches: Fetches,
-    forced_recoveries: BTreeMap<GroupId, (u64, ForcedRecoverySender)>,
+    forced_recoveries: BTreeMap<GroupId, ForcedRecovery>,
     maintenance: Maintenance,
     pacing: Pacing,
     next_tick_time: Instant,

@@ -15,7 +15,7 @@ use crate::handle::ABSENT;
 use crate::membership::{ClusterView, is_target_reached, plan_next_configuration};
 use crate::record::{ReplicaRecord, encode_value};
 use crate::wire::Body;
-use crate::{Configuration, DiskId, Member, ReplicaId, Target};
+use crate::{Configuration, DiskId, GroupId, Member, ReplicaId, Target};
 
 pub(super) fn create_raft_state(record: &ReplicaRecord) -> RaftState {
     let list_ids = |members: &[Member]| members.iter().map(|member| member.replica).collect();
@@ -72,7 +72,11 @@ impl ClusterView for LeaderView<'_> {
     }
 
     fn is_caught_up(&self, member: &Member) -> bool {
-        self.group.is_caught_up(self.context, member.replica)
+        let Group { id, handle, configuration, .. } = self.group;
+        let is_node_reported = *id == GroupId::METADATA
+            || handle.reported_configuration_index.load(Relaxed) >= configuration.index
+            || configuration.voters.iter().any(|voter| voter.node == member.node);
+        (is_node_reported && self.group.is_caught_up(self.context, member.replica))
             || self.group.list_lost_voters(self.context)[0] == Some(*member)
     }
 }

@@ -336,4 +336,5 @@ impl Cluster {
 fn apply_plan(node: &MultiRaft, group: GroupId, plan: &GroupPlan) {
     node.create_group(group, Bytes::from_static(b"descriptor"), &plan.members, Some(plan.preferred_leader));
     plan.target.iter().for_each(|target| node.set_target(group, target.clone()));
+    node.get_replica(group).inspect(|replica| replica.mark_configuration_reported(u64::MAX));
 }

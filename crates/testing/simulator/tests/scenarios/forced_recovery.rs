@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{ErrorCode, NodeId, RecoveryReport, RecoveryRequest, Result, WriteOptions, get_epoch};
+use raftsearch_model::{
+    ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, Result, WriteOptions, get_epoch,
+};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
@@ -118,5 +120,51 @@ fn voter_whose_replica_has_moved_away_is_no_part_of_a_majority() {
             recover_groups(removed, &[lost.id, added.id], true).await.unwrap()
         };
         assert!(harness.kill_during([lost, added], plan).await.groups.iter().any(|group| group.shard == Some(0)));
+    });
+}
+
+/// Overwrites the segment files of shard 0 on `member`, which notices that only when it reads them from its disk.
+fn damage_first_shard(member: &Member) {
+    let mut files = member.host.get_disk().list_files();
+    files.retain(|(path, _)| path.starts_with("/node/data/groups/1") && path.to_string_lossy().ends_with(".segment"));
+    assert!(!files.is_empty());
+    files.iter().for_each(|(path, _)| member.host.get_disk().modify_file(path, |bytes| bytes.fill(7)).unwrap());
+}
+
+#[test]
+fn replica_with_unnoticed_damage_is_not_kept_in_place_of_an_intact_one() {
+    let create_cluster = |simulation| Cluster::new(simulation, 4, 0, Tuning::create_for_simulation());
+    for damaged_node in [1, 2] {
+        run_scenario_on(0..1, create_cluster, (1, 4), async |harness| {
+            let members = harness.cluster.list_members();
+            harness.commit(&members[0], (0..50).map(|id| create_put(id, "open"))).await;
+            harness.cluster.purge_collection(&members[0]).await.unwrap();
+            harness.converge().await;
+            damage_first_shard(&harness.cluster.get_member(damaged_node));
+            let report = harness.kill_during([&members[2], &members[3]], recover_groups(&members[0], &[3, 4], true));
+            assert_eq!(report.await.unwrap().groups.last().unwrap().node, 3 - damaged_node);
+            harness.converge().await;
+            assert_eq!(harness.get_shards(&members[0]).await.unwrap()[0].replicas.len(), 4);
+        });
+    }
+}
+
+#[test]
+fn damaged_shard_blocks_no_other_group_and_is_emptied_only_on_request() {
+    run_scenario(0..2, (2, 3), async |harness| {
+        let [survivor, second, third] = harness.list_roles().await;
+        harness.commit(&survivor, (0..50).map(|id| create_put(id, "open"))).await;
+        harness.cluster.purge_collection(&survivor).await.unwrap();
+        harness.converge().await;
+        damage_first_shard(&survivor);
+        let recover = async {
+            let report = recover_groups(&survivor, &[second.id, third.id], true).await.unwrap();
+            assert_eq!(Vec::from_iter(report.groups.iter().map(|group| group.shard)), [None, Some(1)]);
+            assert!(matches!(&report.skipped[..], [message] if message.contains("shard 0")), "{report:?}");
+            let report = recover_groups(&survivor, &[1, 2, 3], true).await.unwrap();
+            let causes = Vec::from_iter(report.groups.iter().map(|group| (group.shard, group.cause)));
+            assert_eq!(causes, [(Some(0), RecoveryCause::AllReplicasLost)]);
+        };
+        harness.kill_during([&second, &third], recover).await;
     });
 }

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use raftsearch_model::Consistency;
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::Member;
+use raftsearch_simulation::{DiskOperation, Host};
+use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
 
@@ -87,6 +89,30 @@ fn only_replica_survives_a_write_error_while_it_is_opened() {
         harness.sleep_millis(2000).await;
         assert!(harness.search(&owner, create_search(Consistency::Local)).await.unwrap().is_err());
         owner.host.get_disk().set_failing_operation(None);
+        harness.assert_tickets(0..10).await;
+    });
+}
+
+/// The metadata must know of the receiver before the move ends, or the drain removes the only replica.
+#[test]
+fn drain_keeps_the_receiver_of_a_move_that_was_cut_off_from_the_metadata() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 1), async |harness| {
+        let cluster = harness.cluster;
+        let owner = cluster.list_members().into_iter().find(|member| count_replicas(member) == 2).unwrap();
+        harness.commit(&owner, (0..10).map(|id| create_put(id, "open"))).await;
+        let replica = cluster.get_multiraft(owner.id).unwrap().get_replica(GroupId(1)).unwrap();
+        cluster.drain_member(&owner).await.unwrap();
+        let has_learner = || !replica.get_configuration().learners.is_empty();
+        assert!(cluster.simulation.wait_until(Duration::from_secs(10), has_learner).await);
+        let receiver = cluster.get_member(replica.get_configuration().learners[0].node);
+        let is_cut_off =
+            |host: &Host| [&owner, &receiver].iter().any(|member| member.host.get_name() == host.get_name());
+        let (minority, majority): (Vec<_>, Vec<_>) = cluster.list_hosts().into_iter().partition(is_cut_off);
+        cluster.simulation.get_network().partition(&minority, &majority);
+        cluster.wait_until(Duration::from_secs(300), async || cluster.drain_member(&receiver).await).await.unwrap();
+        harness.sleep_millis(20_000).await;
+        cluster.simulation.get_network().heal();
         harness.assert_tickets(0..10).await;
     });
 }
