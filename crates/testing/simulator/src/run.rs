@@ -87,6 +87,8 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     client.check_history();
     if result.is_err() && cluster.count_stopped_pairs() > 0 {
         workload.recover_stopped_pairs().await?;
+        // A new epoch expires the feed's cursors, as a purge does.
+        workload.expect_purges();
         injector.finish_drains().await?;
         return workload.check_progress().await;
     }

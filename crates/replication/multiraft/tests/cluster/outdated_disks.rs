@@ -1,6 +1,6 @@
 //! Outdated disks that no watermark exposes, in elections and in the repair of two replicas.
 
-use raftsearch_multiraft::{ProposeError, Tuning};
+use raftsearch_multiraft::{ProposeError, RecoveryConfig, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskImage;
 
@@ -105,5 +105,31 @@ fn a_replaced_disk_that_returns_is_no_survivor() {
         assert_stopped(cluster, 2).await;
         (1..).zip(&current_images).for_each(|(node, image)| drop(swap_disk(cluster, node, Some(image))));
         cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
+    });
+}
+
+#[test]
+fn a_paused_process_whose_disk_was_replaced_meanwhile_is_no_survivor() {
+    run_pair(async |cluster| {
+        let (paused_node, paused_replica) = (cluster.find_node(2).unwrap(), cluster.get_replica(2, GROUP));
+        cluster.get_host(2).pause();
+        cluster.sleep(5_000).await;
+        let replacement = cluster.simulation.add_host("replacement");
+        let config = RecoveryConfig {
+            node_id: 2,
+            data_directory: "/data".into(),
+            listen_address: "replacement:7801".into(),
+            join_addresses: vec!["n3:7801".into()],
+            ..RecoveryConfig::default()
+        };
+        let startup = raftsearch_recovery::Startup::open(replacement.start(), config);
+        replacement.run(async { drop(startup.await.unwrap().finish().await.unwrap()) }).await;
+        cluster.sleep(1_000).await;
+        replacement.kill();
+        swap_disk(cluster, 1, None);
+        cluster.get_host(2).resume();
+        cluster.sleep(10_000).await;
+        assert!(paused_node.is_node_alive(1) && !paused_replica.is_leader());
+        assert_eq!(paused_replica.get_configuration().index, 0);
     });
 }

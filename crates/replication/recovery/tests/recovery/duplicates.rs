@@ -1,6 +1,7 @@
 //! Second processes with the ids of running nodes, and directories that move to other addresses.
 
 use raftsearch_recovery::{RecoveryConfig, RecoveryError};
+use raftsearch_simulation::LinkConditions;
 
 use crate::cluster::{Cluster, SECOND};
 
@@ -105,4 +106,24 @@ fn running_process_yields_to_a_copy_only_if_most_peers_have_chosen_the_copy() {
             assert_eq!(cluster.get_recovery(2).create_watermark(1).is_none(), is_chosen_by_all);
         });
     }
+}
+
+#[test]
+fn peer_keeps_the_address_of_its_handshake() {
+    let cluster = Cluster::new(1, 1, 4);
+    cluster.simulation.block_on(async {
+        (0..2).for_each(|id| cluster.start_node(id));
+        cluster.wait_until_linked(&[0, 1]).await;
+        cluster.hosts.iter().for_each(|host| host.kill());
+        let latency = SECOND / 50..=SECOND / 50;
+        cluster.simulation.get_network().set_conditions(LinkConditions { latency, ..Default::default() });
+        (0..2).for_each(|id| start_clone(&cluster, id, false));
+        // Each node replays the other's earlier address from its metadata.
+        let add_old_address = |id: usize| {
+            let node = cluster.get_node(CLONE_OFFSET + id)?;
+            node.recovery.add_peer(1 - id as u64, &format!("host{}:1", 1 - id));
+            Some(node.heard.lock().len())
+        };
+        assert!(cluster.simulation.wait_until(10 * SECOND, || [0, 1].map(add_old_address) == [Some(1); 2]).await);
+    });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, Result, WriteOptions, get_epoch,
+    ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, ReindexRequest, Result, WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
@@ -166,5 +166,54 @@ fn damaged_shard_blocks_no_other_group_and_is_emptied_only_on_request() {
             assert_eq!(causes, [(Some(0), RecoveryCause::AllReplicasLost)]);
         };
         harness.kill_during([&second, &third], recover).await;
+    });
+}
+
+#[test]
+fn report_counts_nothing_as_kept_by_a_replica_that_missed_the_end_of_a_reindex() {
+    let tuning = Tuning { replacement_delay: TIMEOUT, ..Tuning::create_for_simulation() };
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, tuning.clone());
+    run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
+        let cluster = harness.cluster;
+        harness.commit(&cluster.get_member(1), (0..50).map(|id| create_put(id, "open"))).await;
+        let request =
+            ReindexRequest { shards: Some(2), max_documents_per_second: Some(10), ..ReindexRequest::default() };
+        harness.begin_reindex(&request).await.unwrap();
+        harness.sleep_millis(1_500).await;
+        let mut members = cluster.list_members();
+        members.retain(|member| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(2)).is_some());
+        let [lagging, second, third] = &members[..] else { panic!("the new shard has {} replicas", members.len()) };
+        lagging.host.kill();
+        cluster.keep_stopped(lagging, harness.sleep_millis(20_000)).await;
+        let plan = async {
+            harness.sleep_millis(5_000).await;
+            recover_groups(lagging, &[second.id, third.id], false).await.unwrap()
+        };
+        let groups = harness.kill_during([second, third], plan).await.groups;
+        let group = groups.iter().find(|group| group.collection.as_deref() == Some("main")).unwrap();
+        assert_eq!((group.epoch, group.last_kept_index), (2, 0));
+    });
+}
+
+#[test]
+fn nodes_join_after_a_recovery_from_older_metadata_whose_lost_nodes_have_returned() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let (cluster, [outdated, second, third]) = (harness.cluster, harness.list_roles().await);
+        outdated.host.kill();
+        let join_and_drain = async {
+            for _ in 0..3 {
+                let joined = cluster.join_node();
+                assert!(cluster.simulation.wait_until(TIMEOUT, || joined.is_ready()).await);
+                cluster.wait_until(TIMEOUT, async || cluster.drain_member(&joined).await).await.unwrap();
+                assert!(cluster.simulation.wait_until(TIMEOUT, || cluster.list_members().len() == 3).await);
+            }
+        };
+        cluster.keep_stopped(&outdated, join_and_drain).await;
+        let lost_nodes = [second.id, third.id];
+        harness.kill_during([&second, &third], harness.restart_and_recover(&outdated, &lost_nodes)).await.unwrap();
+        harness.converge().await;
+        outdated.host.kill();
+        cluster.keep_stopped(&outdated, harness.sleep_millis(1_000)).await;
+        cluster.join_node();
     });
 }

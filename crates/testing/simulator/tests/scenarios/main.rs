@@ -22,6 +22,7 @@ mod readiness;
 mod reindex;
 mod reindex_faults;
 mod shared_tenant;
+mod stalls;
 mod time_slots;
 mod upgrade;
 mod visibility;
