@@ -76,6 +76,11 @@ impl HiddenFields {
         request.language.iter().try_for_each(|_| self.check_path("language", LANGUAGE_KEY))
     }
 
+    /// Fails if the documents' language is hidden, because their stems, and so the matches of a text, reveal it.
+    pub fn check_multilingual_text(&self) -> Result<()> {
+        self.check_path("text", LANGUAGE_KEY)
+    }
+
     fn check_filter(&self, parameter: &str, filter: &Filter) -> Result<()> {
         match filter {
             Filter::And(filters) | Filter::Or(filters) => {

@@ -64,7 +64,10 @@ impl Credentials {
 
     /// Returns the successor of the admin key, if a rotation has begun.
     pub fn load_next_admin_key(&self) -> Result<Option<String>> {
-        let exists = self.directory.join(NEXT_ADMIN_KEY_FILE).exists();
+        // The file counts as absent only in a directory that has the current key.
+        let exists = std::fs::metadata(self.directory.join(ADMIN_KEY_FILE))
+            .and_then(|_| self.directory.join(NEXT_ADMIN_KEY_FILE).try_exists())
+            .with_context(|| format!("cannot read {}", self.directory.join(ADMIN_KEY_FILE).display()))?;
         exists.then(|| self.read_admin_key(NEXT_ADMIN_KEY_FILE)).transpose()
     }
 

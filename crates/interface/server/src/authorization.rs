@@ -59,8 +59,16 @@ impl Caller {
         }
     }
 
-    pub fn may_access_collection(&self, collection: &str) -> bool {
+    fn may_access_collection(&self, collection: &str) -> bool {
         is_in_scope(self.get_collections(), collection)
+    }
+
+    /// Returns whether the caller may learn of `collection`. A key with `collections` knows these names already.
+    pub fn may_list_collection(&self, collection: &str) -> bool {
+        let can_read_all =
+            |grant: &Grant| grant.tenants.is_none() && grant.actions.iter().any(|it| *it != Action::Write);
+        self.may_access_collection(collection)
+            && self.get_grant().is_none_or(|grant| grant.collections.is_some() || can_read_all(grant))
     }
 
     fn check_actions(&self, actions: &[Action]) -> Result<()> {

@@ -42,7 +42,10 @@ impl RequestLog {
 
     /// Logs the request if its response has a [`LogEntry`], and every request at the debug level.
     pub fn record(&self, id: &HeaderValue, method: &Method, uri: &Uri, response: &Response, elapsed: Duration) {
-        let (request_id, path) = (id.to_str().unwrap_or_default(), uri.path());
+        // A secret may have been given as a key's id, also percent-encoded.
+        let secret_start = uri.path().find("rsk_").or_else(|| uri.path().find("rsk%"));
+        let path = &uri.path()[..secret_start.unwrap_or(uri.path().len())];
+        let request_id = id.to_str().unwrap_or_default();
         let (status, elapsed_ms) = (response.status().as_u16(), elapsed.as_micros() as f64 / 1000.0);
         // A failed readiness probe is an expected answer.
         match response.extensions().get().filter(|_| path != "/ready" && self.admit_line()) {

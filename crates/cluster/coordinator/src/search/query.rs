@@ -40,6 +40,9 @@ fn needs_summary(request: &SearchRequest) -> bool {
 
 /// Returns the analyzer of the text of `request`.
 pub(super) fn select_analyzer(routes: &CollectionRoutes, request: &SearchRequest) -> Result<Analyzer> {
+    if routes.analyzer.is_multilingual() && request.text.is_some() {
+        request.hidden_fields.check_multilingual_text()?;
+    }
     let select_language = |tag| routes.analyzer.select_search_language(tag).map(|language| language.analyzer);
     request.language.as_deref().map_or(Ok(routes.analyzer), select_language)
 }

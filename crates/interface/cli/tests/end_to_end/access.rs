@@ -140,7 +140,7 @@ fn tenant_key_reaches_no_other_tenant() {
         };
         let reply = cluster.send(&acme, method, &path, body);
         let is_refused = reply.status == 403 || reply.body["items"][0]["error"]["code"] == "forbidden";
-        assert!(is_refused || path == "/v1/collections", "{path} gave {reply:?}");
+        assert!(is_refused || reply.body == json!({"collections": []}), "{path} gave {reply:?}");
     }
 
     let search = |body: Value| cluster.send(&acme, Method::POST, &format!("{TICKETS}/search"), body);
@@ -225,6 +225,7 @@ fn keys_work_on_every_node_until_they_expire_or_are_revoked() {
         (cluster.send(&expiring_key, Method::GET, "/metrics", "").status == 401).then_some(())
     });
 
+    cluster.send(&cluster.admin_key, Method::DELETE, &format!("/v1/keys/{secret}"), "").expect_error(404, "not_found");
     let mut search_files = std::process::Command::new("grep");
     search_files
         .args(["-rqF", "-e", secret, "-e", &cluster.admin_key])
@@ -294,6 +295,10 @@ fn admin_key_rotates_without_a_restart_or_a_refused_request() {
     // A copy first truncates the file.
     std::fs::write(format!("{directory}/node/admin-key"), "").unwrap();
     wait_for("a warning", || cluster.cluster.read_log_tail(1).contains("stays as it was").then_some(()));
+    std::fs::rename(format!("{directory}/node"), format!("{directory}/moved")).unwrap();
+    wait_for("a second warning", || cluster.cluster.read_log_tail(1).contains("as it was: cannot read").then_some(()));
+    assert!(is_accepted(&new_key));
+    std::fs::rename(format!("{directory}/moved"), format!("{directory}/node")).unwrap();
     assert!(is_accepted(&cluster.admin_key) && !is_accepted(""));
     run_command(&["rotate-admin-key", directory, "--finish"]).unwrap();
     wait_for("the old key to be refused", || {
@@ -529,4 +534,16 @@ fn a_shared_tenant_can_be_read_but_not_written() {
         .expect_error(403, "forbidden");
     let filtered = json!({"actions": ["search"], "tenants": ["acme"], "shared_tenants": ["globex"], "filter": {"visibility": "internal"}});
     assert_eq!(search(&cluster.create_key(filtered), "globex").expect_success()["total_hits"], 1);
+}
+
+#[test]
+fn hidden_language_decides_no_match() {
+    let cluster = SecureCluster::start(1);
+    let key = cluster.create_key(json!({"actions": ["search"], "hidden_fields": ["metadata.language"]}));
+    for (analyzer, expected_status) in [("english", 200), ("multilingual", 403)] {
+        let path = format!("/v1/collections/{analyzer}");
+        cluster.send_as_admin(Method::PUT, &path, json!({"dimensions": 2, "shards": 1, "analyzer": analyzer}));
+        let get_status = |body: Value| cluster.send(&key, Method::POST, &format!("{path}/search"), body).status;
+        assert_eq!([json!({"text": "run"}), json!({"vector": [1, 0]})].map(get_status), [expected_status, 200]);
+    }
 }

@@ -32,7 +32,7 @@ pub(super) struct ShardsQuery {
     responses((status = 200, description = "The names.", body = CollectionListJson)))]
 pub(super) async fn list_collections(State(state): SharedState, caller: Caller) -> ApiResult {
     let mut collections = state.node.list_collections().await?;
-    collections.retain(|name| caller.may_access_collection(name));
+    collections.retain(|name| caller.may_list_collection(name));
     Ok(JsonBody::encode(&CollectionListJson { collections }))
 }
 
