@@ -58,7 +58,8 @@ class Interfaces:
 
     def send(self, method: str, path: str, body: Json | None = None) -> Json:
         connection = next(self._connections)
-        connection.request(method, path, None if body is None else orjson.dumps(body))
+        headers = {"Raftsearch-Resource": "tenant"} if method == "DELETE" else {}
+        connection.request(method, path, None if body is None else orjson.dumps(body), headers)
         response = connection.getresponse()
         content: Json = orjson.loads(response.read())
         if response.status != 200:

@@ -50,10 +50,10 @@ class ConnectionPool:
         self._headers = f"Host: 127.0.0.1:{port}\r\nContent-Type: application/json"
         self._connections: list[Connection] = []
 
-    async def send(self, method: str, path: str, body: bytes) -> tuple[int, bytes]:
-        """Returns the status and the body of the response."""
+    async def send(self, method: str, path: str, body: bytes, headers: str = "") -> tuple[int, bytes]:
+        """Returns the status and the body of the response. Each line of `headers` ends with CRLF."""
         connection = await self._take_connection()
-        head = f"{method} {path} HTTP/1.1\r\n{self._headers}\r\nContent-Length: {len(body)}\r\n\r\n"
+        head = f"{method} {path} HTTP/1.1\r\n{headers}{self._headers}\r\nContent-Length: {len(body)}\r\n\r\n"
         response = await connection.send(head.encode() + body)
         self._connections.append(connection)
         return response

@@ -66,7 +66,8 @@ async def search_texts(
     pool, path = ConnectionPool(port), f"/v1/collections/relevance-{uuid.uuid4().hex}"
 
     async def send_request(method: str, suffix: str, *lines: object) -> dict[str, Any]:
-        status, body = await pool.send(method, path + suffix, b"\n".join(map(orjson.dumps, lines)))
+        headers = "Raftsearch-Resource: collection\r\n" if method == "DELETE" else ""
+        status, body = await pool.send(method, path + suffix, b"\n".join(map(orjson.dumps, lines)), headers)
         response: dict[str, Any] = orjson.loads(body)
         if status != 200 or response.get("errors"):
             raise RuntimeError(f"{method} {suffix} returned status {status}: {body[:300]!r}")

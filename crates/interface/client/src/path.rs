@@ -20,14 +20,6 @@ pub(crate) fn check_target(target: &str) -> Result<()> {
     })
 }
 
-/// Returns the `Raftsearch-Resource` of a DELETE of `target`. A node refuses the request if its path names another kind.
-pub(crate) fn get_resource_kind(target: &str) -> &str {
-    match split_path(target).nth_back(1).unwrap_or_default() {
-        "aliases" => "alias",
-        plural => plural.trim_end_matches('s'),
-    }
-}
-
 fn split_path(target: &str) -> impl DoubleEndedIterator<Item = &str> {
     target.split_once('?').map_or(target, |(path, _)| path)[1..].split('/')
 }

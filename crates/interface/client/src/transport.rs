@@ -12,10 +12,10 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
-use raftsearch_model::{Error, ErrorCode};
+use raftsearch_model::{Error, ErrorCode, get_resource_kind};
 
 use crate::connector::{Connector, create_connector};
-use crate::path::{check_target, get_resource_kind};
+use crate::path::check_target;
 use crate::{ClientError, ClientOptions, Result};
 
 /// How long a node that failed to respond is skipped while another node is available.

@@ -127,10 +127,9 @@ impl Endpoint {
         }
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
-            if request.method == Method::DELETE {
-                let plural = request.path.rsplit('/').nth(1).unwrap_or_default();
-                builder = builder.header("raftsearch-resource", plural.trim_end_matches('s'));
-            }
+        }
+        if request.method == Method::DELETE {
+            builder = builder.header("raftsearch-resource", raftsearch_model::get_resource_kind(&request.path));
         }
         self.pool.exchange(builder.body(Full::new(request.body.clone()))?).await
     }

@@ -84,6 +84,9 @@ impl Http {
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("idempotency-key", key);
         }
+        if request.method == Method::DELETE {
+            builder = builder.header("raftsearch-resource", raftsearch_model::get_resource_kind(&request.target));
+        }
         let Ok(message) = builder.body(Full::new(request.body.clone())) else { return Reply::NotSent };
         let exchange = async {
             match self.0.request(message).await {

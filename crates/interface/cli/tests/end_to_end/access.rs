@@ -54,12 +54,8 @@ impl SecureCluster {
         send(self.build_request(method, url).bearer_auth(key).header("Idempotency-Key", "key").body(body.to_string()))
     }
 
-    /// Adds the header that a `DELETE` needs.
     fn build_request(&self, method: Method, url: String) -> RequestBuilder {
-        let plural = url.rsplit('/').nth(1).unwrap();
-        let kind = if plural == "aliases" { "alias" } else { plural.trim_end_matches('s') };
-        let request = self.https.request(method.clone(), &url);
-        if method == Method::DELETE { request.header("Raftsearch-Resource", kind) } else { request }
+        build_request(&self.https, method, &url)
     }
 
     /// Sends a request that must succeed to the first node.

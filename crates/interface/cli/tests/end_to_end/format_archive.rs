@@ -70,7 +70,6 @@ impl Fixture {
             let method = request["method"].as_str().unwrap().parse().unwrap();
             let mut builder = self.cluster.connect(1).build_request(method, request["path"].as_str().unwrap());
             builder = builder.bearer_auth(request["api_key"].as_str().unwrap_or(&self.admin_key));
-            builder = builder.header("Raftsearch-Resource", "key");
             if let Some(key) = request["idempotency_key"].as_str() {
                 builder = builder.header("Idempotency-Key", key);
             }

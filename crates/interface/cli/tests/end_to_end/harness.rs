@@ -103,6 +103,16 @@ pub struct Resource {
     pub url: String,
 }
 
+/// Adds the header that a `DELETE` needs.
+pub fn build_request(client: &Client, method: Method, url: &str) -> RequestBuilder {
+    let request = client.request(method.clone(), url);
+    if method == Method::DELETE {
+        request.header("Raftsearch-Resource", raftsearch_model::get_resource_kind(url))
+    } else {
+        request
+    }
+}
+
 impl Resource {
     pub fn join(&self, path: &str) -> Self {
         Self { url: format!("{}{path}", self.url) }
@@ -113,6 +123,11 @@ impl Resource {
     }
 
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        build_request(&HTTP, method, &self.join(path).url)
+    }
+
+    /// Like [`Resource::build_request`], without any header.
+    pub fn build_plain_request(&self, method: Method, path: &str) -> RequestBuilder {
         HTTP.request(method, self.join(path).url)
     }
 

@@ -79,11 +79,12 @@ fn ids_and_tenants_with_dot_segments_are_stored_only_on_request_and_stay_accessi
 fn a_deletion_whose_path_a_client_has_resolved_deletes_nothing() {
     let cluster = TestCluster::get_shared();
     let collection = create_collection(&cluster, true);
-    let delete = |path, name, value| send(collection.build_request(Method::DELETE, path).header(name, value));
+    let delete = |path, name, value| send(collection.build_plain_request(Method::DELETE, path).header(name, value));
     // What clients make of the ids `..`, `.`, the empty string and `../tenants/acme`.
     for path in ["", "/", "/documents", "/documents/", "/tenants/", "/tenants/acme"] {
         assert_ne!(collection.delete(&format!("{path}?tenant=acme")).status, 200, "{path}");
         assert_ne!(delete(path, RESOURCE_HEADER, "document").status, 200, "{path}");
+        assert_ne!(send(collection.build_plain_request(Method::DELETE, path)).status, 200, "{path}");
         assert_ne!(delete(path, "X-Forwarded-For", "127.0.0.1").status, 200, "{path}");
     }
     delete("", RESOURCE_HEADER, "tenant").expect_invalid("would delete the collection");

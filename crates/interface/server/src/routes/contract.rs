@@ -35,9 +35,7 @@ pub(super) async fn check_request(
     let (mut parts, body) = request.into_parts();
     let template = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
     if let Some(contract) = CONTRACTS.get(template).into_iter().flatten().find(|found| found.method == parts.method)
-        && let Err(error) = contract
-            .check_query(&parts)
-            .and_then(|()| resource_header::check_header(template, &parts, &state.config.security))
+        && let Err(error) = contract.check_query(&parts).and_then(|()| resource_header::check_header(template, &parts))
     {
         Caller::from_request_parts(&mut parts, &state).await?;
         return Err(error.into());
