@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, Result};
 use raftsearch_multiraft::GroupId;
@@ -40,6 +41,8 @@ pub(crate) struct KeyLease {
     is_voter: AtomicBool,
     /// The log index of a revocation that is known to hold on every node.
     held_index: AtomicU64,
+    /// The state in which departures were last looked for, and when one was last found.
+    departures: Mutex<(Arc<ClusterState>, Option<Instant>)>,
 }
 
 impl KeyLease {
@@ -89,6 +92,7 @@ pub(crate) async fn keep_key_lease(member: &Member) -> Infallible {
     let first_recovery = member.runtime.now() + RENEWAL_INTERVAL;
     loop {
         let (start, next_renewal) = (member.runtime.now(), member.runtime.sleep(RENEWAL_INTERVAL));
+        member.observe_departures();
         let is_needed = !member.catalog.get_state().api_keys.is_empty() || !is_voter.load(Ordering::Acquire);
         if is_needed && member.renew_key_lease().await && start >= first_recovery {
             is_voter.store(true, Ordering::Release);
@@ -144,7 +148,7 @@ impl Member {
     /// Returns once no node accepts a key whose revocation this node has applied.
     pub async fn wait_until_revocations_hold(&self, deadline: Instant) -> Result<()> {
         let own_index = self.catalog.get_state().last_revocation_index;
-        let mut lease_end = None;
+        let (has_recent_departure, mut lease_end) = (self.observe_departures(), None);
         while self.key_lease.held_index.load(Ordering::Acquire) < own_index {
             let state = self.catalog.get_state();
             let mut votes = self.collect_votes(&state).await;
@@ -153,7 +157,8 @@ impl Member {
             if has_every_majority(&state, &votes) {
                 lease_end.get_or_insert(now + LEASE + LEASE_MARGIN);
             }
-            if votes.len() == state.nodes.len() || lease_end.is_some_and(|lease_end| now >= lease_end) {
+            let is_unanimous = votes.len() == state.nodes.len() && !has_recent_departure;
+            if is_unanimous || lease_end.is_some_and(|lease_end| now >= lease_end) {
                 self.key_lease.held_index.fetch_max(own_index, Ordering::Release);
                 break;
             }
@@ -169,6 +174,21 @@ impl Member {
             self.runtime.sleep(POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Returns whether a process may still have a lease although its node was removed, or taken over by another disk.
+    fn observe_departures(&self) -> bool {
+        let (previous, last_departure) = &mut *self.key_lease.departures.lock();
+        let (state, now) = (self.catalog.get_state(), self.runtime.now());
+        let has_new_disk = state
+            .nodes
+            .iter()
+            .any(|(node, record)| previous.nodes.get(node).is_some_and(|old| old.disk != record.disk));
+        if has_new_disk || state.removed_nodes != previous.removed_nodes {
+            *last_departure = Some(now);
+        }
+        *previous = state;
+        last_departure.is_some_and(|time| now < time + LEASE + LEASE_MARGIN)
     }
 
     fn create_vote(&self) -> Vote {

@@ -138,3 +138,22 @@ fn revocation_waits_for_a_majority_of_a_member_list_that_is_still_in_use() {
         network.heal();
     });
 }
+
+#[test]
+fn revocation_waits_for_the_lease_of_a_node_that_was_just_removed() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let (founder, removed) = (harness.cluster.get_member(1), harness.cluster.join_node());
+        harness.converge().await;
+        create_api_key(&founder, "a").await;
+        harness.sleep_millis(7000).await;
+        harness.cluster.isolate_member(&removed);
+        founder.call(TIMEOUT, async |node| node.drain_node(4).await).await.unwrap().unwrap();
+        while founder.call(TIMEOUT, async |node| node.get_nodes().await).await.unwrap().unwrap().len() == 4 {
+            harness.sleep_millis(10).await;
+        }
+        revoke_api_key(&founder, "a").await;
+        assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
+        harness.cluster.drain_member(&removed).await.ok();
+        harness.cluster.simulation.get_network().heal();
+    });
+}
