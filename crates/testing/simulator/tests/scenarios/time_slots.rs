@@ -167,7 +167,7 @@ fn a_forwarded_search_names_only_the_unreachable_shard() {
     run_scenario_on(0..1, create_cluster(6, 1, SlotMode::Always), (6, 1), async |harness| {
         harness.load_tickets().await;
         harness.isolate_node(6);
-        let search = async |index| {
+        let search = async |index: u64| {
             harness.sleep_millis(3 * index).await;
             let result = harness.search(&harness.cluster.get_member(1), create_search(Consistency::Validated)).await;
             assert_eq!(result.unwrap().unwrap_err().unreachable_shards.len(), 1);
