@@ -21,6 +21,12 @@ pub fn encode_descriptor(initial_state: &ClusterState) -> Bytes {
 pub struct MetadataReader(ArcSwap<ClusterState>);
 
 impl MetadataReader {
+    /// Makes the published state differ, as a wrong result would. It is for tests.
+    #[doc(hidden)]
+    pub fn simulate_divergence(&self) {
+        self.0.rcu(|state| ClusterState { last_alias_index: state.last_alias_index + 1, ..(**state).clone() });
+    }
+
     /// Returns the last published state.
     pub fn get_state(&self) -> Arc<ClusterState> {
         self.0.load_full()

@@ -20,6 +20,15 @@ pub(crate) fn create_descriptor(state: &ClusterState, collection: &Collection, s
     ShardDescriptor { collection: collection.id, shard, settings, initial_version }
 }
 
+pub(crate) fn get_shard_reader(handle: &ReplicaHandle) -> Option<&ShardReader> {
+    handle.get_reader()?.downcast_ref()
+}
+
+/// See [`ShardReader::is_disputed`].
+pub(crate) fn has_disputed_results(handle: &ReplicaHandle) -> bool {
+    get_shard_reader(handle).is_some_and(ShardReader::is_disputed)
+}
+
 /// A local replica of a shard whose state machine is open.
 #[derive(Clone)]
 pub(crate) struct LocalReplica {
@@ -34,7 +43,7 @@ impl LocalReplica {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.handle.is_ready() && !self.handle.is_closed()
+        self.handle.is_ready() && !self.handle.is_closed() && !self.reader.is_disputed()
     }
 
     /// A cold follower leaves the searches to the other replicas. The others may be cold or gone, so a leader takes

@@ -14,6 +14,7 @@ use raftsearch_protocol::health::{NodeReport, PROBLEMS_REQUEST, ReplicaHealth, d
 use raftsearch_protocol::services::HEALTH_SERVICE;
 use raftsearch_transport::Lane;
 
+use crate::catalog::has_disputed_results;
 use crate::member::Member;
 
 /// A node that does not answer within this time counts as down.
@@ -52,12 +53,16 @@ pub(crate) fn register_service(member: &Arc<Member>) {
 fn create_report(multiraft: &MultiRaft) -> NodeReport {
     let handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
     let replicas = handles.map(|handle| {
+        let is_serving = !has_disputed_results(&handle);
         let health = ReplicaHealth {
             replica: handle.get_replica_id(),
-            is_ready: handle.is_ready() && !handle.is_cold() && handle.get_leader().is_some(),
+            is_ready: is_serving && handle.is_ready() && !handle.is_cold() && handle.get_leader().is_some(),
             is_halted: handle.is_halted(),
-            led_configuration: (handle.is_leader() && handle.has_quorum_contact() && !handle.is_commit_stalled())
-                .then(|| handle.get_configuration()),
+            led_configuration: (is_serving
+                && handle.is_leader()
+                && handle.has_quorum_contact()
+                && !handle.is_commit_stalled())
+            .then(|| handle.get_configuration()),
         };
         (handle.get_group(), health)
     });

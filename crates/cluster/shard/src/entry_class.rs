@@ -15,6 +15,11 @@ pub fn classify_entry(entry: &[u8]) -> EntryClass {
     }
 }
 
+/// Returns whether `entry` may change documents.
+pub fn writes_documents(entry: &[u8]) -> bool {
+    matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
+}
+
 /// Returns whether `entry` is a write with an idempotency key.
 pub(crate) fn has_idempotency_key(entry: &[u8]) -> bool {
     let Some((_, Entry::Write(write))) = Entry::parse(entry) else { return false };

@@ -21,7 +21,7 @@ use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
-use crate::entry_class::{has_idempotency_key, has_versioned_deletion};
+use crate::entry_class::{has_idempotency_key, has_versioned_deletion, writes_documents};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
 use crate::idempotency::{self, Retention, TableManifest};
 use crate::key_table::KeyTable;
@@ -48,6 +48,7 @@ pub struct ShardReader {
     index: IndexReader,
     is_dropped: AtomicBool,
     has_drop_entry: AtomicBool,
+    is_disputed: AtomicBool,
     recent_writes: Mutex<RecentWrites>,
     /// It covers the entries since the switch to version 2.
     running_hash: Mutex<RunningHash>,
@@ -126,8 +127,23 @@ impl ShardReader {
     /// Returns the evidence of the applied entries and of the current segments. It may block.
     pub fn list_evidence(&self) -> raftsearch_index::Result<Vec<Evidence>> {
         let mut evidence = self.get_view().list_segment_evidence()?;
-        evidence.extend(self.running_hash.lock().iterate_evidence());
+        evidence.extend(self.list_result_evidence());
         Ok(evidence)
+    }
+
+    /// Returns the evidence of the applied entries.
+    pub fn list_result_evidence(&self) -> Vec<Evidence> {
+        self.running_hash.lock().iterate_evidence().collect()
+    }
+
+    /// Returns whether the replica's results differ from another's and no majority confirms them, so that it must not serve.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed.load(Ordering::Relaxed)
+    }
+
+    /// Sets [`ShardReader::is_disputed`].
+    pub fn set_disputed(&self, is_disputed: bool) {
+        self.is_disputed.store(is_disputed, Ordering::Relaxed);
     }
 
     /// Returns whether the leader must refuse `entry`: it would add to a use of `memory` that exceeds its share, and of
@@ -138,8 +154,7 @@ impl ShardReader {
         };
         let fills_memtables = || {
             let view = self.get_view();
-            matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
-                && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
+            writes_documents(entry) && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
         };
         let has_many_versions = || self.deleted_versions.lock().0.estimate_byte_count() >= MIN_RECLAIMED_BYTES;
         lacks(MemoryUse::Memtables, &fills_memtables)
@@ -247,6 +262,7 @@ impl ShardStateMachine {
             index: index.get_reader(),
             is_dropped: (manifest.is_dropped || reindex.fence == Fence::Retired).into(),
             has_drop_entry: manifest.is_dropped.into(),
+            is_disputed: AtomicBool::new(false),
             recent_writes: Mutex::default(),
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),

@@ -1,21 +1,25 @@
-//! Finds replicas that have diverged, and has those repaired that a majority contradicts.
+//! Finds replicas that have diverged, and has those repaired that a majority contradicts. Without a majority, the
+//! replicas of a shard whose results differ stop serving.
 //!
 //! Each node sends the evidence of its replicas to their groups' other members whenever it changes, and judges only its
 //! own replicas. Evidence says what an input has led to, so it stays true however late it arrives.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_index::Evidence;
+use raftsearch_metadata::{ClusterState, MetadataReader};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, ReplicaId};
 use raftsearch_protocol::services::COMPARISON_SERVICE;
 use raftsearch_runtime::Pool;
 use raftsearch_transport::Lane;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::catalog::get_shard_reader;
 use crate::member::Member;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +47,7 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
         Err(error) => tracing::warn!(node = request.sender, "the hashes of a peer's replicas are malformed: {error}"),
     });
     let (mut reports, mut round) = (Reports::new(), 0);
+    let mut hashed_metadata = Default::default();
     let mut disputed_groups = Vec::new();
     loop {
         runtime.sleep(ROUND_INTERVAL).await;
@@ -50,7 +55,8 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
             continue;
         }
         round += 1;
-        let local_reports = collect_evidence(member).await;
+        let mut local_reports = collect_evidence(member).await;
+        local_reports.extend(collect_metadata_evidence(member, &mut hashed_metadata).await);
         let mut previous_reports = std::mem::take(&mut reports);
         previous_reports.append(&mut inbox.lock());
         let previous_disputes = std::mem::take(&mut disputed_groups);
@@ -67,7 +73,14 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
                 }
             }
             let votes = configuration.voters.iter().filter_map(|voter| reports.get(&(group, voter.replica)));
-            let verdict = judge_evidence(&evidence, &Vec::from_iter(votes), configuration.voters.len());
+            let (votes, voter_count) = (Vec::from_iter(votes), configuration.voters.len());
+            let verdict = judge_evidence(&evidence, &votes, voter_count);
+            if let Some(reader) = get_shard_reader(&handle) {
+                reader.set_disputed(
+                    judge_evidence(&reader.list_result_evidence(), &votes, voter_count).min(verdict)
+                        != Verdict::Consistent,
+                );
+            }
             handle.set_disputed(verdict == Verdict::Disputed);
             match verdict {
                 Verdict::Consistent => {}
@@ -99,6 +112,23 @@ async fn collect_evidence(member: &Member) -> Vec<(Arc<ReplicaHandle>, Vec<Evide
         Some((replica.handle, evidence))
     });
     member.runtime.run_blocking(Pool::Disk, move || reports.collect()).await
+}
+
+/// Returns the hash of the local metadata at its index. Equal states have equal futures, so no history is needed. `hashed`
+/// has the last state and its evidence.
+async fn collect_metadata_evidence(
+    member: &Member,
+    hashed: &mut (Weak<ClusterState>, Evidence),
+) -> Option<(Arc<ReplicaHandle>, Vec<Evidence>)> {
+    let handle = member.multiraft.get_replica(GroupId::METADATA).filter(|it| !it.is_damaged() && !it.is_closed())?;
+    let state = handle.get_reader()?.downcast_ref::<MetadataReader>()?.get_state();
+    if hashed.0.as_ptr() != Arc::as_ptr(&state) {
+        let hash_state = move || {
+            (Arc::downgrade(&state), Evidence { input_hash: state.index, output_hash: xxh3_64(&state.encode()) })
+        };
+        *hashed = member.runtime.run_blocking(Pool::Disk, hash_state).await;
+    }
+    Some((handle, vec![hashed.1]))
 }
 
 /// `votes` has the evidence of those of a group's `voter_count` voters that have sent any, the judged one included.

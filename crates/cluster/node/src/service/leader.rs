@@ -7,10 +7,10 @@ use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Respo
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{RetiredAnswer, ShardReader};
+use raftsearch_shard::{RetiredAnswer, writes_documents};
 
 use super::{DroppedError, Service};
-use crate::catalog::LocalReplica;
+use crate::catalog::{LocalReplica, get_shard_reader, has_disputed_results};
 
 impl Service {
     pub(super) async fn act_as_leader(
@@ -45,6 +45,9 @@ impl Service {
     }
 
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
+        if has_disputed_results(handle) && writes_documents(&entry) {
+            return Err(Refusal::NoQuorum);
+        }
         if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, &self.runtime.memory)) {
             return Err(Refusal::Overloaded);
         }
@@ -66,10 +69,6 @@ impl Service {
             Err(ProposeError::Unknown) => Err(Refusal::Unknown),
         }
     }
-}
-
-fn get_shard_reader(handle: &ReplicaHandle) -> Option<&ShardReader> {
-    handle.get_reader()?.downcast_ref()
 }
 
 /// Answers a write if the replica is retired.
@@ -108,6 +107,9 @@ fn create_reply(index: LogIndex) -> LeaderReply {
 }
 
 async fn get_read_index(handle: &ReplicaHandle) -> Result<LogIndex, Refusal> {
+    if has_disputed_results(handle) {
+        return Err(Refusal::NoQuorum);
+    }
     handle.read_index().await.map_err(|error| match error {
         ReadError::NotLeader { hint } => Refusal::NotLeader(hint),
         ReadError::NoQuorum => Refusal::NoQuorum,

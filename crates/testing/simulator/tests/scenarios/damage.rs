@@ -8,7 +8,7 @@ use raftsearch_shard::ShardReader;
 use raftsearch_simulation::DiskOperation;
 use raftsearch_simulator::{Cluster, Member};
 
-use crate::harness::{create_put, create_search, list_ids, run_scenario, run_scenario_on};
+use crate::harness::{create_key, create_put, create_search, list_ids, run_scenario, run_scenario_on};
 
 const SNAPSHOT_COUNTER: &str = "raftsearch_raft_snapshots_installed_total";
 
@@ -77,7 +77,7 @@ fn diverged_replica_is_rebuilt_within_seconds_and_the_others_are_not() {
 }
 
 #[test]
-fn replicas_that_differ_without_a_majority_are_reported_and_not_rebuilt() {
+fn replicas_that_differ_without_a_majority_stop_serving_until_one_is_erased() {
     run_scenario(0..3, (1, 2), async |harness| {
         let [leader, ..] = harness.list_roles().await;
         harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
@@ -88,9 +88,37 @@ fn replicas_that_differ_without_a_majority_are_reported_and_not_rebuilt() {
         harness.commit(&leader, [create_put(10, "open")]).await;
         for milliseconds in [4000, 20_000] {
             harness.sleep_millis(milliseconds).await;
-            harness.wait_for_health(&[HealthCode::ReplicasDiffer]).await;
+            harness.wait_for_health(&[HealthCode::NoLeader, HealthCode::ReplicasDiffer]).await;
             assert_eq!(harness.get_counter("raftsearch_diverged_replicas_total"), 0);
         }
+        for member in harness.cluster.list_members() {
+            assert!(harness.search(&member, create_search(Consistency::Local)).await.unwrap().is_err());
+            assert!(harness.get_document(&member, create_key(10), Duration::from_secs(1)).await.unwrap().is_err());
+            assert!(harness.write(&member, create_put(11, "open"), Default::default()).await.unwrap().is_err());
+        }
+        // The operator decides for the other replica.
+        leader.host.cut_power();
+        leader.host.get_disk().wipe();
+        harness.assert_tickets(0..11).await;
+    });
+}
+
+#[test]
+fn diverged_replica_of_the_metadata_is_rebuilt() {
+    run_scenario(0..3, (1, 3), async |harness| {
+        let handle =
+            harness.cluster.get_multiraft(1).unwrap().get_replica(raftsearch_multiraft::GroupId::METADATA).unwrap();
+        harness.sleep_millis(3000).await;
+        handle
+            .get_reader()
+            .unwrap()
+            .downcast_ref::<raftsearch_metadata::MetadataReader>()
+            .unwrap()
+            .simulate_divergence();
+        harness.sleep_millis(10_000).await;
+        assert_eq!(harness.get_counter("raftsearch_diverged_replicas_total"), 1);
+        assert!(handle.is_closed());
+        harness.wait_for_health(&[]).await;
     });
 }
 

@@ -295,7 +295,7 @@ impl<'a> Copier<'a> {
         let reader = Arc::clone(&self.replica.reader);
         let result = self.member.runtime.run_blocking(Pool::Compute, move || reader.read_changes(&query)).await;
         match result.inspect_err(|error| self.replica.report_error(error)) {
-            _ if self.replica.reader.is_dropped() => Err(PageOutcome::Failed),
+            _ if self.replica.reader.is_dropped() || self.replica.reader.is_disputed() => Err(PageOutcome::Failed),
             Ok(Some(Ok(page))) => Ok(page),
             Ok(Some(Err(expiry))) => {
                 tracing::warn!(shard = self.shard, "the reindex restarts, because {expiry}");

@@ -1,0 +1,19 @@
+# Replicas that were known to differ both kept serving
+
+**Found by** a model that reviewed the design, and wrote none of the code.
+
+**Symptom.** With two replicas, or while the third was down, one of them answered wrongly. The metadata was never compared.
+
+**Cause.** A dispute without a majority only set a health reason.
+
+**Fix.** A shard's replica whose results are disputed serves no read and accepts no write, and health is red. The dispute ends with a
+majority, or when an operator erases one replica. Segments that differ for equal documents are still only reported; their evidence is
+keyed by a build's input, so a merge that one node splits is no conflict. The metadata's replicas exchange a hash of their state, and
+an outvoted one is rebuilt.
+
+**Tests.** `replicas_that_differ_without_a_majority_stop_serving_until_one_is_erased`, which extends the scenario that only required the
+report, and `diverged_replica_of_the_metadata_is_rebuilt`.
+
+**Cost.** Such a shard is unavailable. Each node hashes the metadata at most once per second, after a change.
+
+**Limits.** Detection takes a second or two, and up to 9 s after a restart. Disputed metadata keeps serving, because repairs need it.
