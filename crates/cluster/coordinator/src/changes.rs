@@ -1,6 +1,6 @@
 //! The change feed. A page takes turns among the shards whose logs are ahead of the reader's cursor.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -35,13 +35,17 @@ impl Coordinator {
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
         self.wait_for_feed_support(routes, deadline).await?;
-        let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
+        let mut read_indexes = self.get_all_read_indexes(routes, deadline).await?;
         for (position, &read_index) in cursor.positions.iter_mut().zip(&read_indexes) {
             if request.start == FeedStart::Now {
                 *position = FeedPosition::after_version(read_index);
             } else if *position == FeedPosition::default() {
                 // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
                 position.start = read_index;
+            } else if position.get_minimum_index() > read_index {
+                return Err(create_expiry_error(
+                    "it is ahead of a shard's log, which has returned to an earlier state",
+                ));
             }
         }
         let is_behind = |position: &FeedPosition, shard: ShardId| {
@@ -67,10 +71,16 @@ impl Coordinator {
         let filter =
             request.filter.as_ref().map(|filter| self.resolve_filter(filter, FormatVersion::V2)).transpose()?;
         let (mut changes, mut byte_count) = (Vec::new(), 0);
+        let mut called_shards = BTreeSet::new();
         while !queue.is_empty() && changes.len() < request.limit && byte_count < MAX_PAGE_BYTES / 2 {
             let remaining_count = request.limit - changes.len();
             let call_count = queue.len().min(remaining_count.div_ceil(MIN_CALL_CHANGES)).min(MAX_CONCURRENT_CALLS);
             let shards: Vec<_> = queue.drain(..call_count).collect();
+            // An earlier call has passed the rows that its view had replaced, so no replica with an older view may follow it.
+            let repeated_shards = shards.iter().copied().filter(|&shard| !called_shards.insert(shard)).collect();
+            for (shard, index) in self.require_read_indexes(routes, repeated_shards, deadline).await? {
+                read_indexes[shard as usize] = index;
+            }
             let calls = shards.iter().map(|&shard| {
                 let query = ChangeQuery {
                     after: cursor.positions[shard as usize],
@@ -156,11 +166,21 @@ impl Coordinator {
 
     /// Returns the read index of every shard, or fails with those that have no leader with a majority.
     pub async fn get_all_read_indexes(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<Vec<LogIndex>> {
-        let mut shards: Vec<_> = (0..routes.settings.shards).collect();
+        let indexes = self.require_read_indexes(routes, (0..routes.settings.shards).collect(), deadline).await?;
+        Ok(indexes.into_iter().map(|(_, index)| index).collect())
+    }
+
+    async fn require_read_indexes(
+        &self,
+        routes: &CollectionRoutes,
+        shards: Vec<ShardId>,
+        deadline: Instant,
+    ) -> Result<Vec<(ShardId, LogIndex)>> {
         let indexes = self.get_read_indexes(routes, &shards, deadline).await?;
-        shards.retain(|&shard| indexes[shard as usize].is_none());
-        let indexes = indexes.into_iter().collect::<Option<_>>();
-        indexes.ok_or_else(|| routes.create_shard_error(ErrorCode::ShardsUnreachable, shards))
+        let pairs = shards.into_iter().zip(indexes);
+        let unreachable_shards = pairs.clone().filter_map(|(shard, index)| index.is_none().then_some(shard));
+        let indexes = pairs.map(|(shard, index)| Some((shard, index?))).collect::<Option<_>>();
+        indexes.ok_or_else(|| routes.create_shard_error(ErrorCode::ShardsUnreachable, unreachable_shards.collect()))
     }
 }
 

@@ -22,10 +22,12 @@ impl ClusterState {
             Command::CreateCollection { collection, base_index } => {
                 return Ok(self.create_collection(collection, base_index, index));
             }
+            Command::RecordFeedReader(id) => self.extension_3.read_feeds.extend(self.find_generation(id).map(|_| id)),
             Command::BeginDrop(id) => self.begin_drop(id),
             Command::FinishDrop(id) => {
                 self.collections.retain(|_, collection| collection.id != id);
                 self.extension.founding_settings.remove(&id);
+                self.extension_3.read_feeds.remove(&id);
                 self.last_drop_index = index;
             }
             Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),

@@ -133,6 +133,8 @@ pub enum Command {
         /// The version of the metadata group's target that enough nodes know. Every join and removal raises it.
         base_version: u64,
     },
+    /// Adds a generation to [`crate::StateExtension3::read_feeds`]. It needs version 3.
+    RecordFeedReader(CollectionId),
 }
 
 /// The output of a command that was not an error.
@@ -168,7 +170,7 @@ impl Command {
             Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
                 FormatVersion::V2
             }
-            Self::Request(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
+            Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

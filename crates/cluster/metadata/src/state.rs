@@ -1,6 +1,6 @@
 //! The replicated description of a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raftsearch_model::{
@@ -155,6 +155,8 @@ pub struct StateExtension {
 pub struct StateExtension3 {
     /// The groups from this one on were created at version 3.
     pub first_version_3_group: u64,
+    /// The generations whose change feed has ever been read.
+    pub read_feeds: BTreeSet<CollectionId>,
     /// The results of the latest client requests.
     pub requests: crate::RequestRecords,
     /// By the key's id, each [`raftsearch_model::Grant::earlier_version`].

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_metadata::Command;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    ChangesPage, ChangesRequest, Document, DocumentKey, Error, ErrorCode, ExportPage, FeedStart, Result, ShardId, Token,
+    ChangesPage, ChangesRequest, Document, DocumentKey, Error, ErrorCode, ExportPage, FeedStart, FormatVersion, Result,
+    ShardId, Token,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -78,7 +80,14 @@ impl Node {
         let request = &request;
         let read = |entry: Arc<CollectionEntry>| async move {
             request.tenant.as_deref().map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
-            member.coordinator.read_changes(&entry.routes, request, deadline).await
+            let page = member.coordinator.read_changes(&entry.routes, request, deadline).await?;
+            let (state, id) = (member.catalog.get_state(), entry.routes.id);
+            if state.version >= FormatVersion::V3 && !state.extension_3.read_feeds.contains(&id) {
+                // The next page repeats a failed attempt.
+                let deadline = deadline.min(member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
+                member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();
+            }
+            Ok(page)
         };
         context.run_on_collection(collection, |_| false, read).await
     }

@@ -45,6 +45,7 @@ pub(crate) struct Service {
     pub catalog: Arc<Catalog>,
     pub executor: SearchExecutor,
     pub search_call_count: AtomicU64,
+    start_time: Instant,
     /// The owner of this service, through which a purge reaches the metadata leader.
     pub member: OnceLock<Weak<Member>>,
     /// The replicas that have finished the rewrites of a purge whose final round has yet to come.
@@ -70,6 +71,7 @@ impl Service {
             exports: ExportTable::default(),
             stamper: Stamper::new(&runtime),
             executor,
+            start_time: runtime.now(),
             search_call_count: AtomicU64::new(0),
             member: OnceLock::new(),
             rewritten_replicas: Mutex::default(),

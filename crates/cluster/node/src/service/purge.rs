@@ -34,7 +34,11 @@ impl Service {
         let entry = self.catalog.snapshot.load().entries.get(&first_group).cloned();
         // The cursors of shards that a reindex has replaced have expired, so they have no reader to wait for.
         let entry = entry.filter(|entry| !entry.routes.generation.is_retired);
-        let last_feed_read = entry.and_then(|entry| entry.routes.get_last_feed_read());
+        let last_feed_read = entry.and_then(|entry| {
+            // The previous process may have served a reader until its end.
+            let has_reader = self.catalog.get_state().extension_3.read_feeds.contains(&entry.routes.id);
+            entry.routes.get_last_feed_read().or(has_reader.then_some(self.start_time))
+        });
         if !is_final && last_feed_read.is_some_and(|time| time + FEED_ACTIVITY_WINDOW > start) {
             self.runtime.sleep(FEED_GRACE_PERIOD.min((deadline - start) / 3)).await;
         }

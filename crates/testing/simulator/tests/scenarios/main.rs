@@ -7,6 +7,7 @@ mod bulk;
 mod damage;
 mod deletions;
 mod durability;
+mod feed;
 mod forced_recovery;
 mod full_disks;
 mod harness;
