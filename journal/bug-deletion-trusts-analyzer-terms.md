@@ -26,7 +26,8 @@ Scanning the tenant under every version was rejected: an erasure in a large tena
 
 ## Test
 
-`features/deletion_text.rs` in the end-to-end tests, at each cluster version.
+`features/deletion_text.rs` in the end-to-end tests, at each cluster version. A property test of `textquery` checks
+that the candidates include every selected text.
 
 ## Cost
 

@@ -168,6 +168,30 @@ fn a_whole_selection_needs_identifiers_as_written() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(20_000) })]
+
+    #[test]
+    fn the_index_supplies_every_document_that_a_deletion_selects(
+        query in "ORD-48213|48213|E1234|C#|\\$100|jo@x\\.at|will@shops\\.example|10\\.0\\.0\\.123|1Z999AA|202[-. ]?555[-. ]?0143|555-0143|/srv/a\\.pdf|田中@x\\.de",
+        before in "[-a7é东.,:'/_(+ ]{0,4}",
+        after in "[-sX7é东.,:'/_)+ ]{0,4}",
+        (name, version) in (prop::sample::select(vec!["standard", "english", "french"]), 2..=3u32),
+    ) {
+        let (analyzer, text) = (Analyzer::new(name, version).unwrap(), format!("{before}{query}{after}"));
+        let options = TextOptions { operator: Operator::And, ..TextOptions::default() };
+        let selection = TextSelection::new(analyzer, &query, &options, &FieldWeights::new(), false).unwrap();
+        if selection.matches(&Content { text: Some(Text::Plain(text.clone())), ..Content::default() }) {
+            let (candidates, mut terms) = (selection.candidate_query.unwrap_or_default(), Vec::new());
+            analyzer.analyze(&text, &mut Scratch::default(), |term, _, _| terms.push(term.to_owned()));
+            let has_pattern = |&index: &usize| terms.iter().any(|term| TermMatcher::new(&candidates.patterns[index]).matches(term));
+            for clause in &candidates.clauses {
+                prop_assert!(has_pattern(&clause.words[0].0) || clause.alternatives.iter().any(has_pattern), "{terms:?}");
+            }
+        }
+    }
+}
+
+proptest! {
     #[test]
     fn each_prefix_finds_a_generated_word(word in "[a-zéüñ]{1,8}(ations?|ingly|ungen|ées|ies|lerin)?|[а-яё]{1,12}|[ά-ώ]{1,12}") {
         check_prefixes(std::iter::once(word.as_str()));

@@ -47,6 +47,7 @@ impl Side {
                     || CharacterClass::new(edge) == CharacterClass::new(neighbor)
             }
             "-" | "." | "+" | "%" | "::" => true,
+            "'" => self.word.contains(is_digit),
             // `48213/2` is one number, and `48213/48214` a list.
             "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => true,
             gap => gap.contains(['_', '@']) && gap.chars().all(|next| "-.+_@".contains(next)),

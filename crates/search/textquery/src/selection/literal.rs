@@ -47,9 +47,10 @@ fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
     if text[..start].ends_with(is_digit) {
         return None;
     }
+    let text = &text[..text.floor_char_boundary(start + MAX_PHONE_BYTES)];
     let (mut rest, mut expected) = (&text[start..], digits);
     while let Some(digit) = expected.chars().next() {
-        let gap_length = rest.chars().take(MAX_PHONE_BYTES).take_while(|&next| is_group_separator(next)).count();
+        let gap_length = rest.chars().take_while(|&next| is_group_separator(next)).count();
         let (gap, group) = rest.split_at(gap_length);
         match group.strip_prefix("0)").filter(|_| gap.ends_with('(')) {
             Some(group) => rest = group,
