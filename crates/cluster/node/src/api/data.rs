@@ -97,7 +97,7 @@ impl Node {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, timeout).await?;
         let _permit = member.admission.admit_bulk_request()?;
         context.sync_catalog().await?;
-        let nodes: &Vec<_> = &member.catalog.get_state().nodes.keys().copied().collect();
+        let (context, list_nodes) = (&context, || Vec::from_iter(member.catalog.get_state().nodes.keys().copied()));
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
             if member.catalog.get_state().extension.reindexes.contains_key(&routes.name) {
@@ -109,7 +109,15 @@ impl Node {
                 return Err(Error::new(ErrorCode::AlreadyExists, message));
             }
             member.finish_drops(&routes.name, deadline).await?;
-            member.coordinator.purge(routes, nodes, deadline).await
+            // A node that joins meanwhile may receive old files, so it takes a further pass.
+            loop {
+                let nodes = list_nodes();
+                member.coordinator.purge(routes, &nodes, deadline).await?;
+                context.sync_catalog().await?;
+                if list_nodes().iter().all(|node| nodes.contains(node)) {
+                    return Ok(());
+                }
+            }
         };
         context.run_on_collection(collection, |_| false, purge).await
     }

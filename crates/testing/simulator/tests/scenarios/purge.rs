@@ -11,7 +11,7 @@ use raftsearch_simulator::Member;
 
 use crate::harness::{Harness, create_delete, create_put, run_scenario};
 
-const TIMEOUT: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const SECRET_COUNT: usize = 9;
 /// The status of the first [`SECRET_COUNT`] tickets.
 const SECRET: &str = "passport7f3a9c";
@@ -20,6 +20,11 @@ fn list_files_with_secret(member: &Member) -> Vec<PathBuf> {
     let disk = member.host.get_disk();
     let paths = disk.list_files().into_iter().map(|(path, _)| path);
     paths.filter(|path| String::from_utf8_lossy(&disk.read_file(path).unwrap()).contains(SECRET)).collect()
+}
+
+fn delay_builds(member: &Member, milliseconds: u64) {
+    let latency = Duration::from_millis(milliseconds);
+    member.host.set_pool_latency(Pool::Background, latency..=latency);
 }
 
 impl Harness<'_> {
@@ -112,10 +117,6 @@ fn purge_waits_for_the_rewrites_of_a_node_that_restarts_between_its_rounds() {
     run_scenario(0..3, (1, 3), async |harness| {
         let [leader, follower, _] = harness.list_roles().await;
         harness.write_secret(50).await;
-        let delay_builds = |member: &Member, milliseconds| {
-            let latency = Duration::from_millis(milliseconds);
-            member.host.set_pool_latency(Pool::Background, latency..=latency);
-        };
         delay_builds(&leader, 1500);
         let restart = async {
             harness.sleep_millis(500).await;
@@ -124,5 +125,20 @@ fn purge_waits_for_the_rewrites_of_a_node_that_restarts_between_its_rounds() {
         };
         futures::join!(harness.purge_secret(&leader), restart).0.unwrap();
         [leader, follower].iter().for_each(|member| delay_builds(member, 0));
+    });
+}
+
+#[test]
+fn purge_covers_a_node_that_joins_during_it() {
+    run_scenario(0..2, (4, 3), async |harness| {
+        harness.write_secret(50).await;
+        let member = harness.cluster.get_member(1);
+        delay_builds(&member, 3000);
+        let join = async {
+            harness.sleep_millis(100).await;
+            delay_builds(&harness.cluster.join_node(), 1000);
+        };
+        futures::join!(harness.purge_secret(&member), join).0.unwrap();
+        harness.cluster.list_members().iter().for_each(|member| delay_builds(member, 0));
     });
 }
