@@ -91,6 +91,7 @@ spec:
             httpGet: { path: /ready, port: https }
           resources:
             requests: { cpu: "2", memory: 8Gi }
+            limits: { memory: 8Gi } # the node budgets this, instead of the memory of its host
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }

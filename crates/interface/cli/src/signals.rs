@@ -3,6 +3,11 @@
 use anyhow::{Context, Result};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+/// Keeps SIGHUP from ending the process. The handler stays installed without its receiver.
+pub fn ignore_hangups() -> Result<()> {
+    signal(SignalKind::hangup()).map(drop).context("cannot handle SIGHUP")
+}
+
 /// Receives SIGTERM and SIGINT, which no longer end the process by themselves once this exists.
 pub struct StopSignals {
     terminate: Signal,

@@ -20,7 +20,7 @@ use raftsearch_server::{AdminKeys, MetricsRecorder};
 
 pub use self::arguments::Arguments;
 pub use self::settings_file::apply_settings_file;
-use crate::signals::StopSignals;
+use crate::signals::{StopSignals, ignore_hangups};
 
 /// How long the transfer of leaderships may delay the exit. Every acknowledged write is already on disk.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,6 +59,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             metrics::gauge!("raftsearch_certificate_expiry_timestamp_seconds", "file" => file).set(expiry as f64);
         }
     }
+    ignore_hangups()?;
     let mut signals = StopSignals::install()?;
     let (id, http_address) = (node_config.id, arguments.http_addr);
     let listener = raftsearch_server::bind_listener(http_address)
