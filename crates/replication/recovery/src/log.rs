@@ -15,6 +15,7 @@ use crate::boot::Boot;
 use crate::history::BootId;
 use crate::identity::Identity;
 use crate::space::{measure_space, monitor_space};
+use crate::state::State;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The free space is measured this many times while the log grows by one margin of the disk budget.
@@ -189,7 +190,11 @@ async fn run_maintenance(boot: Arc<Boot>) {
     while boot.state.lock().is_active() {
         let is_log_idle =
             std::mem::replace(&mut previous_sequence, boot.wal.get_synced_sequence()) == previous_sequence;
-        if is_log_idle && !boot.state.lock().unsaved_peers.is_empty() {
+        // The saved end of the log tells damage to its last batch from an interrupted write.
+        let is_outdated = |state: &State| {
+            !state.unsaved_peers.is_empty() || state.identity.history.current.sequence < previous_sequence
+        };
+        if is_log_idle && is_outdated(&boot.state.lock()) {
             boot.update_identity(|_| {}).await;
         }
         // Saves the members that were added or removed.

@@ -112,3 +112,17 @@ fn sole_founder_with_damaged_identity_files_is_rebuilt_from_a_joined_node() {
         assert_ne!(cluster.get_disk_id(0), disk_id);
     });
 }
+
+#[test]
+fn damage_to_the_last_batch_of_an_idle_log_is_detected_without_peers() {
+    let cluster = Cluster::new(1, 1, 0);
+    cluster.simulation.block_on(async {
+        cluster.start_all().await;
+        cluster.append_record(0, &[1; 6_000]).await;
+        cluster.simulation.sleep(SECOND).await;
+        cluster.hosts[0].kill();
+        cluster.hosts[0].get_disk().modify_file(&cluster.find_files(0, SEGMENT)[0], LAST_BATCH.2).unwrap();
+        cluster.start_node(0);
+        assert!(matches!(cluster.wait_for_error(0).await, RecoveryError::Unrepairable(_)));
+    });
+}
