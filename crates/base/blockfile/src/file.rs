@@ -26,6 +26,11 @@ impl BlockFile {
         self.0.reader.get_content_hash()
     }
 
+    /// Returns whether the file has parity blocks.
+    pub fn has_parity(&self) -> bool {
+        self.0.reader.list_sections().any(|(name, _)| name == crate::parity::PARITY_SECTION)
+    }
+
     /// Returns the file's length in bytes.
     pub fn get_length(&self) -> u64 {
         self.0.reader.get_length()

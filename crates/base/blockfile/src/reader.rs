@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::ops::Range;
 
-use raftsearch_runtime::File;
+use raftsearch_runtime::{CacheAdvice, File};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Corruption;
@@ -78,8 +78,9 @@ impl BlockReader {
         self.tail.length
     }
 
-    /// Reads every byte of the file again, and verifies it.
+    /// Reads every byte of the file again, from the disk instead of the page cache, and verifies it.
     pub fn verify_all_blocks(&self) -> Result<(), Corruption> {
+        self.file.advise_cache(CacheAdvice::Release, 0..self.tail.length);
         let data_length = self.get_data_length();
         let mut buffer = vec![0; SCAN_BYTES.min(self.tail.length as usize)];
         for start in (0..data_length).step_by(SCAN_BYTES) {

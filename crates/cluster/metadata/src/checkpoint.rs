@@ -36,7 +36,8 @@ impl CheckpointStore {
         let temporary_path =
             self.directory.join(format!("temporary-{:016x}{FILE_SUFFIX}", self.runtime.random.generate_u64()));
         let write_file = || {
-            let mut writer = BlockFileWriter::new(disk.create_file(&temporary_path)?);
+            let mut writer = BlockFileWriter::new(disk.create_file(&temporary_path)?)
+                .with_parity(state.version >= FormatVersion::V3);
             writer.write_section(SECTION_NAME, &bytes)?;
             let (file, content_hash) = writer.finish()?;
             file.sync()?;
@@ -59,5 +60,21 @@ impl CheckpointStore {
         let mut names = self.runtime.disk.list_directory(&self.directory)?;
         names.retain(|name| name.ends_with(FILE_SUFFIX) && !retained_files.contains(name));
         names.iter().try_for_each(|name| self.runtime.disk.remove_file(&self.directory.join(name)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_block_of_the_file_is_repaired() {
+        let host = raftsearch_simulation::Simulation::new(0).add_host("node1");
+        let store = CheckpointStore { runtime: host.start(), directory: "/".into() };
+        let mut state = ClusterState::create_initial([(1, "a".repeat(MAX_INLINE_STATE_BYTES), 1)]);
+        state.version = FormatVersion::V3;
+        let checkpoint = store.write_checkpoint(&state).unwrap();
+        host.get_disk().modify_file(checkpoint.files[0].as_ref(), |content| content[5000] ^= 1).unwrap();
+        assert!(store.read_checkpoint(&checkpoint).unwrap().encode() == state.encode());
     }
 }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_index::IndexOptions;
 use raftsearch_metadata::MetadataStateMachine;
-use raftsearch_multiraft::{Checkpoint, EntryClass, GroupId, StateMachine, StateMachineFactory};
+use raftsearch_multiraft::{Checkpoint, EntryClass, GroupId, Reader, StateMachine, StateMachineFactory};
 use raftsearch_runtime::Runtime;
-use raftsearch_shard::{ShardDescriptor, ShardStateMachine};
+use raftsearch_shard::{ShardDescriptor, ShardReader, ShardStateMachine};
 
 /// A text of distinct compounds has more postings than bytes.
 const COMPOUND_EXPANSION_FACTOR: u64 = 40;
@@ -55,6 +55,11 @@ impl StateMachineFactory for Factory {
 
     fn classify_entry(&self, data: &[u8]) -> EntryClass {
         raftsearch_shard::classify_entry(data)
+    }
+
+    fn repair_open_files(&self, reader: &Reader) {
+        // The files remember what could not be repaired.
+        reader.downcast_ref::<ShardReader>().and_then(|reader| reader.get_view().scrub().ok());
     }
 
     fn verify_file(&self, _group: GroupId, path: &Path) -> anyhow::Result<()> {

@@ -13,7 +13,7 @@ use raftsearch_model::{
     ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, LogIndex,
     Operation, ShardChanges, Token, decode_extended, encode_extended,
 };
-use raftsearch_multiraft::{Checkpoint, Pressure, Reader, StateMachine};
+use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -21,7 +21,7 @@ use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
-use crate::entry_class::{has_idempotency_key, has_versioned_deletion, writes_documents};
+use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
 use crate::idempotency::{self, Retention, TableManifest};
 use crate::key_table::KeyTable;
@@ -126,7 +126,7 @@ impl ShardReader {
 
     /// Returns the evidence of the applied entries and of the current segments. It may block.
     pub fn list_evidence(&self) -> raftsearch_index::Result<Vec<Evidence>> {
-        let mut evidence = self.get_view().list_segment_evidence()?;
+        let mut evidence = self.get_view().list_segment_evidence(self.descriptor.settings.replicas == 1)?;
         evidence.extend(self.list_result_evidence());
         Ok(evidence)
     }
@@ -154,7 +154,8 @@ impl ShardReader {
         };
         let fills_memtables = || {
             let view = self.get_view();
-            writes_documents(entry) && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
+            classify_entry(entry) != EntryClass::Maintenance
+                && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
         };
         let has_many_versions = || self.deleted_versions.lock().0.estimate_byte_count() >= MIN_RECLAIMED_BYTES;
         lacks(MemoryUse::Memtables, &fills_memtables)
@@ -226,6 +227,7 @@ pub struct ShardStateMachine {
     reindex: ReindexState,
     reader: Arc<ShardReader>,
     unpublished_work_bytes: usize,
+    is_only_replica: bool,
     _memory: Reservation,
     deletion_memory: Reservation,
     /// The hash of what the current entry has stored.
@@ -283,6 +285,7 @@ impl ShardStateMachine {
             is_dropped: manifest.is_dropped,
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
+            is_only_replica: false,
             _memory,
             deletion_memory: runtime.memory.charge(MemoryUse::Replicas, 0),
             content_hash: 0,
@@ -302,6 +305,7 @@ impl ShardStateMachine {
         }
         self.format_version = version;
         self.index.raise_format_version(version);
+        self.set_only_replica(self.is_only_replica);
         // This also restores the trimmed versions that the release of version 2 has restored on only some replicas.
         let retention = compute_retention(version, self.reader.descriptor.settings.shards);
         self.reader.deleted_versions.lock().0.recent.set_retention(retention)
@@ -580,7 +584,7 @@ impl StateMachine for ShardStateMachine {
         let index_job = self.index.begin_checkpoint();
         let chunks = self.list_chunks();
         let format_version = self.format_version;
-        let has_parity = format_version >= FormatVersion::V2 && self.reader.descriptor.settings.replicas == 1;
+        let has_parity = self.index.needs_parity();
         let front_offset = self.reader.deleted_versions.lock().0.recent.get_front_offset();
         let extension = ManifestExtension {
             front_offset: (format_version == FormatVersion::V2 && front_offset > 0).then_some(front_offset),
@@ -615,6 +619,12 @@ impl StateMachine for ShardStateMachine {
         if let Err(error) = self.try_remove_unused_files(retained_files) {
             tracing::warn!(directory = %self.directory.display(), "cannot remove unused files: {error:#}");
         }
+    }
+
+    fn set_only_replica(&mut self, is_only_replica: bool) {
+        self.is_only_replica = is_only_replica;
+        let has_become_only_replica = is_only_replica && self.format_version >= FormatVersion::V3;
+        self.index.set_only_replica(has_become_only_replica || self.reader.descriptor.settings.replicas == 1);
     }
 
     fn get_pressure(&self) -> Pressure {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
-use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation};
+use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation, SpaceLevel};
 
 use crate::driver::Command;
 use crate::log::LogEntry;
@@ -107,7 +107,8 @@ impl Applier {
             }
             let mut pressure = machine.get_pressure();
             let mut has_backlog = false;
-            if pressure != Pressure::PauseApply {
+            // On a full disk, the pressure falls only after deletions. Few writes can precede them.
+            if pressure != Pressure::PauseApply || self.shared.disk_budget.get_status().level >= SpaceLevel::Full {
                 let (entries, commit_index) =
                     self.handle.update_tail(|tail| (tail.copy_committed(MAX_BATCH_BYTES), tail.commit_index));
                 if !entries.is_empty() {
@@ -120,7 +121,7 @@ impl Applier {
             if has_backlog {
                 self.handle.work.notify_one();
             }
-            self.wait_for_work(pressure).await;
+            self.wait_for_work(pressure).await?;
         }
         Ok(())
     }
@@ -182,6 +183,7 @@ impl Applier {
             self.applied = Position { index: self.applied.index + 1, term: entry.term };
             if entry.is_configuration {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
+                machine.set_only_replica(self.configuration.target.voters.len() == 1);
             }
         }
         self.announce_applied();
@@ -271,7 +273,8 @@ impl Applier {
         self.shared.runtime.run_blocking(Pool::Disk, job).await
     }
 
-    async fn wait_for_work(&mut self, pressure: Pressure) {
+    /// Fails if a checkpoint misses a file, which no retry would bring back.
+    async fn wait_for_work(&mut self, pressure: Pressure) -> anyhow::Result<()> {
         self.pressure_start =
             (pressure != Pressure::Normal).then(|| self.pressure_start.unwrap_or_else(|| self.shared.runtime.now()));
         let poll_interval = self.pressure_start.map(|start| self.compute_poll_interval(start));
@@ -290,16 +293,20 @@ impl Applier {
         let result = tokio::select! {
             biased;
             result = checkpoint => result,
-            () = self.handle.work.notified() => return,
-            () = pressure_poll => return,
+            () = self.handle.work.notified() => return Ok(()),
+            () = pressure_poll => return Ok(()),
         };
         self.checkpoint_job = None;
+        if result.as_ref().is_err_and(|error| has_io_error(error, io::ErrorKind::NotFound)) {
+            return result.map(drop);
+        }
         let checkpoint = result
             .inspect_err(|error| tracing::warn!(group = %self.handle.get_group(), "a checkpoint failed: {error:#}"))
             .ok()
             .map(Arc::new);
         self.checkpoints.extend(checkpoint.as_ref().map(Arc::downgrade));
         self.shared.send(Command::FinishCheckpoint(self.handle.clone(), checkpoint));
+        Ok(())
     }
 }
 
@@ -313,8 +320,12 @@ fn estimate_state_bytes(machine: &Machine, entries: &[LogEntry]) -> u64 {
 }
 
 fn is_disk_full(error: &anyhow::Error) -> bool {
+    has_io_error(error, io::ErrorKind::StorageFull)
+}
+
+fn has_io_error(error: &anyhow::Error, kind: io::ErrorKind) -> bool {
     let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
-    causes.any(|cause| cause.kind() == io::ErrorKind::StorageFull)
+    causes.any(|cause| cause.kind() == kind)
 }
 
 fn open_state_machine(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> anyhow::Result<Machine> {
@@ -323,6 +334,7 @@ fn open_state_machine(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> 
     let result = shared.runtime.disk.create_directory(&directory);
     result.and_then(|()| move_received_files(shared, group, checkpoint.get_files())).map_err(DirectoryError)?;
     let mut machine = shared.factory.open(group, handle.get_descriptor(), &directory, checkpoint.state.as_ref())?;
+    machine.set_only_replica(checkpoint.configuration.target.voters.len() == 1);
     machine.publish(checkpoint.index);
     Ok(machine)
 }

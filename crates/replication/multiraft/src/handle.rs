@@ -55,6 +55,8 @@ pub struct ReplicaHandle {
     /// See [`crate::StateMachine::get_checkpoint_request`].
     pub(crate) machine_checkpoint_request: OnceLock<Option<Arc<AtomicBool>>>,
     pub(crate) configuration: ArcSwap<Configuration>,
+    /// The files of the newest checkpoint.
+    pub(crate) checkpoint_files: ArcSwap<Vec<String>>,
     pub(crate) leader: AtomicU64,
     pub(crate) commit_index: AtomicU64,
     pub(crate) applied_index: AtomicU64,
@@ -100,6 +102,7 @@ impl ReplicaHandle {
             reader: OnceLock::new(),
             machine_checkpoint_request: OnceLock::new(),
             configuration: ArcSwap::new(checkpoint.configuration.clone()),
+            checkpoint_files: ArcSwap::from_pointee(checkpoint.get_files().to_vec()),
             leader: AtomicU64::new(ABSENT),
             commit_index: AtomicU64::new(checkpoint.index),
             applied_index: AtomicU64::new(0),

@@ -42,6 +42,7 @@ mod state_machine;
 mod subscription;
 mod tail;
 mod tuning;
+mod verification;
 #[cfg(test)]
 mod version_1_tests;
 mod wire;

@@ -10,7 +10,7 @@ use raftsearch_model::LogIndex;
 use raftsearch_runtime::Pool;
 use tokio::sync::oneshot;
 
-use crate::driver::Command;
+use crate::driver::{Command, remove_directories};
 use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY};
 use crate::{GroupId, MultiRaft};
 
@@ -32,6 +32,16 @@ impl MultiRaft {
     /// those of a removed replica. Until a restart, the node then fetches no snapshot of `group` below `min_index`.
     pub async fn discard_unused_files(&self, group: GroupId, min_index: LogIndex) -> anyhow::Result<()> {
         Ok(self.call_driver(|sender| Command::DiscardFiles { group, min_index, sender }).await??)
+    }
+
+    /// Removes the files of `groups` from the quarantined directories, or with `None` these directories themselves.
+    pub async fn remove_quarantined_files(&self, groups: Option<&[GroupId]>) -> io::Result<()> {
+        for path in self.get_recovery().list_quarantines().await? {
+            let get_directory = |group: &GroupId| path.join(GROUPS_DIRECTORY).join(group.to_string());
+            let directories = groups.map_or(vec![path.clone()], |groups| groups.iter().map(get_directory).collect());
+            remove_directories(self.shared.runtime.clone(), directories).await?;
+        }
+        Ok(())
     }
 
     /// Removes every entry that is applied now from the WAL's files, and every file that only older checkpoints need.
@@ -61,7 +71,10 @@ impl MultiRaft {
         wait_until(&|| !self.registry.replicas.load().values().any(|replica| replica.is_cleanup_pending())).await
     }
 
-    async fn call_driver<T>(&self, create_command: impl FnOnce(oneshot::Sender<T>) -> Command) -> anyhow::Result<T> {
+    pub(crate) async fn call_driver<T>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> anyhow::Result<T> {
         let (sender, receiver) = oneshot::channel();
         self.shared.send(create_command(sender));
         receiver.await.context("the node is stopping")

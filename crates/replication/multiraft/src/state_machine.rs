@@ -80,6 +80,10 @@ pub trait StateMachine: Send {
     /// checkpoint. It is never called while a checkpoint is in flight, and it runs on `Pool::Disk`.
     fn remove_unused_files(&mut self, _retained_files: &[String]) {}
 
+    /// Tells whether the group is meant to have no other replica that could repair this one's files. It is called after
+    /// opening and after each change of the configuration.
+    fn set_only_replica(&mut self, _is_only_replica: bool) {}
+
     /// Returns the back pressure. It is read after each batch, and polled while it is not [`Pressure::Normal`].
     fn get_pressure(&self) -> Pressure {
         Pressure::Normal
@@ -123,6 +127,9 @@ pub trait StateMachineFactory: Send + Sync {
     fn classify_entry(&self, _data: &[u8]) -> EntryClass {
         EntryClass::Write
     }
+
+    /// Verifies the files that the state machine of `reader` has open, and repairs what their redundancy allows. It blocks.
+    fn repair_open_files(&self, _reader: &Reader) {}
 
     /// Verifies every checksum of the checkpoint file at `path`, whose file name may differ from the checkpoint's. It is
     /// called for each received file, and for the local files of a damaged replica.

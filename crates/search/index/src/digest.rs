@@ -13,10 +13,12 @@ impl View {
     /// Returns the evidence of each segment's build. It may block.
     ///
     /// Segments of version 1 have none, because the first release builds other vector sections from the same rows.
-    pub fn list_segment_evidence(&self) -> Result<Vec<Evidence>> {
+    ///
+    /// It omits segments whose parity differs from `has_parity`: around a change of that, replicas may build either form.
+    pub fn list_segment_evidence(&self, has_parity: bool) -> Result<Vec<Evidence>> {
         let segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
         segments
-            .filter(|segment| segment.format_version > FormatVersion::V1)
+            .filter(|segment| segment.format_version > FormatVersion::V1 && segment.blocks.has_parity() == has_parity)
             .map(|segment| Ok(segment.load_evidence()?))
             .collect()
     }

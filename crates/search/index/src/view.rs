@@ -111,6 +111,12 @@ impl View {
         Ok(self.iterate_files().try_for_each(BlockFile::verify_all_blocks)?)
     }
 
+    /// Returns the names of the view's segment files that a checkpoint has named.
+    pub fn list_named_files(&self) -> Vec<String> {
+        let files = self.snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| &segment.file);
+        files.filter(|file| !file.is_temporary()).map(|file| file.get_name().to_owned()).collect()
+    }
+
     /// Loads the view's segments into the cache, while it has spare capacity and `should_continue` returns true. It
     /// blocks.
     pub fn preload_segments(&self, mut should_continue: impl FnMut() -> bool) -> Result<()> {

@@ -55,3 +55,24 @@ fn two_damaged_blocks_are_repaired_only_in_different_stripes() {
         assert_eq!(read_damaged_file(130 * BLOCK_BYTES, true, &offsets, false), is_repaired, "{blocks:?}");
     }
 }
+
+#[test]
+fn verification_reads_the_disk_instead_of_the_page_cache() {
+    let mut cached_count = 0;
+    for seed in 0..20 {
+        let (host, path) = (Simulation::new(seed).add_host("host"), Path::new(PATH));
+        let (disk, bytes) = (host.start().disk, write_file(&[create_bytes(10_000)], usize::MAX));
+        let file = disk.create_file(path).unwrap();
+        disk.sync_directory(Path::new("/")).unwrap();
+        file.write_all_at(&bytes, 0).unwrap();
+        host.get_disk().set_failing_operation(Some(raftsearch_simulation::DiskOperation::Sync));
+        file.sync().unwrap_err();
+        if host.get_disk().read_file(path).unwrap() == bytes {
+            let is_verified = BlockReader::open("file", file).unwrap().verify_all_blocks().is_ok();
+            host.cut_power();
+            assert_eq!(is_verified, host.get_disk().read_file(path).unwrap() == bytes, "seed {seed}");
+            cached_count += 1;
+        }
+    }
+    assert!(cached_count > 0);
+}

@@ -32,8 +32,8 @@ const FULL_DELAY: Duration = Duration::from_secs(2);
 const MIN_LOG_SPACE_BYTES: u64 = 256 << 10;
 /// By then, the writes in flight have arrived, and the checkpoints that could free space have run.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
-/// The reserve file holds the node's stored bytes divided by this.
-const RESERVE_FILE_DIVISOR: u64 = 8;
+/// The reserve file holds the node's stored bytes times this, so that it soon covers the writes in flight.
+const RESERVE_FILE_FACTOR: u64 = 4;
 const MIN_RESERVE_FILE_BYTES: u64 = 1 << 20;
 
 /// How short of space a node is. Each level includes the measures of the earlier ones.
@@ -123,6 +123,7 @@ struct BudgetState {
     /// Whether no job has run for [`IDLE_DELAY`].
     is_idle: bool,
     shortage_start: Option<Instant>,
+    has_refused_reservation: bool,
     status: SpaceStatus,
 }
 
@@ -245,6 +246,7 @@ impl DiskBudget {
         let needed_bytes = state.reserved_bytes + byte_count;
         if !is_last_resort && needed_bytes + checkpoint_bytes + 2 * compute_margin(space) > self.count_free_bytes(space)
         {
+            state.has_refused_reservation = true;
             return None;
         }
         let reservation =
@@ -252,6 +254,12 @@ impl DiskBudget {
         drop(state);
         self.claim_space(needed_bytes, space);
         Some(reservation)
+    }
+
+    /// Returns whether no headroom is left, or a reservation was refused since the last call.
+    pub fn take_shortage(&self) -> bool {
+        let mut state = self.state.lock();
+        std::mem::take(&mut state.has_refused_reservation) || state.status.level >= SpaceLevel::Throttled
     }
 
     /// Like [`Self::claim_space`], for a checkpoint that lets its owner remove `freed_bytes`. One that frees less than it
@@ -309,7 +317,7 @@ impl DiskBudget {
         if status.level > SpaceLevel::Low {
             return Ok(());
         }
-        let length = (stored_bytes / RESERVE_FILE_DIVISOR + 1).next_multiple_of(MIN_RESERVE_FILE_BYTES);
+        let length = (stored_bytes * RESERVE_FILE_FACTOR + 1).next_multiple_of(MIN_RESERVE_FILE_BYTES);
         self.reserve_file.extend_file(runtime, path, length.min(max_bytes).min(2 * status.margin_bytes))
     }
 

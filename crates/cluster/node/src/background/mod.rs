@@ -8,6 +8,7 @@ mod formats;
 mod maintenance;
 mod memory;
 mod move_pace;
+mod quarantine;
 mod readiness;
 mod reclamation;
 mod reconciler;
@@ -38,6 +39,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
             reclamation::reclaim_space(member),
+            quarantine::reclaim_quarantines(member),
             reindex::run_reindexes(member),
             scrub::scrub_replicas(member),
             cache::maintain_block_cache(member),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use raftsearch_coordinator::protocol::LeaderAction;
 use raftsearch_coordinator::{GroupRoute, LeaderFailure, Placement};
 use raftsearch_metadata::{ClusterState, ShardPlacement};
+use raftsearch_model::LogIndex;
 use raftsearch_multiraft::GroupId;
 
 use super::{PROPOSAL_TIMEOUT, registration};
@@ -72,9 +73,17 @@ fn list_recovering_shards<'a>(member: &Member, state: &'a ClusterState) -> Vec<(
 }
 
 async fn is_leaderless(member: &Member, group: GroupId, placement: &ShardPlacement) -> bool {
+    matches!(fetch_read_index(member, group, placement).await, Err(LeaderFailure::NoQuorum))
+}
+
+pub(super) async fn fetch_read_index(
+    member: &Member,
+    group: GroupId,
+    placement: &ShardPlacement,
+) -> Result<LogIndex, LeaderFailure> {
     let route = GroupRoute::new(group.0);
     route.set_placement(Placement { nodes: placement.iter_nodes().collect(), ..Placement::default() });
     let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
     let result = member.coordinator.call_leader(&route, LeaderAction::ReadIndex, deadline).await;
-    matches!(result, Err(LeaderFailure::NoQuorum))
+    result.map(|reply| reply.index)
 }

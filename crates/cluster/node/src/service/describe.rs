@@ -51,9 +51,11 @@ impl Service {
             digest: None,
         };
         if with_digest {
+            let verified_files = view.list_named_files();
             let digest = self.runtime.run_blocking(Pool::Background, move || view.compute_digest()).await;
             report.digest =
                 digest.inspect_err(|error| replica.report_error(error)).ok().map(|hash| format!("{hash:032x}"));
+            self.multiraft.verify_checkpoint(&replica.handle, verified_files).await;
             report.is_ready &= !replica.handle.is_damaged();
         }
         Ok(report)

@@ -251,7 +251,7 @@ impl Driver {
 }
 
 /// Durably removes those of `directories` that exist, and logs a failure.
-pub(super) async fn remove_directories(runtime: Runtime, directories: Vec<PathBuf>) -> io::Result<()> {
+pub(crate) async fn remove_directories(runtime: Runtime, directories: Vec<PathBuf>) -> io::Result<()> {
     let disk = runtime.disk.clone();
     let remove_directory = move |directory: PathBuf| match disk.remove_directory(&directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

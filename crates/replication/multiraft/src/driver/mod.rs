@@ -26,6 +26,7 @@ pub(crate) use self::command::{Command, Inbox, Proposal, ReadSender, WalRead};
 use self::fetches::Fetches;
 use self::forced_recovery::ForcedRecovery;
 use self::lifecycle::Tombstones;
+pub(crate) use self::lifecycle::remove_directories;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub use self::problems::NodeProblems;

@@ -124,6 +124,7 @@ impl Group {
         };
         self.checkpoints.retry_tick = None;
         context.metrics.checkpoints.increment(1);
+        self.handle.checkpoint_files.store(Arc::new(checkpoint.get_files().to_vec()));
         self.checkpoints.superseded.push(std::mem::replace(&mut self.checkpoints.newest, checkpoint));
         self.write_replica_record(context, false);
         self.checkpoints.running_waiters.drain(..).for_each(|waiter| _ = waiter.send(()));

@@ -57,7 +57,7 @@ impl Server {
     }
 
     async fn read_file(&self, group: GroupId, replica: ReplicaId, file: String, offset: u64) -> Option<Chunk> {
-        let handle = self.renew_lease(group, replica, &file).await?;
+        self.renew_lease(group, replica, &file).await?;
         let (runtime, max_bytes) = (&self.shared.runtime, self.shared.tuning.snapshot_chunk_bytes);
         let (disk, path) = (runtime.disk.clone(), self.shared.get_group_directory(group).join(&file));
         match runtime.run_blocking(Pool::Disk, move || read_chunk(&*disk, &path, offset, max_bytes)).await {
@@ -69,7 +69,7 @@ impl Server {
             Err(error) => {
                 tracing::warn!(%group, file, "cannot read a file of a checkpoint: {error}");
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) {
-                    self.report_corruption_if_leased(&handle, replica, &file).await;
+                    self.verify_file(group, replica, file).await;
                 }
                 None
             }
@@ -79,9 +79,15 @@ impl Server {
     async fn verify_file(&self, group: GroupId, replica: ReplicaId, file: String) -> Option<()> {
         let handle = self.renew_lease(group, replica, &file).await?;
         let (factory, path) = (self.shared.factory.clone(), self.shared.get_group_directory(group).join(&file));
-        if let Err(error) =
-            self.shared.runtime.run_blocking(Pool::Disk, move || factory.verify_file(group, &path)).await
-        {
+        let reader = handle.get_reader()?.clone();
+        let verify = move || {
+            // Only an open file has a second copy of its directory.
+            factory.verify_file(group, &path).or_else(|_| {
+                factory.repair_open_files(&reader);
+                factory.verify_file(group, &path)
+            })
+        };
+        if let Err(error) = self.shared.runtime.run_blocking(Pool::Disk, verify).await {
             tracing::warn!(%group, file, "a file of a checkpoint is damaged: {error:#}");
             self.report_corruption_if_leased(&handle, replica, &file).await;
         }

@@ -1,6 +1,6 @@
 //! Checkpoints, WAL truncation, snapshots and the repair of damaged replicas.
 
-use raftsearch_multiraft::{GroupId, Tuning};
+use raftsearch_multiraft::{GroupId, Pressure, Tuning};
 use raftsearch_simulation::DiskOperation;
 
 use crate::harness::{Cluster, GROUP, run_cluster, run_group};
@@ -197,4 +197,28 @@ fn a_file_whose_sync_failed_is_durable_before_the_only_other_replica_is_removed(
             cluster.wait_until_converged(GROUP, &[2]).await;
         });
     }
+}
+
+#[test]
+fn a_paused_state_machine_applies_entries_once_its_disk_is_full() {
+    run_group(Tuning::default(), async |cluster| {
+        *cluster.find_reader(2, GROUP).unwrap().pressure.lock() = Pressure::PauseApply;
+        let index = cluster.write_through(&[1], GROUP, 8).await;
+        cluster.sleep(500).await;
+        assert!(cluster.get_replica(2, GROUP).get_applied_index() < index);
+        cluster.get_host(2).get_disk().set_available_bytes(Some(0));
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn the_reserve_file_covers_a_write_as_large_as_the_data() {
+    run_cluster(1, 1, Tuning::default(), async |cluster| {
+        cluster.create_group(GROUP, &[1], 1);
+        cluster.write_through(&[1], GROUP, 2 << 20).await;
+        cluster.sleep(2000).await;
+        cluster.get_host(1).get_disk().set_available_bytes(Some(0));
+        let _proposal = cluster.propose(1, GROUP, 2 << 20);
+        cluster.wait_until("the write is applied", || cluster.get_commands(1, GROUP).len() == 2).await;
+    });
 }

@@ -289,6 +289,16 @@ impl Index {
         }
     }
 
+    /// Gives later files parity blocks or not. Initially they have them if the settings have one replica.
+    pub fn set_only_replica(&mut self, is_only_replica: bool) {
+        self.state.lock().builder.is_only_replica = is_only_replica;
+    }
+
+    /// Returns whether new files get parity blocks.
+    pub fn needs_parity(&self) -> bool {
+        self.state.lock().builder.needs_parity()
+    }
+
     /// Returns whether a seal or a merge that the log has called for has not finished.
     pub fn has_pending_builds(&self) -> bool {
         self.state.lock().has_pending_builds()

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use futures::future::join_all;
-use raftsearch_model::{ErrorCode, HealthCode, NodeId, ReindexRequest, WriteOptions};
+use raftsearch_model::{
+    CollectionRequest, ErrorCode, HealthCode, NodeId, RecoveryRequest, ReindexRequest, WriteOptions,
+};
 use raftsearch_runtime::Pool;
 
 use crate::harness::*;
@@ -158,4 +160,37 @@ fn a_reindex_that_does_not_fit_is_cancelled_or_refused() {
         assert_eq!((collection.settings.shards, collection.reindex), (8, None));
         assert_eq!(reindex(None).await, Err(ErrorCode::DiskFull));
     });
+}
+
+#[test]
+fn quarantine_is_removed_for_lack_of_space_except_for_a_last_copy() {
+    for has_last_copy in [false, true] {
+        run_scenario(0..1, (1, 3), async |harness| {
+            let request = CollectionRequest {
+                shards: Some(3),
+                replicas: Some(if has_last_copy { 1 } else { 3 }),
+                ..CollectionRequest::new(2)
+            };
+            call_node(harness, async |node| node.create_collection("other", request).await).await.unwrap();
+            create_collection_on_small_disks(harness, 3..4).await;
+            for batch in 0..40 {
+                load_batch(harness, batch).await.unwrap();
+            }
+            let host = &harness.cluster.get_member(3).host;
+            let list_paths = || host.get_disk().list_files().into_iter().map(|(path, _)| path);
+            host.kill();
+            let segment = list_paths().find(|path| path.extension().is_some_and(|found| found == "wal")).unwrap();
+            host.get_disk().modify_file(&segment, |content| content[0] ^= 1).unwrap();
+            harness.sleep_millis(20_000).await;
+            assert_eq!(harness.get_counter("raftsearch_recovery_quarantined_disks_total"), 1);
+            assert_eq!(list_paths().any(|path| path.to_string_lossy().contains("quarantine-")), has_last_copy);
+            load_batch(harness, 0).await.unwrap();
+            if has_last_copy {
+                let request = RecoveryRequest { lost_nodes: Vec::new(), accept_data_loss: true, source_node: None };
+                call_node(harness, async move |node| node.force_recovery(&request).await).await.unwrap();
+                harness.cluster.get_member(3).remove_quarantines();
+            }
+            harness.wait_for_health(&[]).await;
+        });
+    }
 }

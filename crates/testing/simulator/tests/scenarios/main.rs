@@ -4,6 +4,7 @@
 
 mod access;
 mod bulk;
+mod checkpoint_damage;
 mod damage;
 mod deletions;
 mod durability;

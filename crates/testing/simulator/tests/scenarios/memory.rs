@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_model::{Change, DocumentKey, ErrorCode, Operation, WriteOptions};
 use raftsearch_node::Node;
-use raftsearch_runtime::{MemoryBudget, MemoryUse, Reservation};
+use raftsearch_runtime::{MemoryBudget, MemoryUse, Pool, Reservation};
 use raftsearch_simulator::Member;
 
 use crate::bulk::{COLLECTION, create_collection};
@@ -79,5 +79,25 @@ fn retained_deletions_move_to_files_and_external_versions_refused_past_their_mem
         let change = create_put(1, "open").change.with_external_version(Some(1)).unwrap();
         let late_put = Operation { change, ..create_delete(1) };
         assert_eq!(write_lines(&member, vec![late_put], None).await, Err(ErrorCode::VersionConflict));
+    });
+}
+
+#[test]
+fn deletes_are_accepted_while_the_memtables_exceed_their_share() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let member = harness.cluster.get_member(1);
+        harness.commit(&member, (0..3).map(|id| create_put(id, &"a".repeat(50_000)))).await;
+        let latency = Duration::from_secs(20);
+        let hosts = harness.cluster.list_hosts();
+        // As on a full disk, no build frees the memtables.
+        hosts.iter().for_each(|host| host.set_pool_latency(Pool::Background, latency..=latency));
+        let _reservations = fill_share(harness, MemoryUse::Memtables, 0);
+        let members = harness.cluster.list_members();
+        let _excess = Vec::from_iter(members.iter().map(|member| get_budget(member).charge(MemoryUse::Memtables, 1)));
+        let refusal =
+            harness.write(&member, create_put(3, "open"), WriteOptions::default()).await.unwrap().unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
+        harness.commit(&member, [create_delete(0)]).await;
+        hosts.iter().for_each(|host| host.set_pool_latency(Pool::Background, Duration::ZERO..=Duration::ZERO));
     });
 }

@@ -1,0 +1,45 @@
+//! Frees the space of quarantined data when the disk is short of it, except for what may be a last copy.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::get_epoch;
+
+use super::PROPOSAL_TIMEOUT;
+use super::readiness::fetch_read_index;
+use crate::member::Member;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) async fn reclaim_quarantines(member: &Member) -> Infallible {
+    loop {
+        member.runtime.sleep(CHECK_INTERVAL).await;
+        if member.config.tuning.index.disk_budget.take_shortage()
+            && member.multiraft.get_recovery().list_quarantines().await.is_ok_and(|paths| !paths.is_empty())
+            && member.sync_catalog(member.runtime.now() + PROPOSAL_TIMEOUT).await
+        {
+            remove_redundant_files(member).await;
+        }
+    }
+}
+
+/// A group that has a majority, and never had a forced recovery, has every entry that an earlier disk has acknowledged.
+async fn remove_redundant_files(member: &Member) {
+    let state = member.catalog.get_state();
+    if get_epoch(state.index) > 0 {
+        return;
+    }
+    let checks = state.collections.values().flat_map(|collection| {
+        collection.iter_groups().map(move |(group, placement)| async move {
+            let index = fetch_read_index(member, group, placement).await.ok()?;
+            (get_epoch(index) == collection.first_epoch).then_some(group)
+        })
+    });
+    let results = join_all(Vec::from_iter(checks)).await;
+    let groups = Vec::from_iter(results.iter().flatten().copied());
+    let is_complete = groups.len() == results.len();
+    if member.multiraft.remove_quarantined_files((!is_complete).then_some(&groups)).await.is_ok() && is_complete {
+        tracing::warn!("removed the quarantined data for lack of disk space; every shard has a majority without it");
+    }
+}

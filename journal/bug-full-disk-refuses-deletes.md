@@ -1,0 +1,20 @@
+# On a full disk, deletes were refused or blocked for good
+
+**Found by** a model that tested storage faults, and wrote none of the code.
+
+**Symptom.** Another program filled the disk during a bulk load. Every delete got 429. In a second case, a bulk request of 8 MB arrived
+just after the disk had filled, and deletes and drops timed out behind it.
+
+**Causes.** Writes, deletes included, were refused while the memtables exceeded their share, which only builds free, and those need space.
+For the same reason a replica could pause applying. In the second case the WAL's batch was larger than the reserve file, an eighth of the data.
+
+**Fix.** Entries of only deletes pass the check of the memtables, and a replica on a full disk does not pause. The reserve file is four times
+the data, up to the same 64 MiB and 1/32 of the disk.
+
+**Not fixed.** Writes in flight that exceed the reserve still block the log until space is freed. Their entries are already in the Raft
+logs in memory, so the batch cannot be withdrawn.
+
+**Tests.** `deletes_are_accepted_while_the_memtables_exceed_their_share`, `a_paused_state_machine_applies_entries_once_its_disk_is_full` and
+`the_reserve_file_covers_a_write_as_large_as_the_data`.
+
+**Cost.** A node reaches its 64 MiB of reserve with 16 MiB of data instead of 512 MiB.

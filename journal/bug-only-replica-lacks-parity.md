@@ -1,0 +1,16 @@
+# The metadata, and a collection that was changed to one replica, had no parity
+
+**Found by** a model that reviewed the design, and reproduced by another. Neither wrote any of the code.
+
+**Symptom.** One flipped byte of a one-node cluster's metadata file stopped every collection. So did one of a segment, for its shard,
+after `PATCH C {"replicas": 1}`.
+
+**Cause.** Parity followed the replica count in a shard's descriptor, which never changes, and the metadata never had any.
+
+**Fix.** From version 3 on, the metadata file always has parity, and a shard's new files have it while its configuration's target has
+one voter. Around that change replicas may build one segment in both forms, so they do not compare segments with added parity.
+Files from before the change get parity when they are next rewritten, or by a reindex.
+
+**Tests.** `a_damaged_block_of_the_file_is_repaired` and `files_have_parity_after_a_change_to_one_replica`.
+
+**Cost.** 0.8% and at most two blocks for each such file.

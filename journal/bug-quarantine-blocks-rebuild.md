@@ -1,0 +1,16 @@
+# A quarantine left no space to rebuild its node
+
+**Found by** a model that tested storage faults, and wrote none of the code.
+
+**Symptom.** After one damaged WAL byte, a node with 600 MB of data on a disk of 1 GiB never became ready, and bulk writes got 507.
+
+**Cause.** The quarantine kept its space, and was to be deleted "once the cluster is healthy", which needed that space.
+
+**Fix.** When the disk has no headroom or refuses a reservation, the node deletes the quarantined files of each shard that has a majority and
+never had a forced recovery: such a shard has every entry that the old disk acknowledged. It deletes the whole quarantine only if that holds
+for all shards, and nothing after a forced recovery of the metadata. A shard of two replicas has no majority before its rebuild, so the
+operator still decides about its files.
+
+**Test.** `quarantine_is_removed_for_lack_of_space_except_for_a_last_copy`.
+
+**Cost.** On a small disk the quarantine may be gone before anybody has examined it.
