@@ -24,11 +24,6 @@ impl FormatVersion {
     /// The newest version that this release reads and writes.
     pub const LATEST: Self = Self::V3;
 
-    /// Returns the version of the segments that a shard of this version builds. Version 3 did not change them.
-    pub fn get_segment_version(self) -> Self {
-        self.min(Self::V2)
-    }
-
     /// Fails with a message that names `feature` if this cluster version is below `required`.
     pub fn check_feature(self, required: Self, feature: impl fmt::Display) -> Result<()> {
         if self >= required {

@@ -11,6 +11,8 @@ use time::macros::format_description;
 use time::parsing::Parsed;
 use time::{Date, OffsetDateTime, Time, UtcOffset};
 
+use crate::FormatVersion;
+
 type Format = &'static [BorrowedFormatItem<'static>];
 
 const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
@@ -53,6 +55,8 @@ pub struct Timestamp {
 enum Spelling {
     Rfc3339,
     Date,
+    /// RFC 2822 with an offset from -0001 to -0059.
+    SmallNegativeOffset,
     Other,
 }
 
@@ -71,10 +75,21 @@ impl Timestamp {
         } else if bytes[..4].iter().all(u8::is_ascii_digit) {
             Self::parse_year_first(bytes)
         } else if bytes.contains(&b':') {
-            OffsetDateTime::parse(text, &Rfc2822).ok().map(|start| Self { start, spelling: Spelling::Other })
+            Self::parse_rfc2822(text)
         } else {
             None
         }
+    }
+
+    fn parse_rfc2822(text: &str) -> Option<Self> {
+        let start = OffsetDateTime::parse(text, &Rfc2822).ok()?;
+        // The parser takes the sign from the hours, so it loses that of `-00`.
+        Some(match start.offset().as_hms() {
+            (0, minutes @ 1.., _) if text.contains(&format!("-00{minutes:02}")) => {
+                Self { start: start.replace_offset(-start.offset()), spelling: Spelling::SmallNegativeOffset }
+            }
+            _ => Self { start, spelling: Spelling::Other },
+        })
     }
 
     fn parse_year_first(bytes: &[u8]) -> Option<Self> {
@@ -111,6 +126,16 @@ impl Timestamp {
     /// Returns the instant, or the start of the day, in nanoseconds since the Unix epoch.
     pub fn get_instant(self) -> i128 {
         self.start.unix_timestamp_nanos()
+    }
+
+    /// Returns the instant that a segment of `version` stores. Version 2 reads a small negative offset as positive.
+    pub fn get_stored_instant(self, version: FormatVersion) -> i128 {
+        match self.spelling {
+            Spelling::SmallNegativeOffset if version < FormatVersion::V3 => {
+                self.start.replace_offset(-self.start.offset()).unix_timestamp_nanos()
+            }
+            _ => self.get_instant(),
+        }
     }
 
     /// Returns the first and the last nanosecond that the timestamp stands for as an operand of a filter.

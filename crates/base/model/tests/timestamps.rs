@@ -121,3 +121,12 @@ fn month_resolves_once_to_a_timestamp_and_a_string() {
         assert_eq!(filter, decode_filter(expected).unwrap());
     }
 }
+
+#[test]
+fn an_rfc_2822_offset_below_one_hour_keeps_its_sign_from_version_3_on() {
+    use raftsearch_model::FormatVersion::{V2, V3};
+    let timestamp = Timestamp::parse("Fri, 15 Mar 2024 14:00:00 -0030").unwrap();
+    for (version, expected) in [(V2, "2024-03-15T13:30:00Z"), (V3, "2024-03-15T14:30:00Z")] {
+        assert_eq!(timestamp.get_stored_instant(version), Timestamp::parse(expected).unwrap().get_instant());
+    }
+}

@@ -96,7 +96,8 @@ impl<'de, F: FnMut(ColumnKey, &[u8])> Visitor<'de> for ValueVisitor<'_, '_, F> {
             && (timestamp.is_rfc3339() || self.output.version != FormatVersion::V1)
         {
             let column = self.column.to_instant_column(timestamp.is_rfc3339());
-            self.output.emit_value(column, |buffer| encode_instant(timestamp.get_instant(), buffer));
+            let instant = timestamp.get_stored_instant(self.output.version);
+            self.output.emit_value(column, |buffer| encode_instant(instant, buffer));
         }
         Ok(())
     }

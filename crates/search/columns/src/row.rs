@@ -36,7 +36,7 @@ impl ParsedRow {
     pub(crate) fn from_json(root: ColumnKey, json: &str) -> Self {
         let mut signature = 0;
         let mut entries = SmallVec::<[u8; 256]>::new();
-        flatten_json(root, json, FormatVersion::V2, &mut Vec::with_capacity(64), |column, value| {
+        flatten_json(root, json, FormatVersion::LATEST, &mut Vec::with_capacity(64), |column, value| {
             signature |= compute_signature(column, value);
             entries.extend_from_slice(&column.0.to_le_bytes());
             if value.len() < usize::from(LONG_LENGTH) {

@@ -44,7 +44,7 @@ impl QuantizedCopyWriter {
     pub fn new(space: VectorSpace, row_count: usize) -> Self {
         let bytes = Vec::with_capacity(row_count * QuantizedCopy::estimate_row_bytes(space).unwrap_or(0));
         let space = VectorSpace { stored_dimensions: 0, ..space };
-        Self { space, writer: SegmentVectorsWriter::new(space, FormatVersion::LATEST.get_segment_version()), bytes }
+        Self { space, writer: SegmentVectorsWriter::new(space, FormatVersion::LATEST), bytes }
     }
 
     /// See [`SegmentVectorsWriter::push_tenant_with`].

@@ -185,7 +185,7 @@ impl State {
             self.seal_memtable(None);
         }
         let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;
-        self.layout.segments.push(LogicalSegment { size, build: None, format_version: self.get_segment_version() });
+        self.layout.segments.push(LogicalSegment { size, build: None, format_version: self.builder.format_version });
         self.snapshots.insert(snapshot_index, Snapshot::from_segment(segment));
         Ok(())
     }
@@ -264,11 +264,7 @@ impl State {
     }
 
     fn is_outdated(&self, segment: &LogicalSegment) -> bool {
-        segment.format_version < self.get_segment_version()
-    }
-
-    fn get_segment_version(&self) -> FormatVersion {
-        self.builder.format_version.get_segment_version()
+        segment.format_version < self.builder.format_version
     }
 
     /// Charges the growth of all snapshots to the node's budget, and returns their heap bytes.
@@ -369,7 +365,7 @@ impl State {
         self.layout.segments.push(LogicalSegment {
             size: usage.size,
             build: None,
-            format_version: self.get_segment_version(),
+            format_version: self.builder.format_version,
         });
         let default_mode = if usage.is_bulk() { MergeMode::Bulk } else { MergeMode::Incremental };
         let mode = mode.unwrap_or(default_mode);
@@ -419,7 +415,7 @@ impl State {
         self.start_build(&build);
         self.layout.segments.insert(
             segments.start,
-            LogicalSegment { size, build: Some(build), format_version: self.get_segment_version() },
+            LogicalSegment { size, build: Some(build), format_version: self.builder.format_version },
         );
     }
 }

@@ -159,7 +159,7 @@ impl Node {
         disk: &dyn Disk,
         path: &Path,
     ) -> Result<Duration, Box<dyn Error>> {
-        let mut writer = SegmentVectorsWriter::new(self.space, FormatVersion::LATEST.get_segment_version());
+        let mut writer = SegmentVectorsWriter::new(self.space, FormatVersion::LATEST);
         let mut file = BlockFileWriter::new(disk.create_file(path)?);
         file.begin_section("vectors")?;
         let (start_time, mut start) = (Instant::now(), 0);

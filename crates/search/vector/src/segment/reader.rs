@@ -35,7 +35,7 @@ impl SegmentVectors {
             false => Err(section.create_error(format_args!("vector {name} is {actual}, expected {expected}"))),
         };
         let Some(version) = u8::try_from(footer.version).ok().and_then(|number| number.try_into().ok()) else {
-            let (actual, latest) = (footer.version, FormatVersion::LATEST.get_segment_version() as u32);
+            let (actual, latest) = (footer.version, FormatVersion::LATEST as u32);
             return Err(section.create_error(format_args!("vector format version is {actual}, expected 1 to {latest}")));
         };
         check_field("dimensions", footer.dimensions as usize, space.dimensions)?;

@@ -17,7 +17,7 @@ pub type Row = Option<Vec<f32>>;
 
 /// Returns the section of `rows`, with a new tenant every `tenant_size` rows.
 pub fn write_section(space: VectorSpace, rows: &[Row], tenant_size: usize) -> Vec<u8> {
-    write_versioned_section(space, FormatVersion::LATEST.get_segment_version(), rows, tenant_size)
+    write_versioned_section(space, FormatVersion::LATEST, rows, tenant_size)
 }
 
 pub fn write_versioned_section(

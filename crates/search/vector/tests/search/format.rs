@@ -139,7 +139,7 @@ proptest! {
 #[test]
 fn hash_of_the_vectors_ignores_their_byte_rows_and_codes() {
     let (space, mut bytes) = (VectorSpace::new(64, Metric::Dot), Vec::new());
-    let mut writer = raftsearch_vector::SegmentVectorsWriter::new(space, FormatVersion::LATEST.get_segment_version());
+    let mut writer = raftsearch_vector::SegmentVectorsWriter::new(space, FormatVersion::LATEST);
     writer.push_tenant(&[Some(&[0.5; 64])], &mut bytes).unwrap();
     writer.finish(&mut bytes).unwrap();
     let hash_vectors = |bytes: &[u8]| SegmentVectors::open(space, Section::from_bytes(bytes))?.hash_vectors(0);
