@@ -121,6 +121,19 @@ impl Fixture {
                 // Later releases may add fields to a response.
                 fields.retain(|name, _| expected.get(name).is_some());
             }
+            // A cursor is opaque, so the recorded one need only lead to the same page.
+            for (index, hit) in actual.get_mut("hits").and_then(Value::as_array_mut).into_iter().flatten().enumerate() {
+                let recorded = &expected["hits"][index]["cursor"];
+                if let Some(cursor) = hit.get_mut("cursor").filter(|cursor| *cursor != recorded) {
+                    let [recorded_page, page] = [recorded, cursor].map(|cursor| {
+                        let mut request = request.clone();
+                        request["body"]["search_after"] = cursor.clone();
+                        self.send_request(&request)
+                    });
+                    assert!(page["hits"].is_array() && page == recorded_page, "{request} after {recorded}");
+                    *cursor = recorded.clone();
+                }
+            }
             let [request, expected, actual] = [request, expected, &actual].map(Value::to_string);
             assert!(actual == expected, "{request:.500}\nexpected {expected:.3000}\nactual {actual:.3000}");
         }

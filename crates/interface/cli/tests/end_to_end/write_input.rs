@@ -41,14 +41,12 @@ fn a_patch_merges_text_fields_and_null_removes_one() {
 }
 
 #[test]
-fn a_cluster_of_version_1_replaces_the_text_and_refuses_a_removal() {
+fn a_cluster_of_version_1_refuses_a_patch_or_removal_of_text_fields() {
     let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=1".into()]);
     let collection = &cluster.create_collection(json!({"dimensions": 2}))[0];
-    collection.load([
-        json!({"id": "1", "text": {"subject": "printer"}}),
-        json!({"op": "patch", "id": "1", "text": {"body": "jam"}}),
-    ]);
-    assert_eq!(collection.get("/documents/1").expect_success()["text"], json!({"body": "jam"}));
+    collection.load([json!({"id": "1", "text": {"subject": "printer"}})]);
+    collection.patch("/documents/1", json!({"text": {"body": "jam"}})).expect_invalid("version");
+    assert_eq!(collection.get("/documents/1").expect_success()["text"], json!({"subject": "printer"}));
     collection.patch("/documents/1", json!({"text": {"body": null}})).expect_invalid("version");
     let response = collection.post("/bulk", json!({"op": "patch", "id": "1", "text": {"body": null}})).expect_success();
     assert_eq!(response["items"][0]["error"]["code"], "invalid_request");
