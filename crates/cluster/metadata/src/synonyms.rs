@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::limits::{MAX_CLUSTER_SYNONYM_BYTES, check_limit};
-use raftsearch_model::{CollectionId, LogIndex, Result, SynonymSet, TenantSynonyms};
+use raftsearch_model::{CollectionId, DocumentKey, FormatVersion, LogIndex, Result, SynonymSet, TenantSynonyms};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterState, Outcome};
+
+/// The length of [`crate::StateExtension3::synonym_indexes`].
+const TENANT_BUCKET_COUNT: usize = 1024;
 
 /// All synonyms of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,12 +56,19 @@ impl ClusterState {
         let SynonymChange { collection: id, tenant, set, base_index } = change;
         let store = &mut self.extension.synonyms;
         let collection = self.collections.values().find(|collection| collection.id == id && !collection.is_dropping);
-        let Some(collection) = collection.filter(|_| base_index >= store.last_index) else {
+        let bucket = (DocumentKey::hash_parts(&tenant, "") % TENANT_BUCKET_COUNT as u64) as usize;
+        let last_index = self.extension_3.synonym_indexes.get(bucket).copied().unwrap_or(store.last_index);
+        let Some(collection) = collection.filter(|_| base_index >= last_index) else {
             return Ok(Outcome::Outdated);
         };
         let old_bytes = store.find_set(&collection.name, &tenant).map_or(0, |old| count_bytes(&tenant, old));
         let byte_count = store.byte_count - old_bytes + count_bytes(&tenant, &set);
         check_limit("the byte size of the cluster's synonyms", byte_count, MAX_CLUSTER_SYNONYM_BYTES)?;
+        if self.version >= FormatVersion::V3 {
+            let indexes = Arc::make_mut(&mut self.extension_3.synonym_indexes);
+            indexes.resize(TENANT_BUCKET_COUNT, store.last_index);
+            indexes[bucket] = index;
+        }
         (store.byte_count, store.last_index) = (byte_count, index);
         let tenants = Arc::make_mut(store.collections.entry(collection.name.clone()).or_default());
         match set.rules.is_empty() {
@@ -66,5 +76,28 @@ impl ClusterState {
             false => tenants.insert(tenant, set),
         };
         Ok(Outcome::Done)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_model::CollectionRequest;
+
+    use super::*;
+    use crate::{Command, plan_collection};
+
+    #[test]
+    fn change_is_outdated_only_by_its_own_tenant() {
+        let mut state =
+            ClusterState { version: FormatVersion::V3, ..ClusterState::create_initial([(1, String::new(), 1)]) };
+        let collection = plan_collection(&state, 1, "tickets", CollectionRequest::new(1), 1, |_| true).unwrap();
+        state.apply_command(1, Command::CreateCollection { collection, base_index: 0 }).unwrap();
+        for (index, tenant, expected) in
+            [(2, "acme", Outcome::Done), (3, "globex", Outcome::Done), (4, "acme", Outcome::Outdated)]
+        {
+            let change = SynonymChange { collection: 1, tenant: tenant.into(), set: Arc::default(), base_index: 1 };
+            assert_eq!(state.set_synonyms(change, index), Ok(expected));
+            state = ClusterState::decode(&state.encode()).unwrap();
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use raftsearch_model::json::decode_content;
 use raftsearch_model::{Change, CollectionRequest, Consistency, ErrorCode, ReindexRequest, SearchRequest};
 use raftsearch_node::{Node, SlotMode, Tuning};
+use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::{Cluster, Member};
 use serde_json::json;
 
@@ -89,8 +90,12 @@ fn lagging_node_uses_no_replaced_synonyms_or_settings() {
 #[test]
 fn repeated_creation_succeeds_during_switches() {
     run_scenario(0..2, (1, 3), async |harness| {
-        let ([first, second, _], is_finished) = (harness.list_roles().await, Cell::new(false));
+        let ([first, second, _], is_finished) = (harness.list_metadata_roles(), Cell::new(false));
         create_other_collection(&first, 2).await;
+        // The second node learns of each switch after the old shards have retired.
+        let latency = Duration::from_millis(30);
+        let link = LinkConditions { latency: latency..=latency, ..LinkConditions::default() };
+        harness.cluster.simulation.get_network().set_link_conditions(&first.host, &second.host, link);
         let reindex = async |node: Node| {
             for shard_count in 1..6 {
                 let request =
