@@ -22,25 +22,31 @@ fn create_large_put(id: usize) -> Operation {
 
 #[test]
 fn a_last_page_has_every_document_although_a_lagging_replica_serves_a_part() {
-    for delay_ms in (100..1000).step_by(50) {
-        run_scenario(0..1, (2, 3), async |harness| {
-            let [leader, follower, _] = harness.list_roles().await;
-            // One shard has more than its half of the page, so it is called twice.
-            let ids = Vec::from_iter((0..).filter(|&id| create_key(id).compute_shard(2) == 0).take(30));
-            harness.commit(&leader, ids[..29].iter().map(|&id| create_put(id, "open"))).await;
-            let delay = Duration::from_millis(delay_ms);
-            follower.host.set_pool_latency(Pool::Compute, delay..=delay);
-            harness.commit(&leader, [create_large_put(ids[29])]).await;
-            let replace_first = async {
-                harness.sleep_millis(300).await;
-                harness.commit(&leader, [create_large_put(ids[0])]).await;
-            };
-            let page = futures::join!(read_changes(&follower, FeedStart::default()), replace_first).0.unwrap();
-            let keys = BTreeSet::from_iter(page.changes.iter().map(|change| change.get_key()));
-            assert_eq!((keys.len(), page.has_more), (30, false), "delay {delay_ms} ms");
+    run_scenario(0..1, (2, 3), async |harness| {
+        let [leader, follower, third] = harness.list_roles().await;
+        // One shard has more than its half of the page, so it is called twice.
+        let ids = Vec::from_iter((0..).filter(|&id| create_key(id).compute_shard(2) == 0).take(30));
+        harness.commit(&leader, ids[..29].iter().map(|&id| create_put(id, "open"))).await;
+        // The first call waits 500 ms for the follower, and then takes until 700 ms on another replica.
+        let delay = Duration::from_millis(550);
+        follower.host.set_pool_latency(Pool::Compute, delay..=delay);
+        harness.commit(&leader, [create_large_put(ids[29])]).await;
+        let replace_first = async {
+            harness.sleep_millis(300).await;
+            harness.commit(&leader, [create_large_put(ids[0])]).await;
+            let read_delay = Duration::from_millis(200);
+            [&leader, &third]
+                .iter()
+                .for_each(|member| member.host.set_pool_latency(Pool::Compute, read_delay..=read_delay));
+            // The follower begins to apply this entry after the first delay, and only that job stays slow.
+            follower.host.set_pool_latency(Pool::Compute, 4 * delay..=4 * delay);
+            harness.sleep_millis(300).await;
             follower.host.set_pool_latency(Pool::Compute, Duration::ZERO..=Duration::ZERO);
-        });
-    }
+        };
+        let page = futures::join!(read_changes(&follower, FeedStart::default()), replace_first).0.unwrap();
+        let keys = BTreeSet::from_iter(page.changes.iter().map(|change| change.get_key()));
+        assert_eq!((keys.len(), page.has_more), (30, false));
+    });
 }
 
 #[test]
