@@ -17,4 +17,8 @@ logs in memory, so the batch cannot be withdrawn.
 **Tests.** `deletes_are_accepted_while_the_memtables_exceed_their_share`, `a_paused_state_machine_applies_entries_once_its_disk_is_full` and
 `the_reserve_file_covers_a_write_as_large_as_the_data`.
 
+The set-up of `deletions_and_a_purge_free_full_disks` was wrong for some seeds: it expected a majority of full disks after the first refused
+bulk request, but one full disk already refuses that. It now goes on with single writes until those are refused. Its assertions are unchanged,
+and it passed on 25 seeds.
+
 **Cost.** A node reaches its 64 MiB of reserve with 16 MiB of data instead of 512 MiB.

@@ -71,6 +71,13 @@ fn deletions_and_a_purge_free_full_disks() {
         run_scenario(0..2, (1, 3), async |harness| {
             create_collection_on_small_disks(harness, nodes.clone()).await;
             let refused_batch = fill_disks(harness).await;
+            // The first full disk stops the load, so single writes fill the others.
+            for id in (refused_batch * BATCH_SIZE..).take(if nodes.start == 1 { 1000 } else { 0 }) {
+                if put_document(harness, id).await == Err(ErrorCode::DiskFull) {
+                    break;
+                }
+                harness.sleep_millis(500).await;
+            }
             let expected_codes = [HealthCode::NoWritableMajority, HealthCode::DiskFull];
             harness.wait_for_health(&expected_codes[usize::from(nodes.start == 3)..]).await;
             delete_tenants(harness, 0..1).await;
