@@ -152,6 +152,10 @@ impl ClusterState {
         // A forced recovery of this group may have lost collections, whose group ids must not come back.
         collection.first_group = self.next_group.max(get_epoch(index) << EPOCH_SHIFT);
         self.next_group = collection.first_group + collection.shards.len() as u64;
+        let first_index = self.compute_first_index(&collection);
+        for placement in &mut collection.shards {
+            placement.configuration_index += first_index % (1 << EPOCH_SHIFT);
+        }
         self.collections.insert(key, Arc::new(collection));
     }
 

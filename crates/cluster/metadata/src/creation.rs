@@ -2,7 +2,8 @@
 
 use raftsearch_model::limits::MAX_SHARDS;
 use raftsearch_model::{
-    CollectionId, CollectionRequest, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, NodeId, Result,
+    CollectionId, CollectionRequest, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex,
+    NodeId, Result,
 };
 
 use crate::placement::place_shards;
@@ -43,6 +44,17 @@ pub fn plan_collection(
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
+}
+
+impl ClusterState {
+    /// Returns the log index at which the shards of `collection` began. Two restores of one backup begin in the same epoch,
+    /// even in clusters that know nothing of each other, and so do their reindexes. From version 3 on, the collection's
+    /// random id therefore selects an index in the first half of that epoch.
+    pub fn compute_first_index(&self, collection: &Collection) -> LogIndex {
+        let has_offset = collection.first_epoch > 0 && self.get_initial_version(collection) >= FormatVersion::V3;
+        let offset = if has_offset { collection.id % (1 << (EPOCH_SHIFT - 1)) } else { 0 };
+        (collection.first_epoch << EPOCH_SHIFT) + offset
+    }
 }
 
 /// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.

@@ -191,20 +191,20 @@ impl MultiRaft {
         members: &[(NodeId, DiskId)],
         preferred_leader: Option<NodeId>,
     ) {
-        self.create_group_in_epoch(group, 0, descriptor, members, preferred_leader);
+        self.create_group_at_index(group, 0, descriptor, members, preferred_leader);
     }
 
-    /// Like [`Self::create_group`], for a log that begins at the first index of `epoch`, which is equal on all nodes.
-    pub fn create_group_in_epoch(
+    /// Like [`Self::create_group`], for a log that begins at `first_index`, which is equal on all nodes.
+    pub fn create_group_at_index(
         &self,
         group: GroupId,
-        epoch: u64,
+        first_index: LogIndex,
         descriptor: Bytes,
         members: &[(NodeId, DiskId)],
         preferred_leader: Option<NodeId>,
     ) {
         let initial = Configuration::create_initial(members, preferred_leader);
-        let configuration = Arc::new(Configuration { index: epoch << raftsearch_model::EPOCH_SHIFT, ..initial });
+        let configuration = Arc::new(Configuration { index: first_index, ..initial });
         self.shared.send(Command::CreateGroup { group, descriptor, configuration });
     }
 

@@ -231,9 +231,9 @@ fn create_groups(member: &Member, state: &ClusterState, collection: &Collection)
         if placement.initial_members.contains(&identity) && member.multiraft.get_replica(group).is_none() {
             let descriptor = create_descriptor(state, collection, shard);
             let preferred_leader = placement.target.preferred_leader;
-            member.multiraft.create_group_in_epoch(
+            member.multiraft.create_group_at_index(
                 group,
-                collection.first_epoch,
+                state.compute_first_index(collection),
                 descriptor.encode(),
                 &placement.initial_members,
                 preferred_leader,

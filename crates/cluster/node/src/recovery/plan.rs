@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use raftsearch_metadata::{ClusterState, Collection, ShardPlacement};
 use raftsearch_model::{
-    EPOCH_SHIFT, Error, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+    Error, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, Member};
 
@@ -146,7 +146,7 @@ impl Planner<'_> {
         };
         let configuration = configurations.max_by_key(|configuration| configuration.index);
         let is_unreported = shard.is_none_or(|(collection, _, placement)| {
-            placement.configuration_index == collection.first_epoch << EPOCH_SHIFT
+            placement.configuration_index == self.state.compute_first_index(collection)
         });
         let Some(configuration) = configuration.filter(|_| !replicas.iter().all(is_given_up)) else {
             let (collection, shard, placement) = shard.ok_or_else(|| {
@@ -168,8 +168,8 @@ impl Planner<'_> {
         let is_halted = |(_, replica): &(NodeId, &ReplicaInventory)| {
             replica.is_halted && !configuration.is_removed(replica.replica)
         };
-        let first_epoch = shard.map_or(0, |(collection, ..)| collection.first_epoch);
-        let is_initial = is_unreported && configuration.index == first_epoch << EPOCH_SHIFT;
+        let first_index = shard.map_or(0, |(collection, ..)| self.state.compute_first_index(collection));
+        let is_initial = is_unreported && configuration.index == first_index;
         let has_intact_replica = replicas.iter().any(|(_, replica)| !replica.is_damaged);
         let cause = if !has_intact_replica || !self.can_elect_leader(group, configuration, &replicas, is_initial) {
             RecoveryCause::MajorityLost

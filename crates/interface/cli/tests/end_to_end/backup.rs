@@ -115,6 +115,24 @@ fn incremental_backups_restore_to_a_cluster_of_another_size() {
     assert!(sizes[1] - sizes[0] < 3_000 * 16 + 2_000 && sizes[2] < sizes[1], "{sizes:?}");
 }
 
+#[test]
+fn restores_and_reindexes_in_one_epoch_share_no_version() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let (collection, location) = (create_tickets(&cluster, 1, 1), directory.path().to_str().unwrap());
+    run_on(&cluster, &["backup", location]).unwrap();
+    run_on(&cluster, &["reindex", collection.get_name(), "--shards=2"]).unwrap();
+    for name in ["first", "second"] {
+        run_on(&cluster, &["restore", location, "--collection", collection.get_name(), "--as", name]).unwrap();
+    }
+    let mut versions = [collection.get_name(), "first", "second"].map(|name| {
+        let reply = cluster.open_collection(1, name).put("/documents/0?tenant=acme", json!({}));
+        reply.expect_success()["version"].as_u64().unwrap()
+    });
+    versions.sort_unstable();
+    assert_eq!(versions.map(raftsearch_model::get_epoch), [1; 3]);
+    assert!(versions.windows(2).all(|pair| pair[1] - pair[0] > 1000), "{versions:?}");
+}
+
 /// Returns a new prefix in the bucket that `scripts/with-s3` serves, as `BUCKET/PREFIX`.
 fn generate_s3_path() -> String {
     format!("{}/{:x}", std::env::var("RAFTSEARCH_TEST_BUCKET").unwrap(), rand::random::<u64>())
