@@ -49,6 +49,7 @@ _MAX_IDS_PER_REQUEST = 10_000
 _MAX_TOKENS = 4096
 _REINDEX_POLL_INTERVAL = 0.25
 _BULK_REQUEST_BYTES = 4 << 20
+_UNKNOWN_ROUTE_PREFIX = "no route has the path"
 
 
 def _format_collection_path(name: str) -> str:
@@ -249,7 +250,7 @@ class CollectionCalls:
         try:
             return parse_result(Document, (yield from self._cluster.send_idempotent(request)))
         except ApiError as error:
-            if error.code == "not_found":
+            if error.code == "not_found" and not error.message.startswith(_UNKNOWN_ROUTE_PREFIX):
                 return None
             raise
 

@@ -1,7 +1,8 @@
 """A LangChain vector store. It needs the `langchain` extra of this package."""
 
+import asyncio
 import uuid
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -47,7 +48,6 @@ class RaftsearchVectorStore(VectorStore):
         if _is_name_unused(client, collection):
             dimensions = len(embedding.embed_query("dimensions"))
             client.create_collection(collection, dimensions, multi_tenant=tenant is not None)
-        self._client = client
         self._session = client.open_collection(collection).start_session()
         self._embedding = embedding
         self._tenant = tenant
@@ -142,11 +142,20 @@ class RaftsearchVectorStore(VectorStore):
         indexes = maximal_marginal_relevance(np.array(embedding), [hit.vector or [] for hit in hits], lambda_mult, k)
         return [_convert_document(hits[index]) for index in indexes]
 
-    def _select_relevance_score_fn(self) -> Callable[[float], float]:
-        metric = self._client.get_collection(self._session.name).metric
-        if self._hybrid or metric != "cosine":
-            raise ValueError(f"relevance scores need `hybrid=False` and the metric cosine; the metric is {metric}")
-        return lambda similarity: min(max(similarity, 0.0), 1.0)
+    def _similarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        """Compute the cosines from the hits' vectors, because a key that may only search cannot read the metric."""
+        if self._hybrid:
+            raise ValueError("relevance scores need `hybrid=False`")
+        embedding = self._embedding.embed_query(query)
+        hits = self._search(None, embedding, k, kwargs | {"include_vector": True})
+        return [(_convert_document(hit), _compute_relevance(embedding, hit.vector or [])) for hit in hits]
+
+    async def _asimilarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        return await asyncio.to_thread(self._similarity_search_with_relevance_scores, query, k, **kwargs)
 
     def _search(self, text: str | None, vector: list[float], limit: int, options: dict[str, Any]) -> list[Hit]:
         options = options | {"tenant": self._select_tenant(options.get("tenant"))}
@@ -171,6 +180,12 @@ def _is_name_unused(client: Client, name: str) -> bool:
                 raise
             return error.code == "collection_not_found"
     return False
+
+
+def _compute_relevance(embedding: list[float], vector: list[float]) -> float:
+    """Return the cosine of the two vectors, limited to the range from 0 to 1."""
+    norm_product = np.linalg.norm(embedding) * np.linalg.norm(vector)
+    return float(np.clip(np.dot(embedding, vector) / (norm_product or 1), 0, 1))
 
 
 def _filter_valid_ids(ids: Iterable[str]) -> list[str]:

@@ -90,6 +90,9 @@ pub struct Error {
 }
 
 impl Error {
+    /// The start of the message by which clients tell the `not_found` of a path from that of a document, in every release.
+    pub const UNKNOWN_ROUTE_PREFIX: &str = "no route has the path";
+
     /// Creates an error that names no shards.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), unreachable_shards: Vec::new() }

@@ -128,7 +128,12 @@ impl Collection {
         let target = self.format_document_target(key, READ_TIMEOUT);
         let request = Request::new(Method::GET, target, Bytes::new(), READ_TIMEOUT);
         match send_idempotent(&self.transport, &request, json::decode_document).await {
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
+            Err(crate::ClientError::Api(error))
+                if error.code == ErrorCode::NotFound
+                    && !error.message.starts_with(raftsearch_model::Error::UNKNOWN_ROUTE_PREFIX) =>
+            {
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }

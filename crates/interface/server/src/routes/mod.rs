@@ -132,7 +132,7 @@ fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut Op
 }
 
 async fn refuse_path(uri: Uri) -> ApiError {
-    let message = format!("no route has the path {:.200}; /openapi.json lists the routes", uri.path());
+    let message = format!("{} {:.200}; /openapi.json lists the routes", Error::UNKNOWN_ROUTE_PREFIX, uri.path());
     Error::new(ErrorCode::NotFound, message).into()
 }
 
