@@ -81,6 +81,47 @@ def test_slow_copy_does_not_undo_a_later_one(client: Client, name: str) -> None:
     assert [found and (found.text, found.vector) for found in documents] == [("new", [0, 1]), None, ("old", [1, 0])]
 
 
+def test_copies_keep_external_versions(client: Client, name: str) -> None:
+    for shard_count in (1, 2, 3):
+        client.create_collection(f"{name}-{shard_count}", 1, shards=shard_count)
+    source, intermediate, target = (client.open_collection(f"{name}-{count}") for count in (1, 2, 3))
+    source.put("unversioned")
+    source.put("low", external_version=1)
+    source.put("high", external_version=2**63)
+    source.delete("absent", external_version=7)
+    source.put("deleted", external_version=1)
+    cursor = reembed_documents(source, intermediate, lambda documents: [[1]] * len(documents))
+    source.delete("deleted", external_version=2)
+    reembed_documents(source, intermediate, lambda documents: [[1]] * len(documents), cursor=cursor)
+    reembed_documents(intermediate, target, lambda documents: [[1]] * len(documents))
+    assert target.count() == 3
+    target.put("unversioned", external_version=0)
+    for id, version in {"low": 1, "high": 2**63, "absent": 7, "deleted": 2}.items():
+        with pytest.raises(VersionConflictError):
+            target.put(id, external_version=version)
+        target.put(id, external_version=version + 1)
+
+
+def test_repeated_copy_replaces_vectors_but_no_edit_of_the_target(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    client.create_collection(f"{name}-new", 1, shards=2)
+    source, target = client.open_collection(name), client.open_collection(f"{name}-new")
+    ids = ["unchanged", "edited", "deleted"]
+    source.write_bulk({"id": id} for id in ids)
+
+    def copy_documents(value: float) -> list[object]:
+        reembed_documents(source, target, lambda documents: [[value]] * len(documents))
+        return [(found := target.get(id)) and found.vector for id in ids]
+
+    assert copy_documents(1) == [[1]] * 3
+    target.put("edited", vector=[9])
+    target.delete("deleted")
+    client.reindex(target.name, shards=3)
+    assert copy_documents(2) == [[2], [9], None]
+    target.delete_by_query(filter={})
+    assert copy_documents(3) == [[3]] * 3
+
+
 def test_reembedding_example_runs(cluster: LocalCluster) -> None:
     command = [sys.executable, str(REPOSITORY / "python/examples/reembed.py")]
     output = subprocess.check_output(command, env=os.environ | {"RAFTSEARCH_URL": cluster.urls[0]}, text=True)

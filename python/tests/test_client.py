@@ -242,3 +242,8 @@ def test_synonyms_and_languages(cluster: LocalCluster, name: str) -> None:
         assert session.get_synonyms(tenant="a&b") == [{"terms": ["Faktura", "Rechnung"], "also_finds": []}]
         assert [hit.id for hit in session.search("Faktura", tenant="a&b", language="de").hits] == ["1"]
         assert session.count("Faktura", tenant="a&b", language="de", synonyms=False) == 0
+
+
+def test_unknown_route_is_no_absent_document(cluster: LocalCluster) -> None:
+    with Client(f"{cluster.urls[0]}/v1") as client, pytest.raises(ApiError, match="no route"):
+        client.open_collection("tickets").get("1")

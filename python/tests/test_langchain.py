@@ -62,3 +62,12 @@ def test_string_is_no_list_of_ids(client: Client, name: str) -> None:
         with pytest.raises(ValueError, match="must be a list"):
             call("12")
     assert len(store.get_by_ids(["1", "12"])) == 2
+
+
+async def test_relevance_scores_need_no_settings(client: Client, name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=4))
+    store.add_texts(["refund", "parcel", "password"])
+    expected = pytest.approx([max(score, 0) for _, score in store.similarity_search_with_score("refund")], abs=1e-4)
+    monkeypatch.delattr(Client, "get_collection")
+    assert [score for _, score in store.similarity_search_with_relevance_scores("refund")] == expected
+    assert [score for _, score in await store.asimilarity_search_with_relevance_scores("refund")] == expected

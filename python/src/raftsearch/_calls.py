@@ -46,6 +46,8 @@ _CHANGES_TIMEOUT_MS = 10_000
 _DELETION_TIMEOUT_MS = 60_000
 _TENANT_PAGE_SIZE = 10_000
 _MAX_IDS_PER_REQUEST = 10_000
+_MAX_IMPORTED_VERSIONS = 1024
+_BULK_TIMEOUT_MS = 30_000
 _MAX_TOKENS = 4096
 _REINDEX_POLL_INTERVAL = 0.25
 _BULK_REQUEST_BYTES = 4 << 20
@@ -258,7 +260,7 @@ class CollectionCalls:
         self,
         lines: Iterable[BulkLine],
         *,
-        timeout_ms: int = 30_000,
+        timeout_ms: int = _BULK_TIMEOUT_MS,
         raise_on_error: bool = True,
         allow_dot_segments: bool = False,
     ) -> Call[BulkResult]:
@@ -386,6 +388,22 @@ class CollectionCalls:
         """Remove deleted and replaced documents from the disks of all nodes."""
         yield from self._send("POST", "purge", timeout_ms, timeout_ms=timeout_ms)
 
+    def _send_copies(self, lines: list[BulkLine], empty_at: str | None) -> Call[BulkResult]:
+        result = BulkResult([])
+        yield from write_lines(
+            lines, lambda batch: self._send_bulk(batch, _BULK_TIMEOUT_MS, uuid.uuid4().hex, True, empty_at), result
+        )
+        return result
+
+    def _send_version_export(self, cursor: str | None, tenant: Identifier | None) -> Call[Json]:
+        body = encode_json({"cursor": cursor, "tenant": _format_tenant(tenant)})
+        return self._send("POST", "export_deleted_versions", _DELETION_TIMEOUT_MS, body)
+
+    def _send_version_import(self, versions: list[Json]) -> Call[None]:
+        for start in range(0, len(versions), _MAX_IMPORTED_VERSIONS):
+            body = encode_json({"versions": versions[start : start + _MAX_IMPORTED_VERSIONS]})
+            yield from self._send("POST", "import_deleted_versions", _DELETION_TIMEOUT_MS, body)
+
     def _record_deletion(self, call: Call[Json]) -> Call[int]:
         body = yield from call
         if self._session:
@@ -432,11 +450,16 @@ class CollectionCalls:
         return (yield from send_query(resolved["tokens"]))
 
     def _send_bulk(
-        self, lines: list[bytes], timeout_ms: int, key: str, allow_dot_segments: bool = False
+        self,
+        lines: list[bytes],
+        timeout_ms: int,
+        key: str,
+        allow_dot_segments: bool = False,
+        empty_at: str | None = None,
     ) -> Call[list[Outcome]]:
         body, parameters = (
             b"\n".join(lines),
-            {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None},
+            {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None, "empty_at": empty_at},
         )
         request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, key)
         outcomes = yield from self._cluster.send_write(request, len(lines), _parse_bulk_items)

@@ -121,6 +121,9 @@ class Collection(CollectionCalls):
     get_synonyms = _make_blocking(CollectionCalls._get_synonyms)
     set_synonyms = _make_blocking(CollectionCalls._set_synonyms)
     purge = _make_blocking(CollectionCalls._purge)
+    _write_copies = _make_blocking(CollectionCalls._send_copies)
+    _export_deleted_versions = _make_blocking(CollectionCalls._send_version_export)
+    _import_deleted_versions = _make_blocking(CollectionCalls._send_version_import)
 
 
 class Client(_ClientBase):

@@ -1,12 +1,25 @@
 """Copies a collection into one with another embedding model, while edits continue."""
 
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import astuple, dataclass
+from functools import partial
 
 from ._clients import Collection
-from ._errors import VersionConflictError
+from ._errors import ApiError, VersionConflictError
 from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
 
-_START_PREFIX = "start:"
+
+@dataclass
+class _Cursor:
+    """The cursors of the server that make up one of `reembed_documents`. An absent one is empty."""
+
+    changes: str = ""
+    start: str = ""
+    deleted_versions: str = ""
+    target_empty_at: str = ""
+
+    def __str__(self) -> str:
+        return ":".join(astuple(self))
 
 
 def reembed_documents(
@@ -21,8 +34,9 @@ def reembed_documents(
 ) -> str:
     """Apply the change feed of `source` to `target`, with new vectors, until it has caught up.
 
-    Each write carries the source's version as its external version. A repeated or late write therefore neither
-    overwrites a later edit nor brings a deleted document back, even if several copies run at once.
+    Each write carries the source's version as its `source_version`. A repeated or late write therefore neither
+    overwrites a later edit nor brings a deleted document back, even if several copies run at once. External versions
+    are copied unchanged, also those of deleted documents. It needs cluster version 3.
 
     Args:
         source: The collection that receives the edits.
@@ -41,6 +55,8 @@ def reembed_documents(
         CursorExpiredError: If deletions were missed. Start again with an empty `target`.
         ApiError: If `target` refused a document.
     """
+    state = _Cursor(*cursor.split(":", 3)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
+    read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
 
     def apply_page(page: ChangesPage) -> None:
         documents: list[Document] = [change for change in page.changes if change.op == "put"]
@@ -49,32 +65,56 @@ def reembed_documents(
             raise ValueError(f"`embed` returned {len(vectors)} vectors for {len(documents)} documents")
         lines, remaining_vectors = [], iter(vectors)
         for change in page.changes:
-            line = BulkLine(op=change.op, id=change.id, tenant=change.tenant, external_version=change.version)
+            line = BulkLine(op=change.op, id=change.id, tenant=change.tenant, source_version=change.version)
             if change.op == "put":
                 line["text"], line["metadata"], line["vector"] = change.text, change.metadata, next(remaining_vectors)
             lines.append(line)
-        for error in target.write_bulk(lines, raise_on_error=False, allow_dot_segments=True).errors.values():
+        for error in target._write_copies(lines, state.target_empty_at or None).errors.values():
             if not isinstance(error, VersionConflictError):
                 raise error
 
-    def read_pages(cursor: str | None) -> Iterator[ChangesPage]:
-        while True:
-            yield (page := source.read_changes(cursor, tenant=tenant, limit=page_size))
-            if not page.has_more:
-                return
-            cursor = page.cursor
+    def copy_deleted_versions() -> None:
+        has_more = True
+        while has_more:
+            page = source._export_deleted_versions(state.deleted_versions or None, tenant)
+            target._import_deleted_versions(page["versions"])
+            state.deleted_versions, has_more = page["cursor"], page["has_more"]
 
     # A feed from the beginning has no deletion of a document that an interrupted call wrote from its own first page.
     # So a position is saved before the first write, and a resumed call also applies the changes since then.
-    missed_pages: Iterator[ChangesPage] = iter(())
+    missed_pages = read_pages(state.start) if state.start else iter(())
     if cursor is None and save_cursor:
-        save_cursor(_START_PREFIX + source.read_changes("now", tenant=tenant).cursor)
-    elif cursor and cursor.startswith(_START_PREFIX):
-        missed_pages, cursor = read_pages(cursor.removeprefix(_START_PREFIX)), None
-    for page in read_pages(cursor):
+        state.start = source.read_changes("now", tenant=tenant).cursor
+        save_cursor(str(state))
+    for page in read_pages(state.changes or None):
         apply_page(page)
         for missed_page in missed_pages:
             apply_page(missed_page)
+        state.changes, state.start = page.cursor, ""
+        if not page.has_more:
+            copy_deleted_versions()
         if save_cursor:
-            save_cursor(page.cursor)
-    return page.cursor
+            save_cursor(str(state))
+    return str(state)
+
+
+def _find_empty_position(collection: Collection, tenant: Identifier | None) -> str:
+    """Return a feed cursor after which `tenant` had no document, or "" if it has one or the API key may only write."""
+    try:
+        cursor = collection.read_changes("now", tenant=tenant).cursor
+        pages = _read_pages(collection, None, tenant=tenant, page_size=1)
+        return "" if any(page.changes for page in pages) else cursor
+    except ApiError as error:
+        if error.code != "forbidden":
+            raise
+        return ""
+
+
+def _read_pages(
+    collection: Collection, cursor: str | None, *, tenant: Identifier | None, page_size: int
+) -> Iterator[ChangesPage]:
+    while True:
+        yield (page := collection.read_changes(cursor, tenant=tenant, limit=page_size))
+        if not page.has_more:
+            return
+        cursor = page.cursor

@@ -55,6 +55,7 @@ class BulkLine(TypedDict, total=False):
     remove_vector: bool | None
     if_version: int | None
     external_version: int | None
+    source_version: int | None
 
 
 class Selection(TypedDict, total=False):

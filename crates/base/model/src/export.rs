@@ -1,6 +1,7 @@
 //! Reading a whole shard as of one log position, for backups.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::{Document, LogIndex, Token};
@@ -36,4 +37,65 @@ pub struct ExportPage {
     pub documents: ExportedDocuments,
     /// The cursor of the next page, or `None` after the last one.
     pub next: Option<String>,
+}
+
+/// The most versions of one import. A page of an export exceeds it only to complete a log entry.
+pub const MAX_IMPORTED_VERSIONS: usize = 1024;
+
+/// Returns the first 8 bytes of the SHA-256 of `tenant`. Stored data depends on it, so it never changes.
+pub fn compute_tenant_digest(tenant: &str) -> u64 {
+    let digest = ring::digest::digest(&ring::digest::SHA256, tenant.as_bytes());
+    u64::from_be_bytes(*digest.as_ref().first_chunk().expect("a SHA-256 has 32 bytes"))
+}
+
+/// The external version of a deleted document, which only hashes identify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportedVersion {
+    /// The hash of the tenant and the id that selects the shard.
+    pub key_hash: u64,
+    /// An independent hash of them.
+    pub second_hash: u64,
+    /// The first 8 bytes of the tenant's SHA-256. Null for a deletion before cluster version 3.
+    pub tenant_digest: Option<u64>,
+    /// The external version.
+    pub external_version: u64,
+    /// The log index of the deletion. An import ignores it.
+    pub log_index: u64,
+}
+
+impl ExportedVersion {
+    /// Returns false if the document is known to have another tenant than `tenant`.
+    pub fn may_belong_to(&self, tenant: Option<&str>) -> bool {
+        self.tenant_digest.zip(tenant).is_none_or(|(digest, tenant)| digest == compute_tenant_digest(tenant))
+    }
+}
+
+/// A request for a page of the external versions of deleted documents.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VersionExportRequest {
+    /// The `cursor` of the previous page.
+    pub cursor: Option<String>,
+    /// Omits the versions of other tenants. It must be the same on every page.
+    pub tenant: Option<String>,
+}
+
+/// A page of the external versions of deleted documents.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct VersionPage {
+    /// The versions. A document may have several.
+    pub versions: Vec<ExportedVersion>,
+    /// Continues after this page, also with later deletions.
+    pub cursor: String,
+    /// If false, the pages cover every deletion that was acknowledged before the request.
+    pub has_more: bool,
+}
+
+/// External versions for a collection to keep like those of its own deletions.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VersionImport {
+    /// At most 1,024 versions of an export.
+    pub versions: Vec<ExportedVersion>,
 }

@@ -29,6 +29,16 @@ pub enum Change {
         /// What a put stores, or `None` for a delete.
         content: Option<Box<Content>>,
     },
+    /// A put or a delete that copies a change of another collection. It applies if `source_version` is above that of the
+    /// document's last copy, or equal while nothing else has written the document. It needs format version 3.
+    Copied {
+        /// The document's version in the other collection.
+        source_version: LogIndex,
+        /// The copies through this log index do not count, because the collection was empty afterward.
+        empty_index: LogIndex,
+        /// What a put stores, or `None` for a delete.
+        content: Option<Box<Content>>,
+    },
 }
 
 impl Change {
@@ -37,7 +47,7 @@ impl Change {
         match self {
             Self::Put(content) | Self::Patch(content) => Some(content),
             Self::Edit(edit) => Some(&edit.content),
-            Self::Versioned { content, .. } => content.as_deref(),
+            Self::Versioned { content, .. } | Self::Copied { content, .. } => content.as_deref(),
             Self::Delete => None,
         }
     }
@@ -50,16 +60,32 @@ impl Change {
     /// Returns this put or delete with `external_version`, if there is one. It fails for a patch.
     pub fn with_external_version(self, external_version: Option<u64>) -> Result<Self> {
         let Some(external_version) = external_version else { return Ok(self) };
-        let content = match self {
+        Ok(Self::Versioned { external_version, content: self.into_content("external_version", external_version)? })
+    }
+
+    /// Returns this put or delete as a copy of `source_version`, if there is one. It fails for a patch.
+    pub fn with_source_version(self, source_version: Option<LogIndex>) -> Result<Self> {
+        let Some(source_version) = source_version else { return Ok(self) };
+        if self.get_external_version().is_some() {
+            return Err(Error::invalid_request("`source_version` and `external_version` exclude each other"));
+        }
+        Ok(Self::Copied {
+            source_version,
+            empty_index: 0,
+            content: self.into_content("source_version", source_version)?,
+        })
+    }
+
+    fn into_content(self, field: &str, version: u64) -> Result<Option<Box<Content>>> {
+        Ok(match self {
             Self::Put(content) => Some(Box::new(content)),
             Self::Delete => None,
-            Self::Versioned { content, .. } => content,
+            Self::Versioned { content, .. } | Self::Copied { content, .. } => content,
             Self::Patch(_) | Self::Edit(_) => {
-                let message = format!("`external_version` is {external_version}, but only a put or a delete takes one");
+                let message = format!("`{field}` is {version}, but only a put or a delete takes one");
                 return Err(Error::invalid_request(message));
             }
-        };
-        Ok(Self::Versioned { external_version, content })
+        })
     }
 
     /// Returns whether the result depends on the stored content.
@@ -82,6 +108,7 @@ impl Change {
         let feature = match self {
             Self::Edit(edit) if !edit.removed_fields.is_empty() => "removing a field of `text`",
             Self::Edit(_) => "a patch with `append`, `add`, `remove` or `remove_vector`",
+            Self::Copied { .. } => return version.check_feature(FormatVersion::V3, "`source_version`"),
             Self::Versioned { .. } => "`external_version`",
             Self::Patch(Content { text: Some(Text::Fields(_)), .. }) => "a patch of named fields of `text`",
             Self::Put(content) | Self::Patch(content)

@@ -122,14 +122,30 @@ impl Coordinator {
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let minimum_index = minimum_index.max(query.after.get_minimum_index());
         let request = Request::Changes(ChangesCall { collection: routes.first_group, shard, minimum_index, query });
+        let select = |response| if let Response::Changes(reply) = response { reply } else { None };
+        self.call_any_replica(routes, shard, request, select, deadline).await?.map_err(create_expiry_error)
+    }
+
+    /// Sends `request` to the replicas of `shard` in turn, until `select_reply` accepts a response.
+    pub(crate) async fn call_any_replica<T>(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        request: Request,
+        select_reply: fn(Response) -> Option<T>,
+        deadline: Instant,
+    ) -> Result<T> {
         loop {
             let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
             nodes.sort_by_key(|&node| node != self.node_id);
             for node in nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)) {
                 match self.supervise_call(node, request.clone(), deadline, || false).await {
-                    Ok(Response::Changes(Some(result))) => return result.map_err(create_expiry_error),
                     Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
-                    _ => {}
+                    result => {
+                        if let Some(reply) = result.ok().and_then(select_reply) {
+                            return Ok(reply);
+                        }
+                    }
                 }
             }
             if self.runtime.now() + RETRY_BACKOFF >= deadline {
@@ -191,7 +207,7 @@ impl CollectionRoutes {
     }
 }
 
-fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {
+pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {
     let (collection, first_group, shard_count) = (routes.id, routes.first_group, routes.settings.shards);
     let FeedStart::Cursor(cursor) = &request.start else {
         let positions = vec![FeedPosition::default(); shard_count as usize];

@@ -11,6 +11,7 @@ mod attempts;
 mod bulk;
 mod changes;
 mod cover;
+mod deleted_versions;
 mod deletion;
 mod export;
 mod forward;

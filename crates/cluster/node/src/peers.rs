@@ -47,7 +47,7 @@ impl Cluster for Peers {
             Request::Leader { action: LeaderAction::Propose(entry), .. } if entry.len() > MAX_SMALL_PROPOSAL_BYTES => {
                 Lane::Bulk
             }
-            Request::Export(_) | Request::Changes(_) => Lane::Bulk,
+            Request::Export(_) | Request::Changes(_) | Request::DeletedVersions { .. } => Lane::Bulk,
             _ => Lane::Request,
         };
         let version = self.get_version();

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress};
 use raftsearch_model::{
-    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, FeedExpiry, LogIndex, NodeId, SearchRequest,
-    SearchResponse, ShardChanges, ShardId,
+    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, LogIndex,
+    NodeId, SearchRequest, SearchResponse, ShardChanges, ShardId,
 };
 use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,17 @@ pub enum Request {
     Changes(ChangesCall),
     /// Asks how the node last grouped the shards of the search with this hash. Version 1 lacks it.
     FindGrouping(u64),
+    /// Reads a page of the external versions of one replica's deletions. It needs version 3.
+    DeletedVersions {
+        /// The collection's first group.
+        collection: u64,
+        /// The shard.
+        shard: ShardId,
+        /// The log index that the replica must have applied.
+        minimum_index: LogIndex,
+        /// The log index after which the page begins.
+        after: LogIndex,
+    },
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
@@ -84,6 +95,9 @@ pub enum Response {
     Changes(Option<Result<ShardChanges, FeedExpiry>>),
     /// The response to [`Request::FindGrouping`]. Version 1 lacks it.
     FindGrouping(Option<PageGrouping>),
+    /// The response to [`Request::DeletedVersions`] with the last log index that it covers, or `None` if the node has no
+    /// view to read. It needs version 3.
+    DeletedVersions(Option<(Vec<ExportedVersion>, LogIndex)>),
 }
 
 impl Response {

@@ -14,7 +14,7 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Fence, Import};
+use crate::{DeletedVersion, Fence, Import, VersionOrigin};
 
 const STAMP_OFFSET: usize = 2;
 const HEADER_BYTES: usize = 22;
@@ -26,6 +26,7 @@ const SWITCH_FORMAT_KIND: u8 = 4;
 const REWRITE_SEGMENT_KIND: u8 = 5;
 const IMPORT_KIND: u8 = 32;
 const SET_FENCE_KIND: u8 = 33;
+const RAISE_VERSIONS_KIND: u8 = 34;
 const ERASE_KEYS_KIND: u8 = 6;
 const TRIM_DELETIONS_KIND: u8 = 7;
 
@@ -97,6 +98,8 @@ pub enum Command {
     RewriteSegment,
     /// Stores changes of the shards that a reindex replaces.
     Import(Import),
+    /// Keeps the external versions of another collection's deletions. Unlike an import, it is fenced as a write is.
+    RaiseVersions(Vec<DeletedVersion>),
     /// Stops or resumes the writes, or retires the shard.
     SetFence(Fence),
     /// Removes the older half of the change feed's deletions, and the external versions that are over an hour old. Only the
@@ -121,9 +124,9 @@ impl Command {
             Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
             Self::SwitchFormat(version) => encode_header(*version, SWITCH_FORMAT_KIND, &[], 0).into(),
             Self::RewriteSegment => encode_header(FormatVersion::V2, REWRITE_SEGMENT_KIND, &[], 0).into(),
-            Self::Import(import) => {
-                let key_hashes = import.changes.iter().map(|change| change.get_key().compute_hash());
-                encode_entry(FormatVersion::V2, IMPORT_KIND, key_hashes.collect(), import)
+            Self::Import(import) => encode_import(IMPORT_KIND, import),
+            Self::RaiseVersions(versions) => {
+                encode_import(RAISE_VERSIONS_KIND, &Import { deleted_versions: versions.clone(), ..Import::default() })
             }
             Self::SetFence(fence) => encode_entry(FormatVersion::V2, SET_FENCE_KIND, Vec::new(), fence),
             Self::TrimDeletions => encode_header(FormatVersion::V2, TRIM_DELETIONS_KIND, &[], 0).into(),
@@ -145,6 +148,16 @@ pub fn encode_write(
 ) -> Bytes {
     let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
     encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations))
+}
+
+/// Only a shard of version 3 records origins, so an import that has any may be of that version.
+fn encode_import(kind: u8, import: &Import) -> Bytes {
+    let key_hashes = import.changes.iter().map(|change| change.get_key().compute_hash()).collect();
+    let origins = Vec::from_iter(import.deleted_versions.iter().map(|version| version.origin));
+    match kind == IMPORT_KIND && origins.iter().all(Option::is_none) {
+        true => encode_entry(FormatVersion::V2, kind, key_hashes, import),
+        false => encode_entry(FormatVersion::V3, kind, key_hashes, &(import, origins)),
+    }
 }
 
 fn encode_entry(version: FormatVersion, kind: u8, mut key_hashes: Vec<u64>, body: &impl Serialize) -> Bytes {
@@ -217,6 +230,7 @@ pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
             | Entry::SwitchFormat
             | Entry::RewriteSegment
             | Entry::EraseKeys(_)
+            | Entry::RaiseVersions(_)
             | Entry::TrimDeletions,
         ) => false,
         Some(Entry::SetFence(fence)) => fence == Fence::Retired,
@@ -235,6 +249,7 @@ pub(crate) enum Entry<'a> {
     EraseKeys(LogIndex),
     TrimDeletions,
     Import(EncodedWrite<'a>),
+    RaiseVersions(EncodedWrite<'a>),
     SetFence(Fence),
 }
 
@@ -275,6 +290,7 @@ impl<'a> Entry<'a> {
             SWITCH_FORMAT_KIND => Self::SwitchFormat,
             REWRITE_SEGMENT_KIND => Self::RewriteSegment,
             IMPORT_KIND => Self::Import(parse_write()?),
+            RAISE_VERSIONS_KIND if version >= FormatVersion::V3 => Self::RaiseVersions(parse_write()?),
             SET_FENCE_KIND => Self::SetFence(postcard::from_bytes(rest).ok()?),
             TRIM_DELETIONS_KIND => Self::TrimDeletions,
             ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),
@@ -293,6 +309,15 @@ impl EncodedWrite<'_> {
     pub(crate) fn is_key_repeated(&self, key_hash: u64) -> bool {
         let first_index = self.key_hashes.partition_point(|hash| u64::from_le_bytes(*hash) < key_hash);
         self.key_hashes.get(first_index + 1) == Some(&key_hash.to_le_bytes())
+    }
+
+    pub(crate) fn decode_import(&self) -> postcard::Result<Import> {
+        let (mut import, remainder) = postcard::take_from_bytes::<Import>(self.body)?;
+        if self.version >= FormatVersion::V3 {
+            let origins: Vec<Option<VersionOrigin>> = postcard::from_bytes(remainder)?;
+            import.deleted_versions.iter_mut().zip(origins).for_each(|(version, origin)| version.origin = origin);
+        }
+        Ok(import)
     }
 
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {

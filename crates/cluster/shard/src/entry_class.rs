@@ -10,7 +10,7 @@ use crate::{AttemptId, Idempotency};
 pub fn classify_entry(entry: &[u8]) -> EntryClass {
     match Entry::parse(entry) {
         Some((_, Entry::Write(write))) => classify_write(write.body).unwrap_or(EntryClass::Write),
-        Some((_, Entry::Import(_))) => EntryClass::BulkWrite,
+        Some((_, Entry::Import(_) | Entry::RaiseVersions(_))) => EntryClass::BulkWrite,
         _ => EntryClass::Maintenance,
     }
 }
@@ -26,10 +26,15 @@ pub(crate) fn has_idempotency_key(entry: &[u8]) -> bool {
     matches!(postcard::take_from_bytes::<(AttemptId, Option<Idempotency>)>(write.body), Ok(((_, Some(_)), _)))
 }
 
-/// Returns whether `entry` deletes a document with an external version.
+/// Returns whether `entry` deletes a document with an external version, or adds other records to their table.
 pub(crate) fn has_versioned_deletion(entry: &[u8]) -> bool {
-    let Some((_, Entry::Write(write))) = Entry::parse(entry) else { return false };
-    let is_match = |operation: &Operation| matches!(operation.change, Change::Versioned { content: None, .. });
+    let write = match Entry::parse(entry) {
+        Some((_, Entry::Write(write))) => write,
+        entry => return matches!(entry, Some((_, Entry::RaiseVersions(_)))),
+    };
+    let is_match = |operation: &Operation| {
+        matches!(operation.change, Change::Versioned { content: None, .. } | Change::Copied { .. })
+    };
     write.decode().is_ok_and(|write| write.operations.iter().any(is_match))
 }
 

@@ -1,13 +1,15 @@
 //! The external versions of deleted documents. A live document has its own in its metadata.
+//!
+//! The same table holds the source versions of copied documents, under other keys.
 
 use std::path::Path;
 
-use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
+use raftsearch_model::{DocumentKey, ExportedVersion, FormatVersion, LogIndex};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::idempotency::{self, Retention, ScopedKey, TableManifest};
+use crate::idempotency::{self, Record, Retention, ScopedKey, TableManifest};
 use crate::key_table::KeyTable;
 
 pub(crate) const FILE_PREFIX: &str = "versions-";
@@ -17,6 +19,21 @@ const COLLECTION_RECORD_COUNT: usize = 1_000_000;
 const MIN_SHARD_RECORD_COUNT: usize = 4096;
 /// The size of a chunk from version 3 on. A write of a deleted document reads one.
 const CHUNK_BYTES: usize = 32 << 10;
+
+/// What a [`DeletedVersion`] stands for. Variants are only ever appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionOrigin {
+    /// A deletion.
+    Deletion {
+        /// The [`raftsearch_model::compute_tenant_digest`] of the document's tenant.
+        tenant_digest: u64,
+    },
+    /// A [`raftsearch_model::Change::Copied`], whose `source_version` is the record's version.
+    Copy {
+        /// The version that the copy gave the document. Unlike the record's log index, a reindex keeps it.
+        document_version: LogIndex,
+    },
+}
 
 /// The external version at which a document was deleted. It names the document only by hashes, so a purge keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,12 +46,43 @@ pub struct DeletedVersion {
     pub external_version: u64,
     /// The log index of the deletion.
     pub log_index: LogIndex,
+    /// Absent before format version 3. An entry stores it after its body.
+    #[serde(skip)]
+    pub origin: Option<VersionOrigin>,
 }
 
 impl DeletedVersion {
-    pub(crate) fn new(key: &DocumentKey, external_version: u64, log_index: LogIndex) -> Self {
-        let second_hash = xxh3_64_with_seed(key.tenant.as_bytes(), xxh3_64_with_seed(key.id.as_bytes(), 1));
-        Self { key_hash: key.compute_hash(), second_hash, external_version, log_index }
+    pub(crate) fn new(
+        key: &DocumentKey,
+        external_version: u64,
+        log_index: LogIndex,
+        origin: Option<VersionOrigin>,
+    ) -> Self {
+        let seed = if matches!(origin, Some(VersionOrigin::Copy { .. })) { 2 } else { 1 };
+        let second_hash = xxh3_64_with_seed(key.tenant.as_bytes(), xxh3_64_with_seed(key.id.as_bytes(), seed));
+        Self { key_hash: key.compute_hash(), second_hash, external_version, log_index, origin }
+    }
+
+    fn from_record(record: Record<'_>) -> Self {
+        let key = u128::from_le_bytes(record.key);
+        Self {
+            key_hash: (key >> 64) as u64,
+            second_hash: key as u64,
+            external_version: record.fingerprint,
+            log_index: record.get_log_index(),
+            origin: record.output.get(size_of::<LogIndex>()..).and_then(|bytes| postcard::from_bytes(bytes).ok()),
+        }
+    }
+
+    /// Returns `None` for the source version of a copy, which means nothing in another collection.
+    pub fn to_exported(self) -> Option<ExportedVersion> {
+        let Self { key_hash, second_hash, external_version, log_index, origin } = self;
+        let tenant_digest = match origin {
+            None => None,
+            Some(VersionOrigin::Deletion { tenant_digest }) => Some(tenant_digest),
+            Some(VersionOrigin::Copy { .. }) => return None,
+        };
+        Some(ExportedVersion { key_hash, second_hash, tenant_digest, external_version, log_index })
     }
 
     fn get_table_key(&self) -> ScopedKey {
@@ -42,7 +90,15 @@ impl DeletedVersion {
     }
 }
 
-/// A table whose records have the external version as their fingerprint, and the log index as their output.
+impl From<ExportedVersion> for DeletedVersion {
+    fn from(version: ExportedVersion) -> Self {
+        let ExportedVersion { key_hash, second_hash, tenant_digest, external_version, log_index } = version;
+        let origin = tenant_digest.map(|tenant_digest| VersionOrigin::Deletion { tenant_digest });
+        Self { key_hash, second_hash, external_version, log_index, origin }
+    }
+}
+
+/// A table whose records have the external version as their fingerprint, and the log index and origin as their output.
 pub(crate) struct DeletedVersions(pub(crate) KeyTable);
 
 /// A version is kept for 7 days. Before format version 3, that is 1 hour while one of `shard_count` shards is over its
@@ -72,11 +128,20 @@ impl DeletedVersions {
     }
 
     pub(crate) fn find_version(&self, key: &DocumentKey) -> anyhow::Result<Option<u64>> {
-        self.0.find_record(&DeletedVersion::new(key, 0, 0).get_table_key(), |record| record.fingerprint)
+        self.0.find_record(&DeletedVersion::new(key, 0, 0, None).get_table_key(), |record| record.fingerprint)
+    }
+
+    /// Returns the record that `version` would replace.
+    pub(crate) fn find_previous(&self, version: &DeletedVersion) -> anyhow::Result<Option<DeletedVersion>> {
+        self.0.find_record(&version.get_table_key(), DeletedVersion::from_record)
     }
 
     pub(crate) fn record_version(&mut self, version: DeletedVersion) {
-        self.0.insert_record(version.get_table_key(), version.external_version, &version.log_index.to_le_bytes());
+        let mut output = version.log_index.to_le_bytes().to_vec();
+        if let Some(origin) = &version.origin {
+            postcard::to_io(origin, &mut output).expect("writing to a Vec succeeds");
+        }
+        self.0.insert_record(version.get_table_key(), version.external_version, &output);
     }
 
     /// Records `version`, unless one that is as high is known.
@@ -97,11 +162,10 @@ impl DeletedVersions {
     ) -> anyhow::Result<Vec<DeletedVersion>> {
         let mut versions = Vec::<DeletedVersion>::new();
         self.0.visit_records(after, |record| {
-            let (key, log_index) = (u128::from_le_bytes(record.key), record.get_log_index());
+            let log_index = record.get_log_index();
             let is_listed = log_index <= last_index
                 && (versions.len() < limit || versions.last().is_some_and(|last| last.log_index == log_index));
-            let (key_hash, second_hash, external_version) = ((key >> 64) as u64, key as u64, record.fingerprint);
-            versions.extend(is_listed.then_some(DeletedVersion { key_hash, second_hash, external_version, log_index }));
+            versions.extend(is_listed.then_some(DeletedVersion::from_record(record)));
             is_listed
         })?;
         Ok(versions)

@@ -85,9 +85,9 @@ pub(crate) struct Record<'a> {
 }
 
 impl Record<'_> {
-    /// Returns the output of a record of an external version.
+    /// Returns the start of the output of a record of an external version.
     pub(crate) fn get_log_index(&self) -> LogIndex {
-        self.output.try_into().map_or(0, LogIndex::from_le_bytes)
+        self.output.first_chunk().copied().map_or(0, LogIndex::from_le_bytes)
     }
 }
 

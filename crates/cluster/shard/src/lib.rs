@@ -34,7 +34,7 @@ pub use command::{
 };
 pub use descriptor::ShardDescriptor;
 pub use entry_class::{classify_entry, writes_documents};
-pub use external_versions::DeletedVersion;
+pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};
 pub use raftsearch_index::verify_file;

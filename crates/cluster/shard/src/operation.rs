@@ -8,12 +8,12 @@ use raftsearch_index::Index;
 use raftsearch_model::limits::MAX_METADATA_BYTES;
 use raftsearch_model::{
     Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LANGUAGE_KEY, LogIndex,
-    MetadataEditor, Operation, Scalar, WriteEffect,
+    MetadataEditor, Operation, Scalar, WriteEffect, compute_tenant_digest,
 };
 
 use crate::command::EncodedWrite;
 use crate::draft::{Draft, parse_external_version, parse_metadata};
-use crate::external_versions::{DeletedVersion, DeletedVersions};
+use crate::external_versions::{DeletedVersion, DeletedVersions, VersionOrigin};
 use crate::output::Outcome;
 
 /// An entry of version 2 ends with the operation at which its work reaches this. Its output then has fewer outcomes than
@@ -105,8 +105,7 @@ impl<'a> EntryWriter<'a> {
     /// Unless the outcome is [`Outcome::Written`], the document is unchanged.
     fn apply_operation(&mut self, Operation { key, change, if_version }: Operation) -> Result<Outcome> {
         if let Some(expected) = if_version {
-            let is_changed = self.drafts.get(&key).is_some_and(Draft::is_changed);
-            match if is_changed { self.log_index } else { self.index.get_version(&key)?.unwrap_or(0) } {
+            match self.get_version(&key)? {
                 0 if change.is_patch() => return Ok(Outcome::PatchOfAbsentDocument),
                 actual if actual != expected => return Ok(Outcome::VersionConflict { expected, actual }),
                 _ => {}
@@ -126,6 +125,9 @@ impl<'a> EntryWriter<'a> {
             }
             Change::Versioned { external_version, content } => {
                 return self.apply_versioned(key, external_version, content);
+            }
+            Change::Copied { source_version, empty_index, content } => {
+                return self.apply_copy(key, source_version, empty_index, content);
             }
             Change::Patch(content) => Edit { content, ..Edit::default() },
             Change::Edit(edit) => *edit,
@@ -160,8 +162,42 @@ impl<'a> EntryWriter<'a> {
 
     /// Keeps a version that a write without one takes from the metadata, as that of a deletion is kept.
     fn retain_external_version(&self, key: &DocumentKey, version: Option<u64>) -> Result<()> {
-        let version = version.map(|version| DeletedVersion::new(key, version, self.log_index));
+        let version = version.map(|version| self.create_deleted_version(key, version));
         version.map_or(Ok(()), |version| self.deleted_versions.lock().raise_version(version))
+    }
+
+    fn create_deleted_version(&self, key: &DocumentKey, version: u64) -> DeletedVersion {
+        let origin = (self.shard_version >= FormatVersion::V3)
+            .then(|| VersionOrigin::Deletion { tenant_digest: compute_tenant_digest(&key.tenant) });
+        DeletedVersion::new(key, version, self.log_index, origin)
+    }
+
+    /// Applies a [`Change::Copied`] of the source version `given`.
+    fn apply_copy(
+        &mut self,
+        key: DocumentKey,
+        given: LogIndex,
+        empty_index: LogIndex,
+        content: Option<Box<Content>>,
+    ) -> Result<Outcome> {
+        let create_origin = |document_version| VersionOrigin::Copy { document_version };
+        let record = DeletedVersion::new(&key, given, self.log_index, Some(create_origin(self.log_index)));
+        let previous = self.deleted_versions.lock().find_previous(&record)?;
+        if let Some(previous) = previous.filter(|previous| previous.log_index > empty_index) {
+            let stored = previous.external_version;
+            if stored > given || (stored == given && previous.origin != Some(create_origin(self.get_version(&key)?))) {
+                return Ok(Outcome::SourceVersionConflict { given, stored });
+            }
+        }
+        self.deleted_versions.lock().record_version(record);
+        let change = content.map_or(Change::Delete, |content| Change::Put(*content));
+        self.apply_operation(Operation { key, change, if_version: None })
+    }
+
+    /// Returns the version of the document with `key`, or 0 if it does not exist.
+    fn get_version(&self, key: &DocumentKey) -> Result<LogIndex> {
+        let is_changed = self.drafts.get(key).is_some_and(Draft::is_changed);
+        Ok(if is_changed { self.log_index } else { self.index.get_version(key)?.unwrap_or(0) })
     }
 
     fn put_document(&mut self, key: DocumentKey, content: Content) -> Result<Outcome> {
@@ -190,7 +226,7 @@ impl<'a> EntryWriter<'a> {
             return Ok(Outcome::ExternalVersionConflict { given, stored });
         }
         let Some(content) = content else {
-            self.deleted_versions.lock().record_version(DeletedVersion::new(&key, given, self.log_index));
+            self.deleted_versions.lock().record_version(self.create_deleted_version(&key, given));
             return self.delete_document(key);
         };
         let mut metadata = parse_metadata(&content.metadata)?;

@@ -49,6 +49,7 @@ pub(crate) enum Outcome {
     StringAppendedToFields,
     ListEditOfObject,
     ExternalVersionConflict { given: u64, stored: u64 },
+    SourceVersionConflict { given: u64, stored: u64 },
 }
 
 impl Output {
@@ -109,6 +110,10 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
         Outcome::ExternalVersionConflict { given, stored } => Error::new(
             ErrorCode::VersionConflict,
             format!("`external_version` is {given}, but it must be above {stored}, which the document has had"),
+        ),
+        Outcome::SourceVersionConflict { given, stored } => Error::new(
+            ErrorCode::VersionConflict,
+            format!("`source_version` is {given}, but version {stored} was already copied"),
         ),
         Outcome::TextTooLarge { field_count, bytes } => Error::new(
             ErrorCode::TooLarge,

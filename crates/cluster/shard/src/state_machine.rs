@@ -28,7 +28,7 @@ use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
-use crate::reindex::{Fence, Import, ReindexState, RetiredAnswer, RetiredTables};
+use crate::reindex::{Fence, ReindexState, RetiredAnswer, RetiredTables};
 use crate::running_hash::RunningHash;
 use crate::{ShardDescriptor, feed};
 
@@ -363,7 +363,7 @@ impl ShardStateMachine {
             DocumentChange::Written(document) => has_valid_vector(Some(&document.content), dimensions),
             DocumentChange::Deleted { .. } => true,
         };
-        let import = postcard::from_bytes::<Import>(entry.body).ok();
+        let import = entry.decode_import().ok();
         let Some(import) = import.filter(|import| import.changes.iter().all(is_valid)) else {
             return Ok(Output::Malformed.encode());
         };
@@ -372,6 +372,19 @@ impl ShardStateMachine {
             self.reindex.apply_import(&mut self.index, &self.reader.deleted_versions, log_index, import)?;
         self.record_deletions(log_index, &[]);
         Ok(Output::Done.encode())
+    }
+
+    fn raise_versions(&mut self, log_index: LogIndex, entry: &EncodedWrite<'_>) -> anyhow::Result<Output> {
+        if self.is_dropped || !matches!(self.reindex.fence, Fence::Lifted(_)) {
+            return Ok(Output::Dropped);
+        }
+        let Ok(import) = entry.decode_import() else { return Ok(Output::Malformed) };
+        let mut versions = self.reader.deleted_versions.lock();
+        versions.0.advance_time(entry.stamp);
+        for version in import.deleted_versions {
+            versions.raise_version(DeletedVersion { log_index, ..version })?;
+        }
+        Ok(Output::Done)
     }
 
     /// Hands the deduplication tables to the reader once the shard is retired.
@@ -505,6 +518,7 @@ impl StateMachine for ShardStateMachine {
             },
             Entry::Import(_) if self.is_dropped || self.reindex.fence == Fence::Retired => Output::Dropped.encode(),
             Entry::Import(import) => self.apply_import(log_index, &import)?,
+            Entry::RaiseVersions(entry) => self.raise_versions(log_index, &entry)?.encode(),
             Entry::SetFence(fence) => {
                 self.reindex.advance_fence(fence);
                 self.share_retired_tables();

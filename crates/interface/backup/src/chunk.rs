@@ -67,15 +67,23 @@ impl ChunkBuilder {
     }
 
     pub fn encode(&self) -> Result<EncodedObject> {
-        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(COMPRESSION_LEVEL));
-        encoder.write_all(&self.lines)?;
-        Ok(EncodedObject::new(encoder.finish()?))
+        compress_lines(&self.lines)
     }
+}
+
+pub(crate) fn compress_lines(lines: &[u8]) -> Result<EncodedObject> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::new(COMPRESSION_LEVEL));
+    encoder.write_all(lines)?;
+    Ok(EncodedObject::new(encoder.finish()?))
+}
+
+pub(crate) fn decompress_lines(content: &[u8]) -> impl Iterator<Item = std::io::Result<Vec<u8>>> {
+    BufReader::new(GzDecoder::new(content)).split(b'\n')
 }
 
 /// A chunk has no size limit, because earlier releases closed it only after a whole page.
 pub(crate) fn decode_chunk(content: &[u8]) -> Result<Vec<Document>> {
-    BufReader::new(GzDecoder::new(content)).split(b'\n').map(|line| Ok(json::decode_document(&line?)?)).collect()
+    decompress_lines(content).map(|line| Ok(json::decode_document(&line?)?)).collect()
 }
 
 pub(crate) fn encode_fingerprints(mut fingerprints: Vec<Fingerprint>) -> EncodedObject {

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
 use raftsearch_client::model::ErrorCode;
 
+use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::ShardBackup;
 use crate::repository::{OBJECTS, create_backup_id};
 use crate::shard_writer::{MAX_EXPORT_ATTEMPTS, Writer};
@@ -133,9 +134,20 @@ async fn back_up_collection(
             Some(object) => Some(writer.write_object(object).await?),
             None => None,
         };
+        let deleted_versions = match back_up_deleted_versions(writer, name, &shards).await {
+            Err(error) if get_error_code(&error) == Some(ErrorCode::CursorExpired) => continue,
+            result => result?,
+        };
         let current = client.open_collection(name).export_shard(0, Some(shards[0].position), None).await?.position;
         if shards.iter().all(|shard| shard.position.collection == current.collection) {
-            return Ok(CollectionBackup { settings, aliases: Vec::new(), synonyms, shards, first_backup: None });
+            return Ok(CollectionBackup {
+                settings,
+                aliases: Vec::new(),
+                synonyms,
+                deleted_versions,
+                shards,
+                first_backup: None,
+            });
         }
     }
     bail!("the collection or its settings were replaced {MAX_EXPORT_ATTEMPTS} times during the backup")

@@ -27,6 +27,11 @@ impl ExcludedTenants {
         !self.0.is_empty() && self.0.contains(&compute_checksum(tenant.as_bytes()))
     }
 
+    /// Returns the [`raftsearch_client::model::compute_tenant_digest`] of each tenant.
+    pub(crate) fn list_digests(&self) -> HashSet<u64> {
+        self.0.iter().filter_map(|checksum| u64::from_str_radix(checksum.get(..16)?, 16).ok()).collect()
+    }
+
     /// Returns those of `tenants` that are excluded.
     pub(crate) fn select_tenants<'a>(&self, tenants: impl Iterator<Item = &'a String>) -> BTreeSet<String> {
         BTreeSet::from_iter(tenants).into_iter().filter(|tenant| self.contains_tenant(tenant)).cloned().collect()

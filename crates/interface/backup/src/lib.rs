@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! manifests/<id>.json       one backup
-//! objects/<SHA-256>         gzipped JSON Lines of documents, sorted fingerprints, or synonyms
+//! objects/<SHA-256>         gzipped JSON Lines of documents or deleted versions, sorted fingerprints, or synonyms
 //! excluded-tenants/<SHA-256> a tenant that restores leave out
 //! unfinished-restores/<SHA-256> a collection that a restore is filling
 //! lock                      held by the running backup
@@ -24,6 +24,7 @@
 
 mod chunk;
 mod create;
+mod deleted_versions;
 mod exclusions;
 mod lock;
 mod manifest;

@@ -9,8 +9,8 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-/// Version 1 differs only in having no aliases and no synonyms.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 differs only in having no versions of deleted documents, and version 1 also has no aliases and no synonyms.
+const FORMAT_VERSION: u32 = 3;
 
 /// A stored object, whose name is the SHA-256 of its content.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub struct CollectionBackup {
     /// The synonyms of all tenants, if there are any.
     #[serde(default)]
     pub(crate) synonyms: Option<ObjectReference>,
+    /// The external versions of deleted documents.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) deleted_versions: Vec<ObjectReference>,
     pub(crate) shards: Vec<ShardBackup>,
     /// The id of the backup in which the collection took the name of a dropped one. Earlier backups are not its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -81,7 +84,7 @@ impl CollectionBackup {
     }
 
     fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
-        self.shards.iter().flat_map(ShardBackup::iter_objects).chain(&self.synonyms)
+        self.shards.iter().flat_map(ShardBackup::iter_objects).chain(&self.synonyms).chain(&self.deleted_versions)
     }
 }
 
@@ -111,7 +114,13 @@ impl Manifest {
         // A cluster at version 1 can return to the first release, whose command must then read the location.
         let is_version_1 =
             |backup: &CollectionBackup| backup.settings.analyzer_version == 1 && backup.synonyms.is_none();
-        let format_version = if self.collections.values().all(is_version_1) { 1 } else { FORMAT_VERSION };
+        let format_version = if self.collections.values().any(|backup| !backup.deleted_versions.is_empty()) {
+            FORMAT_VERSION
+        } else if self.collections.values().all(is_version_1) {
+            1
+        } else {
+            2
+        };
         Ok(serde_json::to_vec(&ManifestFile { format_version, checksum, backup })?)
     }
 

@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::model::{Document, Fingerprint};
 
 use crate::chunk::{decode_chunk, get_fingerprint};
+use crate::deleted_versions::read_deleted_versions;
 use crate::manifest::{Chunk, ShardBackup};
 use crate::synonyms::read_synonyms;
 use crate::{CollectionBackup, Manifest, Progress, Repository, run_blocking};
@@ -26,6 +27,8 @@ pub async fn check_backup(
         };
         let result = read_collection(repository, collection, None, concurrency, count_documents).await;
         let result = result.and(read_synonyms(repository, collection).await);
+        let read_versions = async |object| read_deleted_versions(repository, object).await.map(drop);
+        let result = result.and(stream::iter(&collection.deleted_versions).map(Ok).try_for_each(&read_versions).await);
         result.with_context(|| format!("cannot read collection \"{name}\" of backup {}", manifest.id))?;
     }
     Ok(())

@@ -11,6 +11,7 @@ use raftsearch_client::model::{
 };
 use raftsearch_client::{Client, ClientError};
 
+use crate::deleted_versions::restore_deleted_versions;
 use crate::read::read_collection;
 use crate::synonyms::{read_synonyms, restore_synonyms};
 use crate::unfinished::{UnfinishedRestore, read_collection_id};
@@ -93,6 +94,7 @@ pub async fn restore_collection(
         }
         Err(error) => return Err(error.into()),
     }
+    let versions_result = restore_deleted_versions(client, name, repository, backup, options).await;
     let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
     let write = async |mut documents: Vec<Document>| {
         let excluded = options.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
@@ -115,6 +117,7 @@ pub async fn restore_collection(
         bail!("all but {} documents were restored; the cluster refused {refusal}", refused_count.into_inner());
     }
     let omitted_synonym_count = result.context("the documents are complete, but not the synonyms")?;
+    versions_result.context("the documents are complete, but not the external versions of deleted ones")?;
     let excluded = excluded_count.into_inner();
     Ok(RestoreResult { restored: document_count - excluded, excluded, omitted_synonym_count, record_error })
 }

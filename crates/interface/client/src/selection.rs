@@ -10,8 +10,8 @@ use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
-    ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, SearchRequest, SynonymPage, SynonymSet,
-    TenantSynonyms,
+    ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, ExportedVersion, MAX_IMPORTED_VERSIONS,
+    SearchRequest, SynonymPage, SynonymSet, TenantSynonyms, VersionExportRequest, VersionImport, VersionPage,
 };
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -112,6 +112,22 @@ impl Collection {
             query = page.next.map(|tenant| format!("?after={}", escape(&tenant)));
         }
         Ok(synonyms)
+    }
+
+    /// Returns the page after `cursor` of the external versions of all tenants' deleted documents.
+    pub async fn export_deleted_versions(&self, cursor: Option<String>) -> Result<VersionPage> {
+        let body = json::encode(&VersionExportRequest { cursor, tenant: None });
+        self.call(Method::POST, "export_deleted_versions", body, DEFAULT_DELETION_TIMEOUT, |body| json::decode(body))
+            .await
+    }
+
+    /// Makes the collection keep `versions` like those of its own deletions.
+    pub async fn import_deleted_versions(&self, versions: &[ExportedVersion]) -> Result<()> {
+        for batch in versions.chunks(MAX_IMPORTED_VERSIONS) {
+            let body = json::encode(&VersionImport { versions: batch.to_vec() });
+            self.call(Method::POST, "import_deleted_versions", body, DEFAULT_DELETION_TIMEOUT, |_| Ok(())).await?;
+        }
+        Ok(())
     }
 
     /// Replaces the synonyms of `tenant`.

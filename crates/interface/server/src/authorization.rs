@@ -93,6 +93,14 @@ impl Caller {
         check_permission(is_in_scope(self.get_tenants(), tenant), format_args!("`tenant` \"{tenant:.64}\""))
     }
 
+    /// Checks for access to all documents, because hashes do not prove which one a deleted version belongs to.
+    pub fn authorize_deleted_versions(&self) -> Result<()> {
+        check_permission(
+            self.get_tenants().is_none() && self.get_filter().is_none(),
+            format_args!("the external versions of deleted documents, because it has `tenants` or a `filter`"),
+        )
+    }
+
     /// Like [`Caller::authorize_tenant`], for a search or a read of documents, which a shared tenant allows too.
     pub fn authorize_read(&self, tenant: &str) -> Result<()> {
         let is_shared =

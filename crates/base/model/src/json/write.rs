@@ -45,6 +45,9 @@ pub struct BulkLineJson<'a> {
     /// A put or a delete applies only if this is above the document's external version.
     #[serde(skip_serializing_if = "Option::is_none")]
     external_version: Option<u64>,
+    /// Makes a put or a delete the copy of this version in another collection, which cannot undo the copy of a later one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    source_version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
@@ -136,6 +139,7 @@ pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
         tenant,
         if_version,
         external_version,
+        source_version: if let Change::Copied { source_version, .. } = change { Some(*source_version) } else { None },
         text,
         vector,
         metadata,
@@ -158,6 +162,7 @@ pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
         tenant,
         if_version,
         external_version,
+        source_version,
         text,
         vector,
         metadata,
@@ -175,7 +180,7 @@ pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
             return Err(Error::invalid_request("`op` is \"delete\", which takes no `text`, `vector` or `metadata`"));
         }
     };
-    let change = change.with_external_version(external_version)?;
+    let change = change.with_external_version(external_version)?.with_source_version(source_version)?;
     Ok(Operation { key: DocumentKey::new(parse_tenant(tenant)?, id), change, if_version })
 }
 

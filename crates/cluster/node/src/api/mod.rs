@@ -5,6 +5,7 @@ mod capacity;
 mod cluster;
 mod collections;
 mod data;
+mod deleted_versions;
 mod deletions;
 mod documents;
 mod keys;

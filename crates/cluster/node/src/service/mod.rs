@@ -91,6 +91,9 @@ impl Service {
             }
             Request::Export(call) => self.export_page(call).await,
             Request::Changes(call) => self.read_changes(call, deadline).await,
+            Request::DeletedVersions { collection, shard, minimum_index, after } => {
+                self.list_deleted_versions(collection, shard, minimum_index, after, deadline).await
+            }
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
             // The coordinator answers this request.
             Request::Forward(_) | Request::FindGrouping(_) => Ok(Response::Overloaded),

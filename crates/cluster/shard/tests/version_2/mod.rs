@@ -24,7 +24,13 @@ fn entries_keep_their_bytes_and_effects() {
             DocumentChange::Deleted { key: key.clone(), version: 1 },
             DocumentChange::Written(Document { key, version: 2, content: content.clone() }),
         ],
-        deleted_versions: vec![DeletedVersion { key_hash: 3, second_hash: 4, external_version: 5, log_index: 6 }],
+        deleted_versions: vec![DeletedVersion {
+            key_hash: 3,
+            second_hash: 4,
+            external_version: 5,
+            log_index: 6,
+            origin: None,
+        }],
     };
     let parse_lists = |json: &str| Metadata::from_stored_json(json.into());
     let edit = Edit {

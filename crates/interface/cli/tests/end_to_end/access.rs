@@ -129,7 +129,7 @@ fn tenant_key_reaches_no_other_tenant() {
         let body = match path.rsplit('/').next().unwrap() {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
-            "changes" => json!({"tenant": "globex"}),
+            "changes" | "export_deleted_versions" => json!({"tenant": "globex"}),
             // It takes no tenant, and returns only tokens.
             "resolve_tokens" => continue,
             _ => json!({"tenant": "globex", "text": "ticket"}),
@@ -252,7 +252,8 @@ fn backup_key_takes_a_whole_backup_and_changes_nothing() {
     cluster.send_as_admin(Method::PUT, "/v1/aliases/current", json!({"collection": "tickets"}));
     for (method, path) in cluster.list_routes("acme") {
         let is_allowed = method == Method::GET
-            && (["/v1/collections", "/v1/aliases", TICKETS].contains(&path.as_str()) || path.ends_with("/export"));
+            && (["/v1/collections", "/v1/aliases", TICKETS].contains(&path.as_str()) || path.ends_with("/export"))
+            || path.ends_with("/export_deleted_versions");
         assert_eq!(cluster.send(&key, method, &path, "{}").status != 403, is_allowed, "{path}");
     }
 
@@ -501,7 +502,7 @@ fn a_shared_tenant_can_be_read_but_not_written() {
         let body = match name {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
-            "changes" => json!({"tenant": "globex"}),
+            "changes" | "export_deleted_versions" => json!({"tenant": "globex"}),
             "resolve_tokens" => continue,
             _ => json!({"tenant": "globex", "text": "ticket"}),
         };

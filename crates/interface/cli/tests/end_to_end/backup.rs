@@ -133,6 +133,37 @@ fn restores_and_reindexes_in_one_epoch_share_no_version() {
     assert!(versions.windows(2).all(|pair| pair[1] - pair[0] > 1000), "{versions:?}");
 }
 
+#[test]
+fn restore_keeps_the_deleted_versions_of_its_tenants() {
+    const ID_COUNT: usize = 1500;
+    let (cluster, directory) = (TestCluster::start(3), tempfile::tempdir().unwrap());
+    let settings = json!({"dimensions": 3, "shards": 3, "replicas": 1, "multi_tenant": true});
+    let (collection, location) = (cluster.create_collection(settings).remove(0), directory.path().to_str().unwrap());
+    let create_lines = |op: &'static str, tenant: &'static str, version: u64| {
+        (0..ID_COUNT).map(move |id| json!({"op": op, "tenant": tenant, "id": id, "external_version": version}))
+    };
+    for tenant in TENANTS {
+        collection.load(create_lines("delete", tenant, 5).chain([json!({"tenant": tenant, "id": "live"})]));
+    }
+    run_on(&cluster, &["reindex", collection.get_name(), "--shards=2"]).unwrap();
+    run_on(&cluster, &["backup", location, "--keep=1"]).unwrap();
+    run_command(&["exclude-tenant", location, "initech"]).unwrap();
+    for (name, option, expected) in
+        [("all", "--shards=5", [ID_COUNT, ID_COUNT, 0]), ("one", "--tenant=acme", [ID_COUNT, 0, 0])]
+    {
+        run_on(&cluster, &["restore", location, "--collection", collection.get_name(), "--as", name, option]).unwrap();
+        let restored = cluster.open_collection(1, name);
+        let conflict_counts = TENANTS.map(|tenant| {
+            let reply = restored
+                .send_raw(reqwest::Method::POST, "/bulk?timeout_ms=60000", format_lines(create_lines("put", tenant, 5)))
+                .expect_success();
+            reply["items"].as_array().unwrap().iter().filter(|item| item["error"]["code"] == "version_conflict").count()
+        });
+        assert_eq!(conflict_counts, expected);
+        restored.load(create_lines("put", "acme", 6));
+    }
+}
+
 /// Returns a new prefix in the bucket that `scripts/with-s3` serves, as `BUCKET/PREFIX`.
 fn generate_s3_path() -> String {
     format!("{}/{:x}", std::env::var("RAFTSEARCH_TEST_BUCKET").unwrap(), rand::random::<u64>())

@@ -174,3 +174,12 @@ fn the_client_sends_edits_and_external_versions() {
     assert_eq!((&document["text"], &document["vector"]), (&json!("a\na"), &Value::Null));
     assert_eq!(document["metadata"], json!({"tags": ["y", "x"], "_external_version": u64::MAX}));
 }
+
+#[test]
+fn the_client_takes_no_unknown_route_for_an_absent_document() {
+    let cluster = TestCluster::get_shared();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let collection = Client::new([format!("{}/v1", cluster.get_url(1))]).unwrap().open_collection("tickets");
+        assert!(collection.get(&DocumentKey::new("", "1")).await.unwrap_err().to_string().contains("no route"));
+    });
+}

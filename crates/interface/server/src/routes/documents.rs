@@ -10,7 +10,9 @@ use bytes::Bytes;
 use raftsearch_model::json::{
     self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, PatchJson, WriteResultJson,
 };
-use raftsearch_model::{Action, Change, DocumentKey, Error, ErrorCode, Operation, Result, WriteOptions, WriteResult};
+use raftsearch_model::{
+    Action, Change, DocumentKey, Error, ErrorCode, FeedCursor, Operation, Result, WriteOptions, WriteResult,
+};
 use raftsearch_node::Access;
 use raftsearch_runtime::Pool;
 use serde::Deserialize;
@@ -70,6 +72,8 @@ pub(super) struct BulkQuery {
     timeout_ms: Option<u64>,
     /// Whether a put may have an id or tenant with the path segment `.` or `..`, as a restore needs; by default false.
     allow_dot_segments: Option<bool>,
+    /// A cursor of this collection's change feed, after which it was found empty. Lines with `source_version` ignore earlier copies.
+    empty_at: Option<String>,
 }
 
 /// Everything about a single write except its change. Extracting it authorizes the write.
@@ -238,7 +242,12 @@ pub(super) async fn write_bulk(
     caller.authorize_collection(&[Action::Write], &collection)?;
     let options = parse_write_options(query.timeout_ms, &headers)?;
     let lines = body.parse_lines(&state.bodies).await?;
-    let accept_operation = |operation: Operation| {
+    let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
+    let empty_positions = empty_at.map(|cursor| cursor.positions).filter(|positions| !positions.is_empty());
+    let accept_operation = |mut operation: Operation| {
+        if let (Change::Copied { empty_index, .. }, Some(positions)) = (&mut operation.change, &empty_positions) {
+            *empty_index = positions[operation.key.compute_shard(positions.len() as u32) as usize].version;
+        }
         if query.allow_dot_segments != Some(true) {
             check_dot_segments(&operation)?;
         }

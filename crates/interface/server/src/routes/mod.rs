@@ -8,6 +8,7 @@ mod collections;
 mod console;
 mod contract;
 mod data;
+mod deleted_versions;
 mod documents;
 mod export;
 mod idempotency;
@@ -72,6 +73,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))
         .routes(routes!(export::export_synonyms))
+        .routes(routes!(deleted_versions::export_deleted_versions))
+        .routes(routes!(deleted_versions::import_deleted_versions))
         .routes(routes!(documents::put_document, documents::patch_document))
         .routes(routes!(documents::delete_document, documents::get_document))
         .routes(routes!(documents::write_bulk))

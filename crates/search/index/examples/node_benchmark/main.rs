@@ -118,7 +118,9 @@ impl Shard {
                 Change::Put(content) => self.index.put(&key, content, self.log_index),
                 Change::Patch(patch) => self.index.patch_metadata(&key, &patch.metadata, self.log_index),
                 Change::Delete => self.index.delete(&key),
-                Change::Edit(_) | Change::Versioned { .. } => unreachable!("the generator has no such change"),
+                Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } => {
+                    unreachable!("the generator has no such change")
+                }
             }?;
         }
         self.index.finish_entry(self.log_index);

@@ -40,7 +40,9 @@ impl Model {
                 true
             }),
             Change::Delete => self.documents.remove(key).is_some(),
-            Change::Edit(_) | Change::Versioned { .. } => unreachable!("the generator has no such change"),
+            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } => {
+                unreachable!("the generator has no such change")
+            }
         };
         operations.iter().map(apply_operation).collect()
     }

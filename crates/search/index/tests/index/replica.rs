@@ -39,7 +39,9 @@ pub fn apply_entry(index: &mut Index, log_index: LogIndex, entry: &Entry) -> Vec
                 Change::Put(content) => index.put(key, content.clone(), log_index),
                 Change::Patch(content) => index.patch_metadata(key, &content.metadata, log_index),
                 Change::Delete => index.delete(key),
-                Change::Edit(_) | Change::Versioned { .. } => unreachable!("the generator has no such change"),
+                Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } => {
+                    unreachable!("the generator has no such change")
+                }
             }
             .unwrap()
         })),

@@ -21,7 +21,9 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
         (Some(expected), Some(document)) => document.version == expected,
     };
     let (content, effect) = match (&operation.change, &state) {
-        (Change::Edit(_) | Change::Versioned { .. }, _) => unreachable!("a history has only changes of version 1"),
+        (Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. }, _) => {
+            unreachable!("a history has only changes of version 1")
+        }
         (Change::Patch(_), None) => return Err(ErrorCode::NotFound),
         _ if !is_expected_version => return Err(ErrorCode::VersionConflict),
         (Change::Delete, _) => return Ok(state.take().map_or(WriteEffect::NotFound, |_| WriteEffect::Deleted)),

@@ -1,0 +1,67 @@
+//! Carries the external versions of deleted documents from one collection to another.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use raftsearch_model::{
+    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, MAX_IMPORTED_VERSIONS, Result, VersionPage,
+};
+use raftsearch_runtime::Instant;
+use raftsearch_shard::{Command, decode_output};
+
+use crate::changes::open_cursor;
+use crate::protocol::{LeaderAction, Request, Response};
+use crate::{CollectionRoutes, Coordinator};
+
+const FEATURE: &str = "copying the external versions of deleted documents";
+
+impl Coordinator {
+    /// Returns the page of versions that the `start` and the `tenant` of `request` select.
+    pub async fn export_deleted_versions(
+        &self,
+        routes: &CollectionRoutes,
+        request: &ChangesRequest,
+        deadline: Instant,
+    ) -> Result<VersionPage> {
+        self.get_cluster_version().check_feature(FormatVersion::V3, FEATURE)?;
+        let mut cursor = open_cursor(routes, request)?;
+        let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
+        let now = self.runtime.now();
+        let last_call_time = now + (deadline - now) / 2;
+        let (mut versions, mut is_full, mut has_more) = (Vec::new(), false, false);
+        for ((shard, position), minimum_index) in (0..).zip(&mut cursor.positions).zip(read_indexes) {
+            while position.version < minimum_index && !is_full {
+                let (collection, after) = (routes.first_group, position.version);
+                let call = Request::DeletedVersions { collection, shard, minimum_index, after };
+                let select = |response| if let Response::DeletedVersions(reply) = response { reply } else { None };
+                let (page, last_index) = self.call_any_replica(routes, shard, call, select, deadline).await?;
+                versions.extend(page.into_iter().filter(|version| version.may_belong_to(request.tenant.as_deref())));
+                position.version = last_index;
+                is_full = versions.len() >= MAX_IMPORTED_VERSIONS || self.runtime.now() > last_call_time;
+            }
+            has_more |= position.version < minimum_index;
+        }
+        Ok(VersionPage { versions, cursor: cursor.to_string(), has_more })
+    }
+
+    /// Commits `versions` to their shards. It lowers none, so it may be repeated after an error.
+    pub async fn import_deleted_versions(
+        &self,
+        routes: &CollectionRoutes,
+        versions: &[ExportedVersion],
+        deadline: Instant,
+    ) -> Result<()> {
+        self.get_cluster_version().check_feature(FormatVersion::V3, FEATURE)?;
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for &version in versions {
+            let shard = DocumentKey::compute_shard_of_hash(version.key_hash, routes.settings.shards);
+            batches.entry(shard).or_default().push(version.into());
+        }
+        let imports = batches.into_iter().map(|(shard, batch)| async move {
+            let action = LeaderAction::Propose(Command::RaiseVersions(batch).encode());
+            let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
+            decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output).map(drop)
+        });
+        join_all(imports).await.into_iter().collect()
+    }
+}

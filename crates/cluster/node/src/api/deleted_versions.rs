@@ -1,0 +1,43 @@
+//! Exports and imports the external versions of deleted documents.
+
+use std::sync::Arc;
+
+use raftsearch_model::limits::check_limit;
+use raftsearch_model::{
+    ChangesRequest, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest, VersionPage,
+};
+
+use super::{ADMINISTRATION_TIMEOUT, Access, Context};
+use crate::Node;
+use crate::catalog::CollectionEntry;
+
+impl Node {
+    /// Returns the next page of the external versions of a collection's deleted documents.
+    pub async fn export_deleted_versions(
+        &self,
+        collection: &str,
+        request: VersionExportRequest,
+    ) -> Result<VersionPage> {
+        let start = request.cursor.map_or(Ok(FeedStart::Beginning), |cursor| cursor.parse().map(FeedStart::Cursor))?;
+        let request = &ChangesRequest { start, tenant: request.tenant, ..ChangesRequest::default() };
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let _permit = member.admission.admit_bulk_request()?;
+        let export = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.export_deleted_versions(&entry.routes, request, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, export).await
+    }
+
+    /// Makes a collection keep `versions` like those of its own deletions.
+    pub async fn import_deleted_versions(&self, collection: &str, versions: &[ExportedVersion]) -> Result<()> {
+        check_limit("the length of `versions`", versions.len(), MAX_IMPORTED_VERSIONS)?;
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let _permit = member.admission.admit_bulk_request()?;
+        let import = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.import_deleted_versions(&entry.routes, versions, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, import).await
+    }
+}
