@@ -1,7 +1,6 @@
 //! Evaluates many searches in two passes over the documents: one for the statistics and one for the rankings.
 
 use std::cell::LazyCell;
-use std::hash::{DefaultHasher, Hasher};
 
 use foldhash::HashMap;
 use raftsearch_analyzer::{Analyzer, Scratch};
@@ -9,7 +8,7 @@ use raftsearch_model::{CollectionSettings, Document, Hit, Metric, Result, Search
 
 use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument, is_in_cursor};
 use crate::matches_filter;
-use crate::scoring::{Statistics, compute_vector_score};
+use crate::scoring::{Statistics, compute_vector_score, hash_values, hash_vector_inputs};
 
 /// A search and the hits that it returned.
 #[derive(Clone, Copy, Debug)]
@@ -215,17 +214,11 @@ impl<'a, 'b> Batch<'a, 'b> {
         }
         let vector_score = request.vector.as_ref().zip(document.content.vector.as_ref()).map(|(query, vector)| {
             let score = compute_vector_score(self.oracle.metric, query, vector);
-            evaluation.vector.offer(id, score, || hash_values(vector.iter().map(|value| value.to_bits())));
+            evaluation.vector.offer(id, score, || hash_vector_inputs(self.oracle.metric, query, vector));
             score
         });
         if hits.iter().any(|hit| hit.document.key.id == *id) {
             evaluation.hit_documents.push(ScoredDocument { document: document.clone(), keyword_score, vector_score });
         }
     }
-}
-
-fn hash_values(values: impl Iterator<Item = u32>) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    values.for_each(|value| hasher.write_u32(value));
-    hasher.finish()
 }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use itertools::Itertools;
 use raftsearch_model::{Document, Fusion, Hit, SearchRequest, hash_hit_id};
 
 use crate::Case;
-use crate::ranking::{Ranking, compare_ranked};
+use crate::ranking::{MAX_ORDER_COUNT, Ranking, compare_ranked};
 use crate::scoring::are_close;
 
 /// How hits differ from every right answer.
@@ -89,11 +90,16 @@ impl<'a> Evaluation<'a> {
 
     /// Returns the exact answer.
     pub fn list_expected_hits(&self) -> Vec<ExpectedHit> {
+        self.list_page([&self.keyword, &self.vector])
+    }
+
+    /// Returns the page that follows from the keyword ranking and the vector ranking in `rankings`.
+    fn list_page(&self, rankings: [&Ranking; 2]) -> Vec<ExpectedHit> {
         let request = self.case.request;
         let mut hits: Vec<ExpectedHit> = Vec::new();
         for window in iterate_windows(request) {
             let numerator = hits.last().map(|last| last.score * hits.len() as f64);
-            for hit in self.fuse_rankings(window) {
+            for hit in self.fuse_rankings(rankings, window) {
                 if hits.iter().all(|earlier| earlier.id != hit.id) {
                     let score = numerator.map_or(hit.score, |numerator| numerator / (hits.len() + 1) as f64);
                     hits.push(ExpectedHit { score, ..hit });
@@ -133,7 +139,12 @@ impl<'a> Evaluation<'a> {
         let Fusion::ReciprocalRank { k } = self.case.request.fusion else {
             panic!("the oracle checks only reciprocal rank fusion")
         };
-        if rank <= self.keyword.window { 1.0 / (k + rank as f64) } else { 0.0 }
+        1.0 / (k + rank as f64)
+    }
+
+    /// Returns what `rank` adds to a fused score of the first windows.
+    fn compute_first_contribution(&self, rank: usize) -> f64 {
+        if rank <= self.case.request.rank_window { self.compute_contribution(rank) } else { 0.0 }
     }
 
     /// Returns what its identifiers add to the fused score of `id`.
@@ -148,9 +159,9 @@ impl<'a> Evaluation<'a> {
     }
 
     /// Returns every document among the first `window` of a ranking, best first.
-    fn fuse_rankings(&self, window: usize) -> Vec<ExpectedHit> {
+    fn fuse_rankings(&self, [keyword, vector]: [&Ranking; 2], window: usize) -> Vec<ExpectedHit> {
         let mut hits = BTreeMap::<&str, ExpectedHit>::new();
-        for (ranking, is_keyword) in [(&self.keyword, true), (&self.vector, false)] {
+        for (ranking, is_keyword) in [(keyword, true), (vector, false)] {
             for (rank, entry) in (1..=window).zip(ranking.get_top()) {
                 let hit = hits.entry(&entry.id).or_default();
                 hit.id.clone_from(&entry.id);
@@ -182,7 +193,7 @@ impl<'a> Evaluation<'a> {
         require!(is_sorted, "the hits are not sorted by descending score and ascending id");
         if iterate_windows(request).count() > 1 {
             hits.iter().try_for_each(|hit| self.check_document(hit))?;
-            return if self.is_exact() { self.check_widened_order(expected) } else { Ok(()) };
+            return if self.is_exact() { self.check_widened_order() } else { self.check_widened_scores() };
         }
         for (rank, hit) in (request.offset + 1..).zip(hits) {
             let check_rank =
@@ -193,38 +204,71 @@ impl<'a> Evaluation<'a> {
         if request.is_hybrid() { self.check_omissions() } else { Ok(()) }
     }
 
-    /// Checks a page that may lie past the first windows. Only a document whose rank rounding decides may move. Each
-    /// of those can shift the page by one hit, and scale all scores of the later windows.
-    fn check_widened_order(&self, expected: &[ExpectedHit]) -> Result<(), Mismatch> {
+    /// Checks an exact page that may lie past the first windows: it must be the page of one order that rounding allows.
+    fn check_widened_order(&self) -> Result<(), Mismatch> {
         let hits = self.case.hits;
-        let is_equal = |hit: &Hit, expected: &ExpectedHit| {
-            hit.document.key.id == expected.id && are_close(hit.score, expected.score)
+        let is_answer = |rankings: &[Ranking; 2]| {
+            hits.iter().zip(self.list_page(rankings.each_ref())).all(|(hit, expected)| {
+                hit.document.key.id == expected.id
+                    && are_close(hit.score, expected.score)
+                    && hit.keyword_score.is_some() == expected.keyword_score.is_some()
+                    && hit.vector_score.is_some() == expected.vector_score.is_some()
+            })
         };
-        let Some((first_hit, first_expected)) = hits.iter().zip(expected).find(|(hit, other)| !is_equal(hit, other))
-        else {
-            return Ok(());
+        let list_reported_scores = |get_score: fn(&Hit) -> Option<f64>| {
+            hits.iter().filter_map(|hit| Some((hit.document.key.id.as_str(), get_score(hit)?))).collect()
         };
-        let mut tied_ids = std::collections::BTreeSet::new();
-        for ranking in [&self.keyword, &self.vector] {
-            tied_ids.extend(ranking.iterate_ids().filter(|id| ranking.get_possible_ranks(id).nth(1).is_some()));
+        let tie_orders = [
+            self.keyword.list_tie_orders(&list_reported_scores(|hit| hit.keyword_score)),
+            self.vector.list_tie_orders(&list_reported_scores(|hit| hit.vector_score)),
+        ];
+        let ties = Vec::from_iter((0..2).flat_map(|index| tie_orders[index].iter().map(move |orders| (index, orders))));
+        let mut likely_rankings = [self.keyword.clone(), self.vector.clone()];
+        ties.iter().for_each(|&(index, orders)| likely_rankings[index].apply_order(&orders[0]));
+        // Most ties do not affect the page, so the combinations that change the fewest come first.
+        let open_ties = Vec::from_iter(ties.iter().filter(|(_, orders)| orders.len() > 1));
+        let combinations = open_ties.iter().powerset().flat_map(|changed_ties| {
+            let changes = changed_ties.into_iter().map(|(index, orders)| std::iter::repeat(*index).zip(&orders[1..]));
+            changes.multi_cartesian_product()
+        });
+        let has_order = combinations.take(MAX_ORDER_COUNT).any(|changes| {
+            let mut rankings = likely_rankings.clone();
+            changes.into_iter().for_each(|(index, order)| rankings[index].apply_order(order));
+            is_answer(&rankings)
+        });
+        require!(has_order, "no order of the {} ties that rounding decides gives this page", open_ties.len());
+        Ok(())
+    }
+
+    /// Checks an approximate page that may lie past the first windows. The hits of those have fused scores. Each later
+    /// hit has the score s × n / rank, where s is that of the last of the n documents in the first windows.
+    fn check_widened_scores(&self) -> Result<(), Mismatch> {
+        let Case { request, hits } = self.case;
+        self.check_omissions()?;
+        let fused_count = hits.iter().take_while(|hit| self.check_fused_score(hit).is_ok()).count();
+        let later_hits = &hits[fused_count..];
+        let Some(first_hit) = later_hits.first() else { return Ok(()) };
+        for id in later_hits.iter().map(|hit| &hit.document.key.id) {
+            let may_be_later = *self.keyword.get_possible_ranks(id).end() > request.rank_window;
+            require!(may_be_later, "hit {id} is in the first keyword window, but has no fused score");
         }
-        require!(!tied_ids.is_empty(), "hit {} stands where {first_expected:?} belongs", first_hit.document.key.id);
-        let (mut indexes, mut factors, mut shifted_count) = (Vec::new(), Vec::new(), 0);
-        for hit in hits.iter().filter(|hit| !tied_ids.contains(hit.document.key.id.as_str())) {
-            match expected.iter().position(|expected| expected.id == hit.document.key.id) {
-                Some(index) => {
-                    indexes.push(index);
-                    factors.push(hit.score / expected[index].score);
-                }
-                None => shifted_count += 1,
-            }
-        }
-        factors.dedup_by(|left, right| are_close(*left, *right));
-        require!(indexes.is_sorted(), "the hits without a tie have the expected positions {indexes:?}");
-        // A hit that a tied one has passed has a factor of its own.
-        let max_factor_count = iterate_windows(self.case.request).count() + 2 * (hits.len() - indexes.len());
-        require!(factors.len() <= max_factor_count, "the scores are off by {factors:?}");
-        require!(shifted_count <= tied_ids.len(), "{shifted_count} hits belong to other pages");
+        let is_first_rank = |first_rank: usize| {
+            let numerator = first_hit.score * first_rank as f64;
+            let has_rank = |hit: &Hit| {
+                (first_rank..=request.get_page_end()).any(|rank| are_close(hit.score * rank as f64, numerator))
+            };
+            let contributions = (1..=request.rank_window + 1).map(|rank| self.compute_first_contribution(rank));
+            let mut fused_scores =
+                contributions.clone().cartesian_product(contributions).map(|(left, right)| left + right);
+            let is_last_score =
+                |score: f64| (request.rank_window..first_rank).any(|count| are_close(score * count as f64, numerator));
+            later_hits.iter().all(has_rank)
+                && (!self.identifier_frequencies.is_empty() || fused_scores.any(is_last_score))
+        };
+        // Any of the cursor's hits may rank above the page.
+        let min_rank = request.offset + fused_count + 1;
+        let has_ranks = (min_rank..=min_rank + request.get_returned_hits().len()).any(is_first_rank);
+        require!(has_ranks, "the scores from hit {} on do not follow from ranks", first_hit.document.key.id);
         Ok(())
     }
 
@@ -311,12 +355,12 @@ impl<'a> Evaluation<'a> {
         for id in ids.into_iter().filter(|id| !self.is_returned(id) && !is_in_cursor(self.case.request, id)) {
             let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(id), self.get_vector_ranks(id));
             let worst_vector_rank = if self.is_exact() { *vector_ranks.end() } else { usize::MAX };
-            let lowest = self.compute_contribution(*keyword_ranks.end())
-                + self.compute_contribution(worst_vector_rank)
-                + self.compute_identifier_score(id, *keyword_ranks.end() <= self.keyword.window);
-            let highest = self.compute_contribution(*keyword_ranks.start())
-                + self.compute_contribution(*vector_ranks.start())
-                + self.compute_identifier_score(id, *keyword_ranks.start() <= self.keyword.window);
+            let lowest = self.compute_first_contribution(*keyword_ranks.end())
+                + self.compute_first_contribution(worst_vector_rank)
+                + self.compute_identifier_score(id, *keyword_ranks.end() <= self.case.request.rank_window);
+            let highest = self.compute_first_contribution(*keyword_ranks.start())
+                + self.compute_first_contribution(*vector_ranks.start())
+                + self.compute_identifier_score(id, *keyword_ranks.start() <= self.case.request.rank_window);
             possibly_above_first += usize::from(highest >= first.score);
             if compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt() {
                 certainly_above_last.push(id);

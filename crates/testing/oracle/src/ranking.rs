@@ -1,12 +1,17 @@
 //! The top of one ranking, and the ranks that rounding allows each document.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+
+use itertools::Itertools;
 
 use crate::scoring::are_close;
 
 /// The entries that are kept past the window, because rounding may move them into it.
 const EXTRA_ENTRIES: usize = 64;
+/// The most orders of ties that are tried for one page. A page that needs a later one is rejected.
+pub(crate) const MAX_ORDER_COUNT: usize = 5000;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {
@@ -14,6 +19,12 @@ pub(crate) struct Entry {
     pub(crate) score: f64,
     /// A hash of all that the score depends on. Entries with equal hashes tie in every implementation.
     input_hash: u64,
+}
+
+/// One order of consecutive entries whose scores only rounding separates.
+pub(crate) struct TieOrder<'a> {
+    first_index: usize,
+    entries: Vec<&'a Entry>,
 }
 
 /// Orders `(score, id)` pairs by descending score, then by ascending id.
@@ -61,6 +72,40 @@ impl Ranking {
         self.entries.iter().map(|entry| entry.id.as_str())
     }
 
+    /// Returns the possible orders of each tie that rounding decides. Entries with equal inputs have equal scores, and
+    /// `reported_scores`, by id, show how some of the scores were rounded.
+    pub(crate) fn list_tie_orders(&self, reported_scores: &BTreeMap<&str, f64>) -> Vec<Vec<TieOrder<'_>>> {
+        let (mut ties, mut first_index) = (Vec::new(), 0);
+        for tie in self.entries.chunk_by(|left, right| are_close(left.score, right.score)) {
+            let get_reported = |entry: &Entry| Some((entry.input_hash, *reported_scores.get(entry.id.as_str())?));
+            let reported: BTreeMap<_, _> = tie.iter().filter_map(get_reported).collect();
+            // A score level holds the inputs that have one score. The levels of an order descend.
+            let sorted = reported.iter().sorted_by(|left, right| right.1.total_cmp(left.1)).collect_vec();
+            let levels = sorted.chunk_by(|left, right| left.1 == right.1);
+            let mut orders = vec![levels.map(|level| level.iter().map(|(input, _)| **input).collect()).collect_vec()];
+            for input in tie.iter().map(|entry| entry.input_hash).unique().filter(|input| !reported.contains_key(input))
+            {
+                orders =
+                    orders.iter().flat_map(|levels| iterate_insertions(levels, input)).take(MAX_ORDER_COUNT).collect();
+            }
+            let sort_entries = |levels: &Vec<Vec<u64>>| {
+                let find_level = |entry: &Entry| levels.iter().position(|level| level.contains(&entry.input_hash));
+                tie.iter().sorted_by_key(|entry| (find_level(entry), &entry.id)).collect_vec()
+            };
+            let orders = orders
+                .iter()
+                .map(sort_entries)
+                .unique_by(|entries| entries.iter().map(|entry| &entry.id).collect_vec());
+            ties.push(orders.map(|entries| TieOrder { first_index, entries }).collect());
+            first_index += tie.len();
+        }
+        ties
+    }
+
+    pub(crate) fn apply_order(&mut self, order: &TieOrder) {
+        self.entries[order.first_index..].iter_mut().zip(&order.entries).for_each(|(old, new)| old.clone_from(new));
+    }
+
     /// Returns the ranks, from 1, that a right implementation may give `id`. Scores that are close but come from
     /// different inputs may be ordered either way. A document past the kept entries has the ranks beyond them.
     pub(crate) fn get_possible_ranks(&self, id: &str) -> RangeInclusive<usize> {
@@ -74,4 +119,13 @@ impl Ranking {
         let below = self.entries[index + 1..].iter().take_while(is_close).filter(may_swap).count();
         index + 1 - above..=index + 1 + below
     }
+}
+
+/// Returns each way to add `input` to one of the score `levels`, or as a level of its own.
+fn iterate_insertions(levels: &[Vec<u64>], input: u64) -> impl Iterator<Item = Vec<Vec<u64>>> {
+    let ranges = (0..levels.len()).map(|index| index..index + 1).chain((0..=levels.len()).map(|index| index..index));
+    ranges.map(move |range| {
+        let level = levels[range.clone()].iter().flatten().copied().chain([input]).collect();
+        [&levels[..range.start], &[level], &levels[range.end..]].concat()
+    })
 }

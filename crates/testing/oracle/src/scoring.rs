@@ -1,9 +1,11 @@
 //! The score formulas.
 
+use std::hash::{BuildHasher, Hash};
+
 use raftsearch_model::Metric;
 
-/// Returns the similarity of `query` and `vector`, accumulated in `f64`.
-pub fn compute_vector_score(metric: Metric, query: &[f32], vector: &[f32]) -> f64 {
+/// Returns the dot product, the two squared lengths and the squared distance.
+fn compute_sums(query: &[f32], vector: &[f32]) -> [f64; 4] {
     let (mut dot, mut query_square, mut vector_square, mut distance) = (0.0, 0.0, 0.0, 0.0);
     for (&left, &right) in query.iter().zip(vector) {
         let (left, right) = (f64::from(left), f64::from(right));
@@ -12,11 +14,36 @@ pub fn compute_vector_score(metric: Metric, query: &[f32], vector: &[f32]) -> f6
         vector_square += right * right;
         distance += (left - right) * (left - right);
     }
+    [dot, query_square, vector_square, distance]
+}
+
+/// Returns the similarity of `query` and `vector`, accumulated in `f64`.
+pub fn compute_vector_score(metric: Metric, query: &[f32], vector: &[f32]) -> f64 {
+    let [dot, query_square, vector_square, distance] = compute_sums(query, vector);
     match metric {
         Metric::Cosine => dot / (query_square.sqrt() * vector_square.sqrt()),
         Metric::Dot => dot,
         Metric::L2 => -distance,
     }
+}
+
+/// Hashes all that the similarity of `vector` to `query` depends on. Sums of small integers are exact in any order, so
+/// different vectors with equal sums tie in every implementation.
+pub(crate) fn hash_vector_inputs(metric: Metric, query: &[f32], vector: &[f32]) -> u64 {
+    const MAX_EXACT_COMPONENT: f32 = 32.0;
+    if query.iter().chain(vector).any(|value| value.fract() != 0.0 || value.abs() > MAX_EXACT_COMPONENT) {
+        return hash_values(vector.iter().map(|value| value.to_bits()));
+    }
+    let [dot, _, vector_square, distance] = compute_sums(query, vector).map(|sum| sum as i64);
+    match metric {
+        Metric::Cosine if dot != 0 => hash_values([dot, vector_square]),
+        Metric::Cosine | Metric::Dot => hash_values([dot]),
+        Metric::L2 => hash_values([distance]),
+    }
+}
+
+pub(crate) fn hash_values(values: impl IntoIterator<Item = impl Hash>) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(Vec::from_iter(values))
 }
 
 /// Returns whether two scores differ by no more than another order of floating-point operations explains.

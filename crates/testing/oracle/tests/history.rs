@@ -5,8 +5,9 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::WriteEffect::{Created, Deleted, Updated};
 use raftsearch_model::{
-    Change, CollectionSettings, Consistency, Content, Document, DocumentKey, Error, ErrorCode, Hit, LogIndex, Metadata,
-    Metric, Operation, Result, SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult,
+    Change, CollectionSettings, Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Hit, LogIndex,
+    Metadata, Metric, Operation, Result, SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult,
+    hash_hit_id,
 };
 use raftsearch_oracle::{Call, Event, History, Oracle, ViolationKind, check_history};
 
@@ -86,6 +87,12 @@ impl Builder {
     fn overlap(mut self) -> Self {
         let [.., earlier, later] = &mut self.0.events[..] else { panic!("there is only one event") };
         (later.start, earlier.end) = (earlier.start, later.end);
+        self
+    }
+
+    /// Makes the requests so far precede the end of an upgrade.
+    fn end_upgrade(mut self) -> Self {
+        self.0.upgrade_end = self.0.events.last().unwrap().end;
         self
     }
 
@@ -328,6 +335,12 @@ fn a_failed_search_names_its_shards_unless_the_node_does_not_know_the_collection
     let error = Error::new(ErrorCode::ShardsUnreachable, "no majority of the metadata group");
     add_failure(Error { unreachable_shards: vec![0], ..error.clone() }).assert_accepted();
     add_failure(Error { code: ErrorCode::NoQuorum, ..error.clone() }).assert_accepted();
+    for unreachable_shards in [vec![1], vec![0, 0]] {
+        add_failure(Error { unreachable_shards, ..error.clone() }).assert_rejected(ViolationKind::UnexpectedResponse);
+    }
+    let without_token = Error { code: ErrorCode::TokenNotReached, unreachable_shards: vec![0], ..error.clone() };
+    add_failure(without_token).assert_rejected(ViolationKind::UnexpectedResponse);
+    add_failure(error.clone()).end_upgrade().assert_accepted();
     add_failure(error).assert_rejected(ViolationKind::UnexpectedResponse);
     add_failure(Error::new(ErrorCode::CollectionNotFound, "")).assert_rejected(ViolationKind::UnexpectedResponse);
 }
@@ -364,4 +377,58 @@ fn unknown_outcomes_may_show_only_in_the_statistics() {
         history.clone().search(Consistency::Local, 3, &documents[..count]).assert_accepted();
     }
     history.search(Consistency::Local, 1, &documents).assert_rejected(ViolationKind::WrongRanking);
+}
+
+#[test]
+fn a_failed_read_names_the_shard_of_its_key() {
+    let mut history = Builder::new();
+    (history.0.settings.shards, history.0.events) = (2, Vec::new());
+    let add_failure = |code, unreachable_shards| {
+        let error = Error { unreachable_shards, ..Error::new(code, "") };
+        history.clone().push(Call::Get { key: create_key("a"), result: Some(Err(error)) })
+    };
+    let shard = create_key("a").compute_shard(2);
+    add_failure(ErrorCode::ShardsUnreachable, vec![shard]).assert_accepted();
+    for shards in [vec![], vec![1 - shard], vec![0, 1]] {
+        add_failure(ErrorCode::ShardsUnreachable, shards).assert_rejected(ViolationKind::UnexpectedResponse);
+    }
+    add_failure(ErrorCode::NoQuorum, vec![]).assert_rejected(ViolationKind::UnexpectedResponse);
+}
+
+#[test]
+fn a_cursor_lists_exactly_the_hits_so_far() {
+    let create_cursor =
+        |ids: &[&str]| Cursor { sort_key: ids.iter().flat_map(|id| hash_hit_id(id)).collect(), id: String::new() };
+    let add_page = |cursor| {
+        let history = Builder::new().search(Consistency::Validated, 1, &[create_document("a", 1, 1)]);
+        history.edit_search(|request, response| {
+            (request.limit, request.search_after, response.cursor) = (1, Some(create_cursor(&["b"])), cursor);
+        })
+    };
+    add_page(Some(create_cursor(&["b", "a"]))).assert_accepted();
+    add_page(None).assert_rejected(ViolationKind::WrongCursor);
+    for ids in [&["a"][..], &["b"], &["b", "c"], &["b", "a", "c"]] {
+        add_page(Some(create_cursor(ids))).assert_rejected(ViolationKind::WrongCursor);
+    }
+}
+
+#[test]
+fn results_of_version_1_are_accepted_only_before_the_end_of_an_upgrade() {
+    let text = Some(Text::Fields(vec![("subject".to_owned(), "refund".to_owned())]));
+    let patch = Change::Patch(Content { text, ..create_content(2) });
+    for (id, result) in [("a", succeed(2, Updated)), ("absent", fail(ErrorCode::InvalidRequest))] {
+        let add_patch = |history: Builder| history.write(create_operation(id, patch.clone()), result.clone());
+        add_patch(Builder::new()).end_upgrade().assert_accepted();
+        add_patch(Builder::new().end_upgrade()).assert_rejected(ViolationKind::WriteResult);
+    }
+}
+
+#[test]
+fn many_undecided_events_are_a_violation() {
+    let add_unknown_put = |history: Builder, number| history.write_unknown(create_put("b", number));
+    let history = (2..300).fold(Builder::new(), add_unknown_put);
+    let add_wrong_search = |history: Builder, _| history.search(Consistency::Local, 1000, &[]);
+    let verdict = check_history(&add_wrong_search(history.clone(), 0).0);
+    assert_eq!((verdict.violations, verdict.undecided_events.len()), (vec![], 1));
+    (0..4).fold(history, add_wrong_search).assert_rejected(ViolationKind::TooManyUndecided);
 }

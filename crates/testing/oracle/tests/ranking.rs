@@ -163,6 +163,61 @@ fn a_page_after_a_cursor_has_the_best_other_hits() {
     }
 }
 
+/// Returns 20 documents that the vector [1, 0] ranks by id. Only rounding orders each of `tied_indexes` and the next one.
+fn create_tied_documents(tied_indexes: &[usize]) -> Vec<Document> {
+    let create = |index: usize| {
+        let is_tied = tied_indexes.iter().any(|tied_index| tied_index + 1 == index);
+        let vector = if is_tied { vec![3.0, 3.0 * (index - 1) as f32] } else { vec![1.0, index as f32] };
+        let content = Content { vector: Some(vector), ..Content::default() };
+        Document { key: DocumentKey::new("acme", format!("{index:02}")), version: 7, content }
+    };
+    (0..20).map(create).collect()
+}
+
+fn create_widened_request(offset: usize, limit: usize) -> SearchRequest {
+    SearchRequest { rank_window: 2, offset, limit, ..create_request(Some("refund"), Some([1.0, 0.0])) }
+}
+
+#[test]
+fn a_widened_page_equals_one_order_of_its_ties() {
+    let documents = create_tied_documents(&[3, 6, 12, 14, 16]);
+    let all_hits = compute_hits(&create_widened_request(0, 20), &documents);
+    let is_accepted = |indexes: [usize; 3]| {
+        let create_hit = |(slot, index): (&Hit, usize)| {
+            // The reported similarities descend, as those of a server that rounded this way would.
+            let vector_score = all_hits[index].vector_score.map(|score| score + slot.score * 1e-12);
+            Hit { score: slot.score, vector_score, ..all_hits[index].clone() }
+        };
+        let hits = Vec::from_iter(all_hits[4..].iter().zip(indexes).map(create_hit));
+        create_oracle().check(&create_widened_request(4, 3), &documents, &hits).is_ok()
+    };
+    assert_eq!([[4, 5, 6], [3, 5, 6], [4, 5, 7], [3, 5, 7]].map(is_accepted), [true; 4]);
+    assert_eq!([[9, 10, 11], [5, 6, 7], [4, 5, 12], [6, 5, 4], [4, 6, 7]].map(is_accepted), [false; 5]);
+}
+
+#[test]
+fn wrong_scores_of_a_widened_page_are_rejected() {
+    let documents = create_tied_documents(&[12, 14]);
+    for exact in [true, false] {
+        let request = SearchRequest { exact, ..create_widened_request(4, 3) };
+        let is_accepted = |factors: [f64; 3]| {
+            let mut hits = compute_hits(&request, &documents);
+            hits.iter_mut().zip(factors).for_each(|(hit, factor)| hit.score *= factor);
+            create_oracle().check(&request, &documents, &hits).is_ok()
+        };
+        assert_eq!([[1.0; 3], [1000.0; 3], [0.9; 3], [1.0, 1.0, 0.9]].map(is_accepted), [true, false, false, false]);
+    }
+}
+
+#[test]
+fn equal_integer_sums_tie_by_id() {
+    let mut documents = create_documents();
+    documents[0].content.vector = Some(vec![1.0, -1.0]);
+    let pages = [2, 3].map(|offset| SearchRequest { offset, limit: 1, ..create_request(None, Some([1.0, 0.0])) });
+    let is_accepted = |page| create_oracle().check(&pages[0], &documents, &compute_hits(page, &documents)).is_ok();
+    assert_eq!(pages.each_ref().map(is_accepted), [true, false]);
+}
+
 #[test]
 fn a_missed_neighbor_costs_recall_only_if_the_search_is_approximate() {
     let request = SearchRequest { limit: 2, ..create_request(None, Some([1.0, 0.0])) };

@@ -70,7 +70,6 @@ impl<'a> Client<'a> {
         let deadline = runtime.now() + timeout + DEADLINE_TOLERANCE;
         let response = runtime.timeout_at(deadline, member.call(cancel_after, request)).await;
         let result = response.clone().ok().flatten();
-        member.has_served.update(|has_served| has_served || matches!(result, Some(Ok(_))));
         let calls = create_calls(result.clone());
         tracing::debug!(node = member.id, ?start, ?calls);
         if response.is_err() && !member.stalls.was_active_since(ended_stalls) {
@@ -167,7 +166,8 @@ impl<'a> Client<'a> {
         let timeout = request.timeout;
         let call = |node: Node| async move { node.read_changes(COLLECTION_NAME, request).await };
         // Version 1 has no feed.
-        let is_refusal = |error: &Error| self.cluster.held_version.is_some() && error.code == ErrorCode::InvalidRequest;
+        let may_be_version_1 = !self.cluster.has_latest_version();
+        let is_refusal = |error: &Error| may_be_version_1 && error.code == ErrorCode::InvalidRequest;
         let create_calls = |result: Option<Result<_>>| {
             let result = result.filter(|result| !result.as_ref().is_err_and(is_refusal));
             let reads = result.map_or(Ok(Vec::new()), |result| reader.apply_response(result, keys));
@@ -184,13 +184,7 @@ impl<'a> Client<'a> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
         let (timeout, sent) = (request.timeout, request.clone());
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
-        // A node that has not learned of the collection cannot name its shards.
-        let knows_collection = member.is_ready() && member.has_served.get();
-        let is_refusal = |error: &Error| !knows_collection && error.code == ErrorCode::NoQuorum;
-        let create_calls = |result: Option<Result<_>>| {
-            vec![Call::Search { request, result: result.filter(|result| !result.as_ref().is_err_and(is_refusal)) }]
-        };
-        self.send(member, timeout, call, create_calls).await
+        self.send(member, timeout, call, |result| vec![Call::Search { request, result }]).await
     }
 
     /// Returns the state of the shards, and checks each digest against those seen earlier at the same log index.
@@ -211,7 +205,8 @@ impl<'a> Client<'a> {
 
     /// Checks the record against every promise, and reports the violations to the cluster.
     pub fn check_history(&self) {
-        let history = self.history.borrow();
+        let mut history = self.history.borrow_mut();
+        history.upgrade_end = self.cluster.upgrade_end.get();
         let verdict = check_history(&history);
         metrics::counter!("simulator_requests_total").increment(history.events.len() as u64);
         metrics::counter!("simulator_ranked_searches_total").increment(verdict.ranked_search_count as u64);

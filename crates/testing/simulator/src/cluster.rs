@@ -1,6 +1,6 @@
 //! The nodes of a simulation, and the process supervisor that restarts them.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::future::Future;
 use std::ops::RangeInclusive;
@@ -31,6 +31,8 @@ pub struct Cluster {
     tuning: Tuning,
     /// The version at which the cluster is founded, if it is not the latest.
     pub(crate) held_version: Option<FormatVersion>,
+    /// See [`raftsearch_oracle::History::upgrade_end`].
+    pub(crate) upgrade_end: Cell<Duration>,
 }
 
 fn format_address(node: NodeId) -> String {
@@ -53,7 +55,9 @@ impl Cluster {
     ) -> Self {
         let generator = RefCell::new(simulation.create_generator());
         let (members, violations) = Default::default();
-        let cluster = Self { simulation, generator, members, violations, zone_count, tuning, held_version };
+        let upgrade_end = held_version.map_or(Duration::ZERO, |_| Duration::MAX).into();
+        let cluster =
+            Self { simulation, generator, members, violations, zone_count, tuning, held_version, upgrade_end };
         let founders: BTreeMap<_, _> = (1..=founder_count).map(|node| (node, format_address(node))).collect();
         for _ in 0..founder_count {
             cluster.add_member(founders.clone(), Vec::new());

@@ -75,8 +75,6 @@ pub struct Member {
     pub(crate) full_disks: FaultCounter,
     /// Whether the disk may hold damaged or old data that the node has not noticed.
     pub(crate) is_damaged: Cell<bool>,
-    /// Whether any request for the clients' collection has succeeded through this node.
-    pub(crate) has_served: Cell<bool>,
     /// Whether a drain was requested.
     pub(crate) is_leaving: Cell<bool>,
     /// Whether the node is never started again.
@@ -97,7 +95,6 @@ impl Member {
             disk_faults: FaultCounter::default(),
             full_disks: FaultCounter::default(),
             is_damaged: Cell::default(),
-            has_served: Cell::default(),
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
             votes: RefCell::default(),

@@ -87,8 +87,10 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     client.check_history();
     if result.is_err() && cluster.count_stopped_pairs() > 0 {
         workload.recover_stopped_pairs().await?;
-        // A new epoch expires the feed's cursors, as a purge does.
-        workload.expect_purges();
+        // The survivors were in fact current, so the recovery loses nothing.
+        workload.read_documents().await?;
+        client.check_history();
+        workload.reset_positions();
         injector.finish_drains().await?;
         return workload.check_progress().await;
     }

@@ -1,6 +1,7 @@
 //! Raises the version of a cluster whose nodes hold an earlier one, and checks the result.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use raftsearch_node::Node;
 
@@ -12,7 +13,14 @@ impl Cluster {
     /// Asks a random node to raise the cluster version.
     pub async fn finish_upgrade(&self) -> Result<(), String> {
         let request = |node: Node| async move { node.finish_upgrade().await };
-        require_success(self.choose_member().call(ADMINISTRATION_TIMEOUT, request).await).map(drop)
+        require_success(self.choose_member().call(ADMINISTRATION_TIMEOUT, request).await)?;
+        self.upgrade_end.update(|end| end.min(self.simulation.get_elapsed()));
+        Ok(())
+    }
+
+    /// Returns whether the cluster is known to have the latest version.
+    pub(crate) fn has_latest_version(&self) -> bool {
+        self.upgrade_end.get() != Duration::MAX
     }
 
     /// Waits until every segment has the latest version, and the replicas of each shard hold equal segment files.
@@ -28,6 +36,7 @@ impl Cluster {
             if !status.is_complete() {
                 return Err(format!("the upgrade is incomplete: {status:?}"));
             }
+            self.list_members().iter().for_each(|member| member.remove_quarantines());
             // A purge checkpoints every replica, which names each segment file after its content.
             self.purge_collection(&self.choose_member()).await?;
             let mut files_by_group = BTreeMap::new();

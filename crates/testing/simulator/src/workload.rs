@@ -20,6 +20,7 @@ use crate::{Client, Member, Scenario};
 const WORDS: [&str; 8] = ["refund", "card", "login", "invoice", "delay", "reset", "parcel", "upgrade"];
 const STATUSES: [&str; 2] = ["open", "closed"];
 const MAX_WRITE_ATTEMPTS: usize = 3;
+const MAX_PAGE_COUNT: usize = 5;
 
 type KeyedWrite = (Vec<Operation>, WriteOptions, bool);
 
@@ -102,6 +103,12 @@ impl<'a> Workload<'a> {
     /// Lets a purge expire the feed readers' cursors from now on.
     pub fn expect_purges(&self) {
         self.feed_readers.borrow_mut().iter_mut().for_each(|reader| reader.has_purges = true);
+    }
+
+    /// Forgets the tokens and accepts expired feed cursors, as clients must after a forced recovery.
+    pub fn reset_positions(&self) {
+        self.tokens.take();
+        self.expect_purges();
     }
 
     /// Returns content whose metadata field `write` is unique.
@@ -228,6 +235,17 @@ impl<'a> Workload<'a> {
         result
     }
 
+    /// Sends a search, follows the cursors of small pages, and returns the first error.
+    async fn read_pages(&self, member: &Member, mut request: SearchRequest) -> Option<Error> {
+        for _ in 0..if request.limit == 3 { MAX_PAGE_COUNT } else { 1 } {
+            match self.client.search(member, request.clone()).await? {
+                Ok(page) => request.search_after = Some(page.cursor?),
+                Err(error) => return Some(error),
+            }
+        }
+        None
+    }
+
     /// Sends one random request through `member`, and returns its errors.
     async fn send_random_request(&self, member: &Member) -> Vec<Error> {
         let timeout = self.choose_timeout(WriteOptions::default().timeout);
@@ -259,13 +277,7 @@ impl<'a> Workload<'a> {
                 let mut request = self.create_search();
                 request.timeout = self.choose_timeout(self.search_timeout);
                 request.allow_partial &= !self.expects_availability;
-                match self.client.search(member, request.clone()).await {
-                    Some(Ok(page)) if page.cursor.is_some() && request.limit == 3 => {
-                        let request = SearchRequest { search_after: page.cursor, ..request };
-                        self.client.search(member, request).await.and_then(Result::err)
-                    }
-                    result => result.and_then(Result::err),
-                }
+                self.read_pages(member, request).await
             }
         };
         Vec::from_iter(error)

@@ -38,6 +38,8 @@ pub struct Cluster {
     pub findings: Mutex<Findings>,
     /// The start of the name of every collection of the round.
     pub name_prefix: String,
+    /// See [`raftsearch_oracle::History::upgrade_end`].
+    pub upgrade_end: Mutex<Duration>,
     seed: u64,
     recovery_timeout: Duration,
     urls: Mutex<Vec<String>>,
@@ -58,6 +60,7 @@ impl Cluster {
         Self {
             http: Http::new(),
             start: Instant::now(),
+            upgrade_end: Mutex::default(),
             findings: Mutex::default(),
             name_prefix: format!("verify-{:08x}", rand::random::<u32>()),
             seed,

@@ -7,6 +7,7 @@ use raftsearch_model::{
 };
 
 use super::Call;
+use super::outages::is_read_outage;
 
 /// Keeps a copy of a collection or a tenant.
 #[derive(Debug, Default)]
@@ -43,9 +44,7 @@ impl FeedReader {
                 self.changes.clear();
                 return Ok(Vec::new());
             }
-            Err(Error { code: ErrorCode::ShardsUnreachable | ErrorCode::NoQuorum | ErrorCode::Overloaded, .. }) => {
-                return Ok(Vec::new());
-            }
+            Err(error) if is_read_outage(&error, |_| true) => return Ok(Vec::new()),
             Err(error) => return Err(format!("the change feed returned {error:?}")),
         };
         let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);

@@ -10,6 +10,7 @@
 
 mod feed;
 mod order;
+mod outages;
 mod reads;
 mod register;
 mod searches;
@@ -26,6 +27,8 @@ use raftsearch_model::{
 
 pub use feed::FeedReader;
 
+const MAX_UNDECIDED_PERCENT: usize = 1;
+
 /// Every request that one collection received, from its creation on.
 ///
 /// Requests must be well-formed, and the metadata of every put and patch must hold a value that no other one has.
@@ -36,6 +39,9 @@ pub struct History {
     pub settings: CollectionSettings,
     /// The settings that each reindex has switched to, or may have. The log indexes after `n` of them are of epoch `n`.
     pub reindexes: Vec<CollectionSettings>,
+    /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
+    /// Only a request that began earlier may get the response of an earlier version or release.
+    pub upgrade_end: Duration,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
 }
@@ -43,12 +49,17 @@ pub struct History {
 impl History {
     /// Creates an empty history.
     pub fn new(settings: CollectionSettings) -> Self {
-        Self { settings, reindexes: Vec::new(), events: Vec::new() }
+        Self { settings, reindexes: Vec::new(), upgrade_end: Duration::ZERO, events: Vec::new() }
     }
 
     /// Returns the settings of the shards whose logs have `index`.
     pub fn get_settings(&self, index: LogIndex) -> &CollectionSettings {
         self.reindexes.iter().take(get_epoch(index) as usize).next_back().unwrap_or(&self.settings)
+    }
+
+    /// Returns all settings that the collection has had, or may have.
+    fn iterate_settings(&self) -> impl Iterator<Item = &CollectionSettings> {
+        std::iter::once(&self.settings).chain(&self.reindexes)
     }
 
     /// Returns the number of key classes, whose keys share a shard under all settings. Without a reindex these are the
@@ -142,8 +153,12 @@ pub enum ViolationKind {
     ForeignDocument,
     /// The hits differ from the brute-force answer at the reported positions.
     WrongRanking,
+    /// A page's cursor is missing or does not list exactly the hits so far.
+    WrongCursor,
     /// A well-formed request got a response that the interface does not allow for it.
     UnexpectedResponse,
+    /// So many events are undecided that the history proves too little.
+    TooManyUndecided,
 }
 
 /// A broken promise.
@@ -190,5 +205,10 @@ pub fn check_history(history: &History) -> Verdict {
     let orders = order::build_orders(history, &writes, &reads, &searches, &mut verdict);
     let timelines = timeline::replay_documents(history, &writes, &reads, &orders, &mut verdict);
     searches::check_answers(history, &searches, &orders, &timelines, &mut verdict);
+    let (undecided_count, event_count) = (verdict.undecided_events.len(), history.events.len());
+    if undecided_count * 100 > event_count * MAX_UNDECIDED_PERCENT {
+        let message = format!("{undecided_count} of {event_count} events are undecided");
+        verdict.report(ViolationKind::TooManyUndecided, verdict.undecided_events[0], message);
+    }
     verdict
 }

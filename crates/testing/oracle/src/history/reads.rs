@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use raftsearch_model::{Consistency, Document, DocumentKey, ErrorCode, LogIndex};
 
+use super::outages::{is_outage_of_earlier_release, is_read_outage};
 use super::register::{describe_state, is_author};
 use super::searches::Search;
 use super::writes::{Outcome, Write};
@@ -27,16 +28,18 @@ pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], v
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Get { key, result: Some(result) } = call else { continue };
         let read = Read { event, key, document: result.as_ref().ok(), position: None, is_current: true };
+        let has_key = |shard| history.iterate_settings().any(|settings| key.compute_shard(settings.shards) == shard);
         match result {
             Ok(document) if document.key != *key => {
                 verdict.report(ViolationKind::ForeignDocument, event, format!("{key:?} returned {:?}", document.key));
             }
             Ok(_) => reads.push(read),
-            Err(error) => match error.code {
-                ErrorCode::NotFound => reads.push(read),
-                ErrorCode::ShardsUnreachable | ErrorCode::NoQuorum | ErrorCode::Overloaded => {}
-                _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("{key:?} returned {error:?}")),
-            },
+            Err(error) if error.code == ErrorCode::NotFound => reads.push(read),
+            Err(error) if is_outage_of_earlier_release(history, event, error) => {}
+            Err(error) if is_read_outage(error, has_key) => {}
+            Err(error) => {
+                verdict.report(ViolationKind::UnexpectedResponse, event, format!("{key:?} returned {error:?}"))
+            }
         }
     }
     for search in searches {

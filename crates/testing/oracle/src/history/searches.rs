@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use raftsearch_model::{
-    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, get_epoch,
+    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, get_epoch, hash_hit_id,
 };
 
 use super::order::ShardOrder;
+use super::outages::{has_shard_list, is_outage_of_earlier_release, is_read_outage};
 use super::register::State;
 use super::timeline::Timeline;
 use super::{Call, History, Verdict, ViolationKind};
@@ -17,8 +18,6 @@ use crate::Oracle;
 const MAX_RANKING_COUNT: usize = 1000;
 /// Wrong rankings are costly to prove, so the comparison ends after this many.
 const MAX_WRONG_RANKING_COUNT: usize = 20;
-/// The messages of a node that does not know which shards a collection has.
-const NO_METADATA_CAUSES: [&str; 2] = ["majority of the metadata group", "has not joined its cluster"];
 
 /// A successful search whose hits all lie in its tenant and within its positions.
 pub(super) struct Search<'a> {
@@ -39,12 +38,17 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
                 Ok(positions) => searches.push(Search { event, request, response, positions }),
                 Err((kind, message)) => verdict.report(kind, event, message),
             },
-            Err(error) => match error.code {
-                ErrorCode::Overloaded => {}
-                ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached if !error.unreachable_shards.is_empty() => {}
-                ErrorCode::NoQuorum if NO_METADATA_CAUSES.iter().any(|cause| error.message.contains(cause)) => {}
-                _ => verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}")),
-            },
+            Err(error) if is_outage_of_earlier_release(history, event, error) => {}
+            Err(error) => {
+                let is_shard = |shard| history.iterate_settings().any(|settings| shard < settings.shards);
+                // A token from before a reindex names other shards.
+                let has_token =
+                    |shard| request.tokens.iter().any(|token| token.shard == shard || !history.reindexes.is_empty());
+                let is_lagging = error.code == ErrorCode::TokenNotReached && has_shard_list(error, has_token);
+                if !is_lagging && !is_read_outage(error, is_shard) {
+                    verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}"));
+                }
+            }
         }
     }
     searches
@@ -93,7 +97,20 @@ fn check_envelope(
             return Err((ViolationKind::NotAPrefix, format!("{key:?} has version {version} at position {position:?}")));
         }
     }
+    check_cursor(request, response)?;
     Ok(positions)
+}
+
+/// A full page without an `offset` has a cursor, which lists exactly its hits and those of the earlier pages.
+fn check_cursor(request: &SearchRequest, response: &SearchResponse) -> Result<(), (ViolationKind, String)> {
+    let page_hashes = response.hits.iter().map(|hit| hash_hit_id(&hit.document.key.id));
+    let hashes = request.get_returned_hits().iter().copied().chain(page_hashes);
+    let expected =
+        (request.offset == 0 && response.hits.len() == request.limit).then(|| Vec::from_iter(hashes.flatten()));
+    match response.cursor.as_ref().map(|cursor| &cursor.sort_key) {
+        actual if actual == expected.as_ref() => Ok(()),
+        actual => Err((ViolationKind::WrongCursor, format!("the cursor lists {actual:?}, expected {expected:?}"))),
+    }
 }
 
 /// Checks the positions of `linearizable` searches, and the hits of all.

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use raftsearch_model::{Document, DocumentKey, ErrorCode, LogIndex, ShardId};
 
 use super::order::{Evidence, ShardOrder};
 use super::reads::Read;
-use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state, erases_plain_text};
+use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state, erases_plain_text, is_field_patch};
 use super::writes::{Outcome, Write};
 use super::{History, Verdict, ViolationKind};
 
@@ -42,8 +43,8 @@ pub(super) struct Timeline<'a> {
     pub key: &'a DocumentKey,
     pub shard: ShardId,
     order: &'a ShardOrder,
-    /// Whether the collection was created at format version 1, which may then have applied any write.
-    may_be_version_1: bool,
+    /// See [`History::upgrade_end`].
+    upgrade_end: Duration,
     /// By ascending index, a write before the reads at its index.
     points: Vec<Point<'a>>,
     /// The unlocated writes, newest first, each with an index that its own must exceed.
@@ -73,9 +74,9 @@ pub(super) fn replay_documents<'a>(
     let replay = |(key, records): (&'a DocumentKey, Records<'a>)| {
         let shard = key.compute_shard(history.count_classes());
         let order = &orders[shard as usize];
-        let may_be_version_1 = history.settings.analyzer_version == 1;
+        let upgrade_end = history.upgrade_end;
         let mut timeline =
-            Timeline { key, shard, order, may_be_version_1, points: Vec::new(), unlocated_writes: Vec::new() };
+            Timeline { key, shard, order, upgrade_end, points: Vec::new(), unlocated_writes: Vec::new() };
         timeline.replay_facts(history, &records, verdict);
         timeline.check_failed_writes(&records, verdict);
         timeline.check_absences(history, &records, verdict);
@@ -154,7 +155,11 @@ impl<'a> Timeline<'a> {
         let (mut state, mut is_consistent) = (state.clone(), true);
         for (line, operation) in write.operations.iter().enumerate().filter(|(_, line)| line.key == *self.key) {
             let is_invalid = matches!(&write.outcome, Outcome::Evaluated(results) if results[line] == Err(ErrorCode::InvalidRequest));
-            if (is_invalid || !self.may_be_version_1) && erases_plain_text(&state, operation) {
+            let may_be_version_1 = write.start < self.upgrade_end;
+            if is_invalid && may_be_version_1 && is_field_patch(operation) {
+                continue;
+            }
+            if (is_invalid || !may_be_version_1) && erases_plain_text(&state, operation) {
                 is_consistent &= is_invalid || write.outcome == Outcome::Unknown;
                 continue;
             }
@@ -164,12 +169,12 @@ impl<'a> Timeline<'a> {
         (state, is_consistent)
     }
 
-    /// Returns the state after `write` if its patches that would erase plain text were refused, as they are from
-    /// version 2 on. It is `None` if the write's results show what happened.
+    /// Returns the state after `write` if its patches of named fields were refused, as they may be before an upgrade
+    /// has ended. It is `None` if the write's results or its start time show what happened.
     fn apply_with_refusals(&self, state: &State, write: &Write<'_>, version: LogIndex) -> Option<State> {
-        let mut state = (write.outcome == Outcome::Unknown).then(|| state.clone())?;
+        let mut state = (write.outcome == Outcome::Unknown && write.start < self.upgrade_end).then(|| state.clone())?;
         for operation in write.operations.iter().filter(|operation| operation.key == *self.key) {
-            if !erases_plain_text(&state, operation) {
+            if !is_field_patch(operation) {
                 apply_operation(&mut state, operation, version).ok();
             }
         }

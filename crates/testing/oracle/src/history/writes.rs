@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_model::{DocumentKey, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
 
-use super::register::LineResult;
+use super::register::{LineResult, is_field_patch};
 use super::{Call, Event, History, Verdict, ViolationKind};
 
 /// What is known about a [`Write`].
@@ -77,11 +77,18 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
             lines_by_shard.entry(operation.key.compute_shard(history.count_classes())).or_default().push(line);
         }
         for (shard, lines) in lines_by_shard {
-            let (outcome, index) = classify_lines(history, shard, &lines, result).unwrap_or_else(|message| {
+            let (mut outcome, index) = classify_lines(history, shard, &lines, result).unwrap_or_else(|message| {
                 verdict.report(ViolationKind::UnexpectedResponse, event, message);
                 (Outcome::Unknown, None)
             });
             let operations: Vec<_> = lines.iter().map(|&line| &operations[line]).collect();
+            // A refusal by version 1 need not be recorded, so a retry after the upgrade may be evaluated.
+            if *start < history.upgrade_end
+                && operations.iter().copied().all(is_field_patch)
+                && outcome == Outcome::Evaluated(vec![Err(ErrorCode::InvalidRequest); lines.len()])
+            {
+                outcome = Outcome::Refused;
+            }
             let scope = idempotency_key.as_ref().map(|key| (key, shard, (!is_bulk).then_some(&operations[0].key)));
             let attempt = Write { event, shard, operations, outcome, index, start: *start, end: *end };
             let Some(scope) = scope else {

@@ -1,0 +1,36 @@
+//! The errors with which a fault may end a read.
+
+use itertools::Itertools;
+use raftsearch_model::{Error, ErrorCode, ShardId};
+
+use super::History;
+
+/// The messages of a node that does not know which shards a collection has.
+const NO_METADATA_CAUSES: [&str; 2] = ["majority of the metadata group", "has not joined its cluster"];
+
+/// Returns whether `error` names at least one shard, each once, and only shards that satisfy `needs_shard`.
+pub(super) fn has_shard_list(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> bool {
+    let shards = &error.unreachable_shards;
+    !shards.is_empty() && shards.iter().all_unique() && shards.iter().copied().all(needs_shard)
+}
+
+/// Returns whether a fault explains `error` as the response to a read of the shards that satisfy `needs_shard`.
+pub(super) fn is_read_outage(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> bool {
+    match error.code {
+        ErrorCode::Overloaded => true,
+        ErrorCode::ShardsUnreachable => has_shard_list(error, needs_shard),
+        ErrorCode::NoQuorum => lacks_metadata(error),
+        _ => false,
+    }
+}
+
+/// Returns whether `error` is what an earlier release answers to `event` instead of `no_quorum`.
+pub(super) fn is_outage_of_earlier_release(history: &History, event: usize, error: &Error) -> bool {
+    history.events[event].start < history.upgrade_end
+        && error.code == ErrorCode::ShardsUnreachable
+        && lacks_metadata(error)
+}
+
+fn lacks_metadata(error: &Error) -> bool {
+    NO_METADATA_CAUSES.iter().any(|cause| error.message.contains(cause))
+}
