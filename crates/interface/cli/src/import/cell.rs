@@ -1,11 +1,15 @@
 //! The types of columns, and the conversion of cells to JSON.
 
+use std::sync::LazyLock;
+
 use anyhow::{Context, Result, bail};
+use regex::{Captures, Regex};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::Number;
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::compile_pattern;
 use super::date::{FieldOrder, parse_date, parse_formatted_date};
 use super::number::parse_number;
 use super::object::parse_array;
@@ -80,6 +84,7 @@ impl ColumnType {
             Self::Identifier if is_float_identifier(cell) => {
                 (None, "an identifier, but an integer that was saved as a float; see --type")
             }
+            Self::Identifier if is_missing(cell) => (None, "an identifier, but a missing value; see --type"),
             Self::Identifier => (append_json(&cell, json), "an identifier"),
             Self::Number(separator) => (
                 parse_number(cell, *separator).map(|text| append_text(&text)),
@@ -95,18 +100,16 @@ impl ColumnType {
                 append_text(cell);
                 return Ok(true);
             }
+            Self::List(_) if (cell.starts_with("['") || cell.starts_with("[\"")) && cell.ends_with(']') => {
+                (parse_python_list(cell).and_then(|list| append_json(&list, json)), "a list of quoted strings")
+            }
             Self::List(separator) => {
-                // A data frame writes a list as ['a', 'b'].
-                let (cell, quotes) = match cell.strip_prefix("['").and_then(|cell| cell.strip_suffix("']")) {
-                    Some(cell) => (cell, &['\''][..]),
-                    None => (cell, &[][..]),
-                };
-                let elements = cell.split(separator).map(|element| element.trim().trim_matches(quotes));
-                let elements = elements.filter(|element| !element.is_empty());
+                let elements = cell.split(separator).map(str::trim).filter(|element| !element.is_empty());
                 (append_json(&Vec::from_iter(elements), json), "a list")
             }
             Self::Date(order) => {
-                let timestamp = parse_date(cell).and_then(|readings| readings[*order as usize]);
+                let timestamp =
+                    parse_date(cell, *order == FieldOrder::YearMonthDay).and_then(|readings| readings[*order as usize]);
                 (timestamp.and_then(|timestamp| append_json(&timestamp.to_string(), json)), "a date in that order")
             }
             Self::FormattedDate(format) => {
@@ -147,10 +150,29 @@ fn append_json(value: &impl Serialize, json: &mut Vec<u8>) -> Option<()> {
     serde_json::to_writer(json, value).ok()
 }
 
-/// Returns whether `cell` is like `1001.0` or `1.23457E+15`.
+/// Returns whether `cell` is like `1001.0` or `1.23457E+15`, with a decimal point or comma.
 fn is_float_identifier(cell: &str) -> bool {
+    let cell = cell.replace(',', ".");
     cell.strip_suffix(".0").is_some_and(|digits| digits.parse::<u64>().is_ok())
         || (cell.contains('+') && cell.parse::<Number>().is_ok())
+}
+
+/// Parses a list as a data frame writes it, such as `['vip', "can't"]`.
+fn parse_python_list(cell: &str) -> Option<Vec<String>> {
+    static STRING: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r#"'([^'\\]|\\.)*'|"([^"\\]|\\.)*""#));
+    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r#"\\.|""#));
+    let convert_escape = |escape: &Captures| match &escape[0] {
+        "\"" => r#"\""#.to_owned(),
+        r"\'" => "'".to_owned(),
+        r"\x" => r"\u00".to_owned(),
+        other => other.to_owned(),
+    };
+    let parse_string = |text: &str| {
+        serde_json::from_str(&format!("\"{}\"", ESCAPE.replace_all(&text[1..text.len() - 1], convert_escape))).ok()
+    };
+    let elements = &cell[1..cell.len() - 1];
+    let has_only_strings = STRING.split(elements).all(|separator| matches!(separator.trim(), "" | ","));
+    has_only_strings.then(|| STRING.find_iter(elements).map(|text| parse_string(text.as_str())).collect())?
 }
 
 fn parse_vector(cell: &str) -> Option<Vec<Number>> {

@@ -49,14 +49,15 @@ impl FieldOrder {
 }
 
 /// Returns the value of `cell` in each of [`FieldOrder::ALL`], or `None` if it does not have the shape of a date.
-pub fn parse_date(cell: &str) -> Option<[Option<Timestamp>; 3]> {
+/// `24-Aug-27` starts with the day in all of them, unless `starts_with_year`.
+pub fn parse_date(cell: &str, starts_with_year: bool) -> Option<[Option<Timestamp>; 3]> {
     if let Some(timestamp) = Timestamp::parse(cell) {
         return Some([Some(timestamp); 3]);
     }
-    DATE_SHAPE.is_match(cell).then(|| parse_fields(cell).unwrap_or_default())
+    DATE_SHAPE.is_match(cell).then(|| parse_fields(cell, starts_with_year).unwrap_or_default())
 }
 
-fn parse_fields(cell: &str) -> Option<[Option<Timestamp>; 3]> {
+fn parse_fields(cell: &str, starts_with_year: bool) -> Option<[Option<Timestamp>; 3]> {
     let find_hour = |colon| cell[..colon].trim_end_matches(|c: char| c.is_ascii_digit()).len();
     let (date, time) = cell.split_at(cell.find(':').map_or(cell.len(), find_hour));
     // The name of a zone adds nothing to an offset.
@@ -79,7 +80,9 @@ fn parse_fields(cell: &str) -> Option<[Option<Timestamp>; 3]> {
         Timestamp::parse(&format!("{year:04}-{:02}-{day:0>2}{time}", month?))
     };
     Some(match numbers[..] {
-        [year, day] if year.len() == 4 => [build_timestamp(year, named_month, day); 3],
+        [year, day] if year.len() == 4 || (starts_with_year && day.len() <= 2 && date.starts_with(year)) => {
+            [build_timestamp(year, named_month, day); 3]
+        }
         [day, year] => [build_timestamp(year, named_month, day); 3],
         [year, month, day] if year.len() == 4 => [build_timestamp(year, month.parse().ok(), day); 3],
         [a, b, c] => [(c, b, a), (c, a, b), (a, b, c)].map(|(y, m, d)| build_timestamp(y, m.parse().ok(), d)),
@@ -99,6 +102,9 @@ pub fn parse_formatted_date(format: &str, cell: &str) -> Option<String> {
     // `%Y` also reads two digits, as a year of the first century.
     let time =
         jiff::fmt::strtime::parse(format, cell).ok().filter(|time| time.year().is_none_or(|year| year >= 1000))?;
+    if time.iana_time_zone().is_some() && time.offset().is_none() && time.hour().is_some() {
+        return Some(time.to_zoned().ok()?.timestamp().to_string());
+    }
     match (time.to_timestamp(), time.hour()) {
         (Ok(timestamp), _) => Some(timestamp.to_string()),
         (Err(_), Some(_)) => time.to_datetime().ok().map(|time| format!("{time}Z")),

@@ -112,7 +112,7 @@ impl ColumnProfile {
         if self.numbers.add_cell(example) {
             return Some(Shape::Number);
         }
-        let readings = parse_date(cell)?;
+        let readings = parse_date(cell, false)?;
         for (reading, invalid_date) in readings.iter().zip(&mut self.invalid_dates) {
             invalid_date.record_if(reading.is_none(), example);
         }
@@ -120,6 +120,14 @@ impl ColumnProfile {
         self.order_dependent_date
             .record_if(values.next().is_some_and(|first| values.any(|value| value != first)), example);
         Some(Shape::Date)
+    }
+
+    /// Fails if every point in the numeric column `name` may group digits, as in `12.500` beside decimal commas.
+    pub fn check_decimal_point(&self, name: &str) -> Result<()> {
+        match self.numbers.has_invalid_cell {
+            [_, true] => Ok(()),
+            [_, false] => self.numbers.point.check_absence(name, "number, decimal-comma or string"),
+        }
     }
 
     /// Chooses the type of the column `name`. A table that `has_semicolons` comes from a locale with decimal commas.
@@ -141,8 +149,8 @@ impl ColumnProfile {
             Shape::Date => {
                 let suggestion = "date:dmy, date:mdy, date:ymd, date:FORMAT (such as date:%d/%m/%Y) or string";
                 counterexample.check_absence(name, suggestion)?;
-                let mut orders = Vec::from_iter(FieldOrder::ALL.into_iter().zip(&self.invalid_dates));
-                // The order that fits the most leading cells comes last.
+                let mut orders = Vec::from_iter(FieldOrder::ALL.into_iter().zip(&self.invalid_dates).rev());
+                // The order that fits the most leading cells comes last, and among equals the one that starts with the day.
                 orders.sort_by_key(|(_, invalid_date)| invalid_date.0.as_ref().map_or(u64::MAX, |(line, _)| *line));
                 orders[2].1.check_absence(name, suggestion)?;
                 if !orders[1].1.exists() {
@@ -160,6 +168,8 @@ struct NumberProfile {
     has_code: bool,
     /// A cell that is not a JSON number.
     localized: Example,
+    /// A cell with a point.
+    point: Example,
     /// A cell with a currency symbol, which a number would not keep.
     currency: Example,
     /// A cell such as `4.10`, which differs from `4.1` if it is a version.
@@ -186,6 +196,7 @@ impl NumberProfile {
             return false;
         }
         self.localized.record_if(!is_plain, example);
+        self.point.record_if(cell.contains('.'), example);
         self.currency.record_if(!is_plain && cell.contains(CURRENCY_SYMBOLS), example);
         for (index, separator) in ['.', ','].into_iter().enumerate() {
             self.has_invalid_cell[index] = self.has_invalid_cell[index] || parse_number(cell, separator).is_none();

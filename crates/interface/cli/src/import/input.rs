@@ -1,12 +1,11 @@
 //! A file or pipe that can be read more than once.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -59,10 +58,10 @@ impl Input {
         let is_gzipped = self.starts_with(GZIP_MAGIC)?;
         self.rewind()?;
         self.is_last_pass = is_last_pass;
-        let mut decoder = DecodeReaderBytesBuilder::new();
-        decoder.encoding(self.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
+        let decoder = Some(self.encoding.unwrap_or(UTF_8).new_decoder());
         let bytes: Box<dyn Read> = if is_gzipped { Box::new(MultiGzDecoder::new(self)) } else { Box::new(self) };
-        Ok(BufReader::with_capacity(BUFFER_BYTES, Box::new(decoder.build(bytes))))
+        let bytes = BufReader::with_capacity(BUFFER_BYTES, bytes);
+        Ok(BufReader::with_capacity(BUFFER_BYTES, Box::new(DecodingReader { bytes, decoder })))
     }
 
     /// Returns the whole input as a file that allows random access.
@@ -92,6 +91,38 @@ impl Read for Input {
         }
         self.progress_bar.inc(length as u64);
         Ok(length)
+    }
+}
+
+/// Decodes to UTF-8. A malformed sequence becomes a byte that is invalid there too, so that its row is rejected.
+struct DecodingReader<R> {
+    bytes: R,
+    /// `None` after the end of the input.
+    decoder: Option<Decoder>,
+}
+
+impl<R: BufRead> Read for DecodingReader<R> {
+    /// `buffer` is that of a [`TextReader`], so it has room for several characters.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(decoder) = &mut self.decoder {
+            let (input, capacity) = (self.bytes.fill_buf()?, buffer.len() - 1);
+            let is_last = input.is_empty();
+            let (result, read_count, length) =
+                decoder.decode_to_utf8_without_replacement(input, &mut buffer[..capacity], is_last);
+            self.bytes.consume(read_count);
+            match result {
+                DecoderResult::Malformed(..) => {
+                    buffer[length] = 0xff;
+                    return Ok(length + 1);
+                }
+                DecoderResult::InputEmpty if is_last => self.decoder = None,
+                _ => {}
+            }
+            if length > 0 {
+                return Ok(length);
+            }
+        }
+        Ok(0)
     }
 }
 

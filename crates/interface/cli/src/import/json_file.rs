@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::cell::is_json;
 use super::input::{Input, TextReader};
 use super::mapping::Mapping;
 use super::object::{Object, is_same_name};
@@ -25,10 +26,12 @@ pub enum JsonLayout {
 }
 
 impl JsonLayout {
-    /// Finds the layout from the first top-level value.
+    /// Finds the layout from the first top-level value, or from all of them if the first seems to wrap the rows.
     pub fn detect(input: &mut Input, rows_key: Option<&str>, mapping: &Mapping) -> Result<Self> {
         let prefix = input.read_text_prefix()?;
-        if rows_key.is_some() || prefix.trim_ascii_start().starts_with(b"[") {
+        let text = prefix.trim_ascii_start();
+        let elements = text.strip_prefix(b"[").map(<[u8]>::trim_ascii_start);
+        if rows_key.is_some() || elements.is_some_and(|elements| elements.starts_with(b"{")) {
             return Ok(Self::Arrays(rows_key.unwrap_or_default().to_owned()));
         }
         let mut probe = Probe { mapping, is_row: false, candidates: Vec::new() };
@@ -36,26 +39,40 @@ impl JsonLayout {
         let mut deserializer = create_deserializer(input.open_text(false)?, &position);
         // A value past the size of a row is a wrapper. Any other error recurs when the rows are read.
         let result = Walk { path: "", handler: &mut probe }.deserialize(&mut deserializer);
-        let text = prefix.trim_ascii_start();
-        let first_line = text.split(|&byte| byte == b'\n').next().unwrap_or_default().trim_ascii_end();
+        let mut lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+        let first_line = lines.next().unwrap_or_default();
         let is_indented = matches!(first_line.last(), Some(b'{' | b'['));
-        if !is_indented && result.as_ref().is_err_and(|error| !error.is_io()) {
+        let next_object = lines.find(|line| line.starts_with(b"{"));
+        let has_later_row = next_object.is_some_and(|line| str::from_utf8(line).is_ok_and(is_json));
+        if result.as_ref().is_err_and(|error| !error.is_io()) && (has_later_row || (!is_indented && elements.is_none()))
+        {
             return Ok(Self::Lines);
         }
-        let best_rank = probe.candidates.iter().map(|(rank, _)| *rank).max();
-        probe.candidates.retain(|(rank, _)| !probe.is_row && Some(*rank) == best_rank);
-        let paths = Vec::from_iter(probe.candidates.into_iter().map(|(_, path)| path));
-        ensure!(paths.len() <= 1, "the rows may be in any of the arrays {paths:?}; pass --rows-key");
+        if elements.is_some() {
+            return Ok(Self::Arrays(String::new()));
+        }
         let blank_line_count = count_line_feeds(&prefix[..prefix.len() - text.len()]);
-        let spans_lines = result.is_ok() && position.line_feed_count.get() > blank_line_count;
-        Ok(match paths.into_iter().next() {
-            Some(path) => {
-                eprintln!("The rows are read from the array {path:?}.");
-                Self::Arrays(path)
-            }
-            None if is_indented || spans_lines || first_line.contains(&b'\r') => Self::Objects,
-            None => Self::Lines,
-        })
+        let is_on_first_line = || position.line_feed_count.get() == blank_line_count;
+        let spans_lines = result.is_ok() && !is_on_first_line();
+        let mut probe_next_value = || {
+            position.row_byte_count.set(0);
+            let mut probe = Probe { mapping, is_row: false, candidates: Vec::new() };
+            result.as_ref().ok()?;
+            Walk { path: "", handler: &mut probe }.deserialize(&mut deserializer).ok().map(|()| probe)
+        };
+        let second_value = probe_next_value();
+        let shares_line = second_value.is_some() && is_on_first_line();
+        let later_values = std::iter::successors(second_value, |_| probe_next_value());
+        if probe.is_row || probe.candidates.is_empty() || !are_wrappers(later_values)? {
+            let has_lines = !(is_indented || spans_lines || shares_line || first_line.contains(&b'\r'));
+            return Ok(if has_lines { Self::Lines } else { Self::Objects });
+        }
+        let best_rank = probe.candidates.iter().map(|(rank, _)| *rank).max();
+        probe.candidates.retain(|(rank, _)| Some(*rank) == best_rank);
+        let mut paths = Vec::from_iter(probe.candidates.into_iter().map(|(_, path)| path));
+        ensure!(paths.len() == 1, "the rows may be in any of the arrays {paths:?}; pass --rows-key");
+        eprintln!("The rows are read from the array {:?}.", paths[0]);
+        Ok(Self::Arrays(paths.remove(0)))
     }
 
     pub fn read_rows(&self, reader: TextReader, sink: RowSink) -> Result<()> {
@@ -87,6 +104,25 @@ impl JsonLayout {
         }
         Ok(())
     }
+}
+
+/// Returns whether a file whose first value seems to wrap rows does so, or else has rows of which some lack a column.
+fn are_wrappers<'a>(later_values: impl Iterator<Item = Probe<'a>>) -> Result<bool> {
+    let (mut row_count, mut wrapper_count) = (0_u64, 1);
+    for value in later_values {
+        let has_array = !value.candidates.is_empty();
+        row_count += u64::from(value.is_row);
+        wrapper_count += u64::from(has_array);
+        if value.is_row && (has_array || row_count > wrapper_count) {
+            return Ok(false);
+        }
+    }
+    ensure!(
+        row_count == 0,
+        "{row_count} top-level objects look like rows, and {wrapper_count} like wrappers of rows; pass --rows-key, or \
+         name a key of the top-level objects with --id-column or --text-column"
+    );
+    Ok(true)
 }
 
 fn describe_error(error: serde_json::Error) -> anyhow::Error {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use raftsearch_model::DocumentKey;
 use regex::Regex;
 use serde::Serialize;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::cell::{ColumnType, parse_column_type};
@@ -19,6 +19,8 @@ use super::source::{MAX_ROW_BYTES, Row};
 const DEFAULT_TEXT_COLUMN: &str = "text";
 /// The keys under which help desks keep the text of a comment, in order of preference.
 const COMMENT_TEXT_KEYS: [&str; 7] = ["plain_body", "body_text", "body", "text", "content", "message", "comment"];
+/// The fields that only a patch has. In other rows, columns with these names are metadata.
+const PATCH_FIELDS: [&str; 4] = ["append", "add", "remove", "remove_vector"];
 /// Names of columns that probably identify their rows.
 static ID_COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let subjects = "ticket|issue|case|conversation|incident|request|article|document|doc|record";
@@ -94,6 +96,8 @@ struct BulkLine<'a> {
     text: Option<ValueOrObject<'a>>,
     vector: Option<Json<'a>>,
     metadata: Option<ValueOrObject<'a>>,
+    #[serde(flatten)]
+    other_fields: Object<'a>,
 }
 
 impl Mapping {
@@ -190,6 +194,11 @@ impl Mapping {
         }
         let tenant = row_tenant.as_deref().or(self.tenant.as_deref());
         let (op, if_version) = self.remove_operation(&mut columns)?;
+        let is_patch = op.as_ref().is_some_and(|op| op.get() == "\"patch\"");
+        let mut other_fields = Object::default();
+        for name in PATCH_FIELDS.into_iter().filter(|_| is_patch).chain(["external_version"]) {
+            other_fields.0.extend(self.remove_field(&mut columns, name)?.map(|value| (name.to_owned(), value)));
+        }
         let column_count = columns.0.len();
         let text = self.remove_text(&mut columns)?;
         let vector = columns.remove_value(self.get_vector_column())?;
@@ -197,13 +206,16 @@ impl Mapping {
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
         let object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
         ensure!(
-            has_content_column || columns.0.is_empty() || op.is_some(),
+            has_content_column || text.is_some() || columns.0.is_empty() || op.is_some(),
             "the row has neither a text nor a vector column; pass --text-column with one of {:?}",
             Vec::from_iter(columns.iter_names())
         );
         let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;
         let start = body.len();
-        serde_json::to_writer(&mut *body, &BulkLine { op, id: &id, tenant, if_version, text, vector, metadata })?;
+        serde_json::to_writer(
+            &mut *body,
+            &BulkLine { op, id: &id, tenant, if_version, text, vector, metadata, other_fields },
+        )?;
         // In valid JSON, a line feed occurs only between tokens.
         if memchr::memchr(b'\n', &body[start..]).is_some() {
             body[start..].iter_mut().filter(|byte| **byte == b'\n').for_each(|byte| *byte = b' ');
@@ -225,10 +237,15 @@ impl Mapping {
         Ok(columns)
     }
 
+    /// Removes the bulk line's field `name`, unless an option gives that column another role. Null is no value.
+    fn remove_field<'a>(&self, columns: &mut Object<'a>, name: &str) -> Result<Option<Json<'a>>> {
+        let value = if self.get_role(name) == Role::MetadataEntry { columns.remove_value(name)? } else { None };
+        Ok(value.filter(|value| value.get() != "null"))
+    }
+
     /// Removes `op` and `if_version`.
     fn remove_operation<'a>(&self, columns: &mut Object<'a>) -> Result<(Option<Json<'a>>, Option<u64>)> {
-        let mut remove_key = |name| columns.0.extract_if(.., |(key, _)| key == name).next().map(|(_, value)| value);
-        let (op, version) = (remove_key("op"), remove_key("if_version"));
+        let (op, version) = (self.remove_field(columns, "op")?, self.remove_field(columns, "if_version")?);
         let is_put = op.as_ref().is_none_or(|op| op.get() == "\"put\"");
         ensure!(is_put || !self.generate_ids, "in a file without ids, `op` must be \"put\"");
         if self.no_overwrite {
@@ -250,7 +267,7 @@ impl Mapping {
             let name = key.unwrap_or_else(|| self.shorten_path(path)).to_owned();
             fields.0.extend(remove_text_column(columns, path)?.map(|text| (name, text)));
         }
-        Ok(Some(ValueOrObject::Object(fields)))
+        Ok((!fields.0.is_empty()).then_some(ValueOrObject::Object(fields)))
     }
 
     /// Returns the last key of the text column `path`, unless another text column ends with the same key.
@@ -265,9 +282,9 @@ impl Mapping {
 /// removed, so that their authors and dates stay in the metadata.
 fn remove_text_column<'a>(columns: &mut Object<'a>, path: &str) -> Result<Option<Json<'a>>> {
     let is_string = columns.0.iter().any(|(key, value)| key == path && value.get().starts_with('"'));
-    let comment_key = if is_string { None } else { find_comment_key(columns, path)? };
-    let path = comment_key.map_or(Cow::Borrowed(path), |key| format!("{path}.{key}").into());
-    let Some(value) = columns.remove_value(&path)? else { return Ok(None) };
+    let comments = if is_string { None } else { remove_comment_texts(columns, path)? };
+    let value = if comments.is_some() { comments } else { columns.remove_value(path)? };
+    let Some(value) = value else { return Ok(None) };
     if value.get().starts_with(['"', '{']) {
         return Ok(Some(value));
     }
@@ -284,18 +301,35 @@ fn remove_text_column<'a>(columns: &mut Object<'a>, path: &str) -> Result<Option
     Ok(text.transpose()?.map(Cow::Owned))
 }
 
-/// Returns the key of the texts if the value at `path` is a list of objects.
-fn find_comment_key(columns: &mut Object, path: &str) -> Result<Option<&'static str>> {
-    let mut first_comment = None;
+/// Removes and returns the text of each element, if the value at `path` is a list with objects.
+fn remove_comment_texts<'a>(columns: &mut Object<'a>, path: &str) -> Result<Option<Json<'a>>> {
+    let (mut first_comment, mut texts) = (None, Vec::new());
     columns.edit_values(path, &mut |value| {
-        let comment = parse_array(value).into_iter().flatten().find(|element| element.get().starts_with('{'));
-        first_comment = first_comment.take().or(comment.map(|comment| format!("{:.100}", comment.get())));
-        Ok(Some(value.to_owned()))
+        let elements = parse_array(value).unwrap_or_default();
+        if !elements.iter().any(|element| element.get().starts_with('{')) {
+            return Ok(Some(value.to_owned()));
+        }
+        let mut comments = Vec::new();
+        for element in elements {
+            if !element.get().starts_with('{') {
+                texts.push(element.to_owned());
+                continue;
+            }
+            first_comment.get_or_insert_with(|| format!("{:.100}", element.get()));
+            let mut comment = Object::parse(element.get())?;
+            let indexes = COMMENT_TEXT_KEYS.into_iter().filter_map(|key| comment.find_key(key));
+            let index = indexes.min_by_key(|&index| matches!(comment.0[index].1.get(), "null" | "\"\""));
+            texts.extend(index.map(|index| comment.0.remove(index).1.into_owned()));
+            comments.push(comment);
+        }
+        Ok(Some(to_raw_value(&comments)?))
     })?;
     let Some(comment) = first_comment else { return Ok(None) };
-    let key = COMMENT_TEXT_KEYS.into_iter().find(|key| columns.contains(&format!("{path}.{key}")));
-    ensure!(key.is_some(), "`{path}` holds objects such as {comment}; name their text with --text-column {path}.KEY");
-    Ok(key)
+    ensure!(
+        !texts.is_empty(),
+        "`{path}` holds objects such as {comment}; name their text with --text-column {path}.KEY"
+    );
+    Ok(Some(Cow::Owned(if texts.len() > 1 { to_raw_value(&texts)? } else { texts.remove(0) })))
 }
 
 /// Removes an id or a tenant, which is a string or an integer.

@@ -6,6 +6,7 @@
 mod batch;
 mod cell;
 mod date;
+mod dialect;
 mod inference;
 mod input;
 mod json_file;
@@ -13,6 +14,7 @@ mod mapping;
 mod number;
 mod object;
 mod parquet_file;
+mod parquet_pages;
 mod records;
 mod report;
 mod source;

@@ -32,6 +32,9 @@ pub fn parse_number(cell: &str, decimal_separator: char) -> Option<Cow<'_, str>>
         return Some(cell.into());
     }
     let group_separator = if decimal_separator == '.' { ',' } else { '.' };
+    if cell.split(CURRENCY_SYMBOLS).filter(|part| part.bytes().any(|byte| byte.is_ascii_digit())).count() > 1 {
+        return None;
+    }
     let cell = cell.replacen(CURRENCY_SYMBOLS, "", 1);
     let (sign, magnitude) = match cell.trim().strip_prefix(['-', '−']) {
         Some(magnitude) => ("-", magnitude),

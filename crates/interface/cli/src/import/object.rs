@@ -87,7 +87,7 @@ impl<'a> Object<'a> {
         Ok(false)
     }
 
-    fn find_key(&self, name: &str) -> Option<usize> {
+    pub fn find_key(&self, name: &str) -> Option<usize> {
         let exact_index = self.iter_names().position(|key| key == name);
         exact_index.or_else(|| self.iter_names().position(|key| is_same_name(key, name)))
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use jiff::SignedDuration;
 use jiff::civil::{DateTime, date};
-use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as PhysicalType};
+use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as PhysicalType};
 use parquet::column::reader::ColumnReader;
 use parquet::data_type::Int96;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
@@ -20,6 +20,7 @@ use super::cell::is_json;
 use super::mapping::{Mapping, Role};
 use super::number::is_exact_number;
 use super::object::is_same_name;
+use super::parquet_pages::NonEmptyPages;
 use super::source::{Row, RowSink};
 
 const UNIX_EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
@@ -69,8 +70,8 @@ impl ParquetFile {
         let bytes_per_row = progress_bar.length().unwrap_or(0) as f64 / row_count as f64;
         let mut line_number = 0;
         for index in 0..self.reader.num_row_groups() {
-            let row_group = self.reader.get_row_group(index)?;
-            let legacy_timestamps = read_legacy_timestamps(&*row_group)?;
+            let row_group = NonEmptyPages(self.reader.get_row_group(index)?);
+            let legacy_timestamps = read_legacy_timestamps(&row_group)?;
             let mut encoder = Encoder { json: Vec::new(), keeps_digits: false, legacy_timestamps, defect: None };
             for row in row_group.get_row_iter(Some(self.projection.clone()))? {
                 line_number += 1;
@@ -114,14 +115,20 @@ fn read_legacy_timestamps(row_group: &dyn RowGroupReader) -> Result<LegacyTimest
     Ok(timestamps)
 }
 
-/// Descends through groups with one field, such as those that wrap the elements of a list.
-fn skip_wrappers(mut schema: &Type) -> &Type {
-    while let Type::GroupType { fields, .. } = schema
-        && let [field] = &fields[..]
-    {
-        schema = field;
-    }
-    schema
+/// Returns whether `repeated`, the field of a LIST, is the element type itself. These are the rules of the row reader.
+fn is_element_type(repeated: &Type) -> bool {
+    let Type::GroupType { basic_info, fields } = repeated else { return true };
+    let has_legacy_name = repeated.name() == "array" || repeated.name().ends_with("_tuple");
+    basic_info.converted_type() != ConvertedType::LIST
+        && match &fields[..] {
+            [field] => has_legacy_name && field.get_basic_info().repetition() != Repetition::REPEATED,
+            _ => true,
+        }
+}
+
+/// Returns the field at `index` of the group `schema`.
+fn get_child(schema: &Type, index: usize) -> &Type {
+    &schema.get_fields()[index]
 }
 
 struct Encoder {
@@ -158,26 +165,31 @@ impl Encoder {
     }
 
     fn append_field(&mut self, field: &Field, schema: &Type) {
-        let schema = skip_wrappers(schema);
-        let get_child = |index: usize, child_count| match schema {
-            Type::GroupType { fields, .. } if fields.len() == child_count => &*fields[index],
-            _ => schema,
-        };
         match field {
             Field::Group(row) => {
                 self.append_items(*b"{}", row.get_column_iter().enumerate(), |encoder, (index, (name, field))| {
-                    encoder.append_entry(name, field, get_child(index, row.len()));
+                    encoder.append_entry(name, field, get_child(schema, index));
                 });
             }
             Field::ListInternal(list) => {
+                let schema = match (schema.get_basic_info().converted_type(), list.elements()) {
+                    // The row reader wraps a two-level list in a second list.
+                    (ConvertedType::LIST, [elements]) if is_element_type(get_child(schema, 0)) => {
+                        return self.append_field(elements, get_child(schema, 0));
+                    }
+                    (ConvertedType::LIST | ConvertedType::MAP | ConvertedType::MAP_KEY_VALUE, [_, ..]) => {
+                        get_child(get_child(schema, 0), 0)
+                    }
+                    _ => schema,
+                };
                 self.append_items(*b"[]", list.elements().iter(), |encoder, field| encoder.append_field(field, schema));
             }
             Field::MapInternal(map) => self.append_items(*b"{}", map.entries().iter(), |encoder, (key, field)| {
                 let start = encoder.json.len();
-                encoder.append_field(key, get_child(0, 2));
+                encoder.append_field(key, get_child(get_child(schema, 0), 0));
                 let key = encoder.json.split_off(start);
                 let name = serde_json::from_slice(&key).unwrap_or_else(|_| String::from_utf8_lossy(&key).into_owned());
-                encoder.append_entry(&name, field, get_child(1, 2));
+                encoder.append_entry(&name, field, get_child(get_child(schema, 0), 1));
             }),
             _ => {
                 if let Err(error) = self.append_scalar(field, schema) {

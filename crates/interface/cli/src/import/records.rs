@@ -3,69 +3,16 @@
 use std::io::{self, Read};
 
 use anyhow::{Result, bail, ensure};
-use csv::{ByteRecord, ReaderBuilder};
+use csv::ByteRecord;
 use memchr::{memchr, memchr_iter};
 
+use super::dialect::Dialect;
 use super::input::TextReader;
-use super::mapping::{Mapping, Role};
 use super::source::MAX_ROW_BYTES;
 
-const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
-/// How many lines, such as titles and comments, may precede the header.
-const MAX_PREAMBLE_LINES: usize = 30;
 /// A longer record ends the import. Up to this size, one that is too long for a row fails alone.
 const MAX_RECORD_BYTES: usize = 4 * MAX_ROW_BYTES;
 const BUFFER_BYTES: usize = 256 << 10;
-
-/// How a table is written.
-#[derive(Clone, Copy)]
-pub struct Dialect {
-    pub delimiter: u8,
-    /// With a single terminator byte the line count is exact. Trimming removes the CR of a CRLF.
-    terminator: u8,
-    header_offset: usize,
-    header_line_number: u64,
-}
-
-impl Dialect {
-    /// Takes as the header the first line of `prefix` with the most columns of `mapping`.
-    pub fn detect(prefix: &[u8], mapping: &Mapping) -> Result<Self> {
-        let terminator = if prefix.trim_ascii().contains(&b'\n') || !prefix.contains(&b'\r') { b'\n' } else { b'\r' };
-        let (mut best, mut best_match_count, mut header_offset) = (None, 0, 0);
-        let lines = prefix.split_inclusive(|&byte| byte == terminator).take(2 * MAX_PREAMBLE_LINES);
-        for (line, header_line_number) in lines.zip(1..) {
-            let rank_delimiter = |delimiter| {
-                let dialect = Self { delimiter, terminator, header_offset, header_line_number };
-                let cells = dialect.create_builder().from_reader(line).into_byte_records().next()?.ok()?;
-                let roles = Vec::from_iter(cells.iter().map(|cell| mapping.get_role(&String::from_utf8_lossy(cell))));
-                let matches = [Role::Id, Role::Text, Role::Vector].into_iter().filter(|role| roles.contains(role));
-                Some(((matches.count(), cells.len()), dialect))
-            };
-            if let Some(((match_count, _), dialect)) =
-                DELIMITERS.into_iter().filter_map(rank_delimiter).max_by_key(|(rank, _)| *rank)
-                && match_count > best_match_count
-            {
-                (best, best_match_count) = (Some(dialect), match_count);
-            }
-            header_offset += line.len();
-        }
-        best.ok_or_else(|| {
-            let text = String::from_utf8_lossy(prefix.trim_ascii());
-            anyhow::anyhow!(
-                "no header has any of the columns {:?}; pass --id-column and --text-column. The first line is {:?}",
-                Vec::from_iter(mapping.get_id_column().into_iter().chain(mapping.iter_content_columns())),
-                format!("{:.200}", text.lines().next().unwrap_or_default())
-            )
-        })
-    }
-
-    fn create_builder(self) -> ReaderBuilder {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(self.delimiter).terminator(csv::Terminator::Any(self.terminator));
-        builder.has_headers(false).flexible(true);
-        builder
-    }
-}
 
 /// Keeps the bytes that it has read from `offset` on.
 struct RecordingReader<'a> {
@@ -160,34 +107,46 @@ impl Record<'_> {
         Ok(is_misplaced)
     }
 
-    /// Fails if the record is valid CSV, but seems to be several rows between two stray quotes: each of its lines has
-    /// `column_count` cells, and either the ids at `id_index` look alike, or there are at least 3 lines and columns.
+    /// Fails if the record is valid CSV, but seems to be several rows between two stray quotes. Most of its lines then
+    /// have `column_count` cells, and either similar ids at `id_index`, or delimiters that prose does not explain.
     pub fn check_single_row(&self, column_count: usize, id_index: Option<usize>) -> Result<()> {
         let Dialect { delimiter, terminator, .. } = self.dialect;
-        if memchr(terminator, self.text.trim_ascii_end()).is_none() {
+        if memchr(terminator, self.text.trim_ascii()).is_none() {
             return Ok(());
         }
-        let mut id_patterns = Vec::new();
-        for line in self.text.split(|&byte| byte == terminator).filter(|line| !line.trim_ascii().is_empty()) {
-            let cells = split_line(line, delimiter);
-            if cells.len() != column_count {
-                return Ok(());
-            }
-            let id = id_index.map_or(&[][..], |index| cells[index]);
-            let mut pattern = Vec::from_iter(id.iter().map(|&byte| if byte.is_ascii_digit() { b'0' } else { byte }));
-            pattern.dedup();
-            id_patterns.push(pattern);
+        let lines = self.text.split(|&byte| byte == terminator).filter(|line| !line.trim_ascii().is_empty());
+        let (mut first_id, mut complete_count, mut are_rows) = (None, 0, Vec::new());
+        for cells in lines.map(|line| split_line(line, delimiter)) {
+            let id = id_index.and_then(|index| cells.get(index).copied()).unwrap_or_default();
+            let has_similar_id = are_similar_ids(first_id.get_or_insert(id), id);
+            let is_complete = cells.len() == column_count && column_count > 1;
+            complete_count += usize::from(is_complete);
+            are_rows.push((has_similar_id && cells.len() >= column_count) || (is_complete && delimiter == b'\t'));
         }
-        let has_similar_ids = id_patterns.iter().all(|pattern| pattern.contains(&b'0') && *pattern == id_patterns[0]);
+        let (line_count, row_count) = (are_rows.len(), are_rows.iter().filter(|&&is_row| is_row).count());
+        let has_rows = 2 * row_count > line_count && (row_count >= 3 || matches!(are_rows[..], [true, .., true]));
+        let is_regular = complete_count.min(column_count) >= 3 && 10 * complete_count >= 9 * line_count;
         ensure!(
-            !has_similar_ids && id_patterns.len().min(column_count) < 3,
-            "a quote on line {} joins {} lines that each look like a row; {QUOTING_RULE}, or pass --trust-quotes if they \
-             are one row",
-            self.line_number,
-            id_patterns.len()
+            !has_rows && !is_regular,
+            "a quote on line {} joins {line_count} lines that look like rows; {QUOTING_RULE}, or pass --trust-quotes if \
+             they are one row",
+            self.line_number
         );
         Ok(())
     }
+}
+
+/// Returns whether two ids differ only in their numbers, or have one fixed-width format, as UUIDs and hashes do.
+fn are_similar_ids(first: &[u8], second: &[u8]) -> bool {
+    let mask_numbers = |id: &[u8]| {
+        let mut pattern = Vec::from_iter(id.iter().map(|&byte| if byte.is_ascii_digit() { b'0' } else { byte }));
+        pattern.dedup();
+        pattern
+    };
+    let is_same_class = |(a, b): (&u8, &u8)| a == b || (a.is_ascii_alphanumeric() && b.is_ascii_alphanumeric());
+    [first, second].iter().all(|id| id.iter().any(u8::is_ascii_digit))
+        && ((first.len() == second.len() && first.iter().zip(second).all(is_same_class))
+            || mask_numbers(first) == mask_numbers(second))
 }
 
 pub const QUOTING_RULE: &str = "enclose a cell that contains a quote in quotes, and double that quote";

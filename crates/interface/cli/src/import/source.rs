@@ -16,8 +16,8 @@ use super::object::Object;
 use super::parquet_file::ParquetFile;
 use super::table::Table;
 
-/// The size of a row. A bulk request of one such row stays within the body limit.
-pub const MAX_ROW_BYTES: usize = MAX_BODY_BYTES / 2;
+/// The size of a row. Every exported document fits, even if each byte of its text needs an escape.
+pub const MAX_ROW_BYTES: usize = MAX_BODY_BYTES;
 /// How many column names an error message lists.
 const MAX_LISTED_NAMES: usize = 100;
 
@@ -141,7 +141,8 @@ fn detect_format(path: &Path, input: &mut Input) -> Result<Format> {
 
 /// Returns the defect of a row that is not UTF-8.
 pub fn describe_encoding_defect() -> String {
-    "the row is not UTF-8; name the file's encoding, for example with --encoding windows-1252".to_owned()
+    "the row is not valid in the encoding, by default UTF-8; name the right one, as in --encoding windows-1252"
+        .to_owned()
 }
 
 pub fn count_line_feeds(bytes: &[u8]) -> u64 {

@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
 use super::cell::ColumnType;
+use super::dialect::Dialect;
 use super::inference::ColumnProfile;
 use super::input::{Input, TextReader};
 use super::mapping::{Mapping, Role};
 use super::object::{is_same_name, normalize_name};
-use super::records::{Dialect, QUOTING_RULE, Records};
+use super::records::{QUOTING_RULE, Records};
 use super::source::{Row, RowSink, describe_encoding_defect};
 
 const SUMMARY_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -60,12 +61,20 @@ impl Table {
             }
         }
         let mut ambiguities = Vec::new();
-        for (column, profile) in table.columns.iter_mut().zip(profiles) {
-            match profile.map(|profile| profile.infer_type(&column.name, dialect.delimiter == b';')) {
+        for (column, profile) in table.columns.iter_mut().zip(&profiles) {
+            match profile.as_ref().map(|profile| profile.infer_type(&column.name, dialect.delimiter == b';')) {
                 Some(Ok(column_type)) => column.column_type = column_type,
                 Some(Err(error)) => ambiguities.push(error.to_string()),
                 None => {}
             }
+        }
+        if dialect.delimiter == b';' || table.columns.iter().any(|column| column.column_type == ColumnType::Number(','))
+        {
+            let columns = table.columns.iter().zip(&profiles);
+            let errors = columns
+                .filter(|(column, _)| column.column_type == ColumnType::Number('.'))
+                .filter_map(|(column, profile)| profile.as_ref()?.check_decimal_point(&column.name).err());
+            ambiguities.extend(errors.map(|error| error.to_string()));
         }
         ensure!(ambiguities.is_empty(), "{}", ambiguities.join("\n"));
         Ok(table)

@@ -130,6 +130,7 @@ fn export_round_trips_through_import() {
             lines
                 .push(json!({"tenant": tenant, "id": "a\nb", "text": {"Subject": " \"x\"\r\n"}, "metadata": metadata}));
         }
+        lines.push(json!({"tenant": tenants[0], "id": "escapes", "text": "\0".repeat(4 << 20), "external_version": 7}));
         source.load(lines.clone());
 
         let directory = tempfile::tempdir().unwrap();

@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 use crate::harness::*;
 use crate::import::{convert_file, run_import};
 
-fn convert_text(text: &str, options: &str) -> Result<Vec<Value>, String> {
+pub fn convert_text(text: &str, options: &str) -> Result<Vec<Value>, String> {
     convert_file(text.as_bytes(), &Vec::from_iter(options.split_whitespace()))
 }
 
 #[track_caller]
-fn expect_refusal(text: &str, options: &str, fragment: &str) {
+pub fn expect_refusal(text: &str, options: &str, fragment: &str) {
     let error = convert_text(text, options).unwrap_err();
     assert!(error.contains(fragment), "{error}");
 }
@@ -88,9 +88,9 @@ fn zendesk_export_is_read_in_every_layout() {
 
 #[test]
 fn wrapped_array_may_exceed_the_size_of_a_row() {
-    let rows = Vec::from_iter((0..20).map(|id| json!({"id": id, "text": "a", "padding": "b".repeat(1 << 20)})));
+    let rows = Vec::from_iter((0..36).map(|id| json!({"id": id, "text": "a", "padding": "b".repeat(1 << 20)})));
     let text = json!({"tickets": rows}).to_string();
-    assert_eq!(convert_pipe(text.as_bytes(), &["--ignore-column", "padding"]).len(), 20);
+    assert_eq!(convert_pipe(text.as_bytes(), &["--ignore-column", "padding"]).len(), 36);
 }
 
 #[test]

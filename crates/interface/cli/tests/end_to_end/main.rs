@@ -22,6 +22,7 @@ mod health;
 mod identifiers;
 mod import;
 mod import_formats;
+mod import_values;
 mod key_changes;
 mod kubernetes;
 mod languages;

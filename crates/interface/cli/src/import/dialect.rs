@@ -1,0 +1,145 @@
+//! Finds the header, the delimiter and the line terminator of a CSV file.
+
+use anyhow::{Result, bail};
+use csv::{ByteRecord, ReaderBuilder};
+use memchr::{memchr_iter, memchr2};
+
+use super::mapping::{Mapping, Role};
+
+const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
+/// How many lines, such as titles and comments, may precede the header.
+const MAX_PREAMBLE_LINES: usize = 30;
+
+/// How a table is written.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    pub delimiter: u8,
+    /// With a single terminator byte the line count is exact. Trimming removes the CR of a CRLF.
+    pub terminator: u8,
+    pub header_offset: usize,
+    pub header_line_number: u64,
+}
+
+/// A record near the start of the file, which may be the header.
+struct Candidate {
+    dialect: Dialect,
+    cells: ByteRecord,
+    end_offset: usize,
+    /// How many of the id, text and vector columns it names.
+    match_count: usize,
+    has_content_column: bool,
+}
+
+impl Candidate {
+    /// Parses the record at `header_offset` of `prefix`. Its own end shows the terminator.
+    fn parse(prefix: &[u8], header_offset: usize, delimiter: u8, mapping: &Mapping) -> Option<Self> {
+        let mut reader =
+            ReaderBuilder::new().delimiter(delimiter).has_headers(false).from_reader(&prefix[header_offset..]);
+        let cells = reader.byte_records().next()?.ok()?;
+        let end_offset = header_offset + reader.position().byte() as usize;
+        let line_end = &prefix[end_offset - 1..];
+        let ends_in_cr = line_end[0] == b'\r' && line_end.iter().find(|&&byte| byte != b'\r') != Some(&b'\n');
+        let terminator = if ends_in_cr { b'\r' } else { b'\n' };
+        let header_line_number = 1 + memchr_iter(terminator, &prefix[..header_offset]).count() as u64;
+        let roles = Vec::from_iter(cells.iter().map(|cell| mapping.get_role(&String::from_utf8_lossy(cell))));
+        Some(Self {
+            dialect: Dialect { delimiter, terminator, header_offset, header_line_number },
+            cells,
+            end_offset,
+            match_count: [Role::Id, Role::Text, Role::Vector].iter().filter(|role| roles.contains(role)).count(),
+            has_content_column: roles.contains(&Role::Text) || roles.contains(&Role::Vector),
+        })
+    }
+
+    fn count_names(&self) -> usize {
+        self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
+    }
+
+    fn follows_blank_line(&self, prefix: &[u8]) -> bool {
+        let Dialect { delimiter, terminator, header_offset, .. } = self.dialect;
+        let line = prefix[..header_offset].rsplit(|&byte| byte == terminator).nth(1);
+        line.is_some_and(|line| line.trim_ascii().iter().all(|&byte| byte == delimiter))
+    }
+}
+
+/// Returns the first records of `prefix`, each with the delimiter that suits it best.
+fn list_candidates(prefix: &[u8], mapping: &Mapping) -> Vec<Candidate> {
+    let (mut candidates, mut offset, mut table_delimiter) = (Vec::new(), 0, None);
+    while candidates.len() < 2 * MAX_PREAMBLE_LINES {
+        offset += prefix[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
+        let parse_record = |delimiter| Candidate::parse(prefix, offset, delimiter, mapping);
+        let records = DELIMITERS.into_iter().filter_map(parse_record);
+        let Some(candidate) = records.max_by_key(|record| (record.match_count, record.cells.len())) else { break };
+        table_delimiter = table_delimiter.or((candidate.match_count > 0).then_some(candidate.dialect.delimiter));
+        // A title may have a stray quote, but below a possible header no record starts inside a quoted cell.
+        offset = match table_delimiter.and_then(parse_record) {
+            Some(record) => record.end_offset,
+            None => memchr2(b'\r', b'\n', &prefix[offset..]).map_or(prefix.len(), |length| offset + length),
+        };
+        candidates.push(candidate);
+    }
+    candidates
+}
+
+fn create_header_error(first: &Candidate, second: &Candidate) -> anyhow::Error {
+    let [first, second] = [first, second].map(|candidate| candidate.dialect.header_line_number);
+    anyhow::anyhow!(
+        "the header may be line {first} or line {second}; remove the lines above it, and name its columns with \
+         --text-column and with --id-column or --generate-ids"
+    )
+}
+
+impl Dialect {
+    /// Takes as the header the first record of `prefix` with a column of `mapping`. One with more of them replaces it
+    /// only if it cannot be a row below it.
+    pub fn detect(prefix: &[u8], mapping: &Mapping) -> Result<Self> {
+        let candidates = list_candidates(prefix, mapping);
+        let matches = Vec::from_iter(candidates.iter().filter(|candidate| candidate.match_count > 0));
+        let Some(mut header) = matches.first().copied() else {
+            let text = String::from_utf8_lossy(prefix.trim_ascii());
+            bail!(
+                "no header has any of the columns {:?}; pass --id-column and --text-column. The first line is {:?}",
+                Vec::from_iter(mapping.get_id_column().into_iter().chain(mapping.iter_content_columns())),
+                format!("{:.200}", text.lines().next().unwrap_or_default())
+            )
+        };
+        for &candidate in &matches {
+            if candidate.match_count <= header.match_count {
+                continue;
+            }
+            let is_wider = candidate.count_names() > header.count_names();
+            let offsets = header.end_offset..candidate.dialect.header_offset;
+            let skipped_count = candidates
+                .iter()
+                .filter(|row| offsets.contains(&row.dialect.header_offset) && row.count_names() > 0)
+                .count();
+            if !header.has_content_column || (is_wider && skipped_count < 3) {
+                header = candidate;
+            } else if is_wider
+                || candidate.match_count == candidate.count_names()
+                || candidate.follows_blank_line(prefix)
+            {
+                return Err(create_header_error(header, candidate));
+            }
+        }
+        // If the real header has none of the columns, a row with a cell such as `Text` matches. A line with a single
+        // delimiter is more likely a title, unless that cell recurs.
+        let Self { delimiter, header_offset, .. } = header.dialect;
+        let min_name_count = if matches.len() > 1 && header.match_count == 1 { 2 } else { 3 };
+        let offsets = candidates.iter().map(|candidate| candidate.dialect.header_offset);
+        let earlier_header = offsets
+            .take_while(|&offset| offset < header_offset && !header.follows_blank_line(prefix))
+            .filter_map(|offset| Candidate::parse(prefix, offset, delimiter, mapping))
+            .find(|line| {
+                line.cells.len() == header.cells.len() && line.count_names() >= header.count_names().max(min_name_count)
+            });
+        earlier_header.map_or(Ok(header.dialect), |line| Err(create_header_error(&line, header)))
+    }
+
+    pub fn create_builder(self) -> ReaderBuilder {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(self.delimiter).terminator(csv::Terminator::Any(self.terminator));
+        builder.has_headers(false).flexible(true);
+        builder
+    }
+}

@@ -1,0 +1,136 @@
+//! Files of which `raftsearch import` could lose rows or change values without an error.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::import::convert_file;
+use crate::import_formats::{convert_text, expect_refusal};
+
+/// Returns the value at `pointer` in each bulk line of `file`.
+#[track_caller]
+fn select_values(file: impl AsRef<[u8]>, options: &[&str], pointer: &str) -> Value {
+    convert_file(file.as_ref(), options).unwrap().iter().map(|line| json!(line.pointer(pointer))).collect()
+}
+
+#[test]
+fn data_row_is_never_the_header() {
+    let table = "Message,Country,Channel\na,US,Call\nb,ID,Message\n\"c\nid,message,x,y\",DE,Text\n";
+    for title in ["", "Tickets\n", "Tickets,,\n\n", "Report,ID\n"] {
+        let texts = select_values(format!("{title}{table}"), &["--text-column=message"], "/text");
+        assert_eq!(texts, json!(["a", "b", "c\nid,message,x,y"]), "{title}");
+    }
+    expect_refusal("Message,Country,Channel\na,US,Call\nb,DE,Text\nc,US,Call\n", "", "may be line 1 or line 3");
+    expect_refusal("text\na\nb\nc\nname, id, text\nd\n", "", "may be line 1 or line 5");
+    expect_refusal("Channel,Text\nid,text\n1,a\n", "", "may be line 1 or line 2");
+}
+
+#[test]
+fn quoted_line_breaks_change_neither_header_nor_terminator() {
+    for terminator in ["\r", "\n", "\r\n"] {
+        let table = ["Tickets", "Priority,\"Due\nDate\",id,text,Notes", "high,x,1,\"a\nb\",", "low,x,2,c,", ""];
+        assert_eq!(select_values(table.join(terminator), &[], "/text"), json!(["a\nb", "c"]));
+    }
+}
+
+#[test]
+fn stray_quotes_are_found_in_irregular_tables() {
+    for table in [
+        "id,text\n9f1c-ab07,\"Help\nc2e4-11d0,screen 27\"\n",
+        "id\ttext\nkim\t\"Help\nalex\tscreen 27\"\n",
+        "id,text,status\n1,\"Help,open\n2,b, c,open\n3\n4,screen 27\",open\n",
+    ] {
+        expect_refusal(table, "", "a quote on line 2 joins");
+    }
+    assert_eq!(convert_text("id,text,status\n1,\"Hello,\nThanks, Kim\",open\n", "").unwrap().len(), 1);
+}
+
+#[test]
+fn rounded_and_missing_ids_are_rejected() {
+    for id in ["1,23457E+15", "1001,0", "NULL", "#N/A"] {
+        let table = format!("id;text\n{id};a\n");
+        expect_refusal(&table, "", "is not an identifier");
+        assert_eq!(select_values(table, &["--type=id=string"], "/id"), json!([id]));
+    }
+}
+
+#[test]
+fn each_comment_has_its_own_text_key() {
+    let row = json!({"id": 1, "text": [{"plain_body": "a", "body": "x"}, {"plain_body": null, "body": "b"}, {"text": "c"}, "d"]});
+    assert_eq!(select_values(row.to_string(), &[], "/text"), json!(["a\n\nb\n\nc\n\nd"]));
+}
+
+#[test]
+fn first_json_value_does_not_decide_the_layout() {
+    let rows = [json!({"comments": [{"text": "x"}]}), json!({"text": "a", "comments": [{"text": "y"}]})];
+    let options = ["--generate-ids", "--text-column=text"];
+    assert_eq!(select_values(format_lines(rows.clone()), &options, "/text"), json!([null, "a"]));
+    expect_refusal(&format!("{}\n{{\"text\": \"a\"}}", rows[0]), "", "pass --rows-key");
+    let row = r#"{"id": 1, "text": "a"}"#;
+    assert_eq!(select_values(row.repeat(2), &[], "/text"), json!(["a", "a"]));
+    for first_line in ["[INFO] export started", r#"{"id": 9, "tags": ["#] {
+        expect_refusal(&format!("{first_line}\n{row}\n{row}\n"), "--format json", "1 rows would be rejected");
+    }
+}
+
+#[test]
+fn decoding_changes_no_character() {
+    let utf_16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let lone_surrogate = [utf_16("\u{feff}id,text\na"), vec![0, 0xd8], utf_16(",x\n")].concat();
+    for (file, encoding) in
+        [(&b"id,text\na\xe9,x\n"[..], "utf-8"), (b"id,text\na\xe9,x\n", "shift_jis"), (&lone_surrogate, "utf-16")]
+    {
+        let error = convert_file(file, &["--encoding", encoding]).unwrap_err();
+        assert!(error.contains("line 2") && error.contains("--encoding"), "{error}");
+    }
+    let texts = select_values("\u{feff}id,text\n1,café \u{fffd}\n", &["--encoding=windows-1252"], "/text");
+    assert_eq!(texts, json!(["café \u{fffd}"]));
+}
+
+#[test]
+fn cells_keep_their_meaning() {
+    expect_refusal("id;text;amount\n1;a;12.500\n2;b;900\n", "", "\"12.500\" on line 2");
+    expect_refusal("id\ttext\tamount\tprice\n1\ta\t12.500\t2,50\n", "", "\"12.500\" on line 2");
+    expect_refusal("id;text;c\n1;a;12€50\n", "--type c=decimal-comma", "is not a 64-bit number");
+    assert_eq!(select_values("id;text;c\n1;a;1.125\n2;b;2.5\n", &[], "/metadata/c"), json!([1.125, 2.5]));
+    for (cell, type_name, expected) in [
+        ("24-Aug-27", "date:ymd", json!("2024-08-27")),
+        ("24-Aug-27", "date:dmy", json!("2027-08-24")),
+        ("2024-07-01 12:00 America/New_York", "date:%F %R %Q", json!("2024-07-01T16:00:00Z")),
+        (r#"['a, "b"', "can't", 'c\'\xa0']"#, "list", json!(["a, \"b\"", "can't", "c'\u{a0}"])),
+    ] {
+        let values =
+            select_values(format!("id;text;c\n1;a;{cell}\n"), &[&format!("--type=c={type_name}")], "/metadata/c");
+        assert_eq!(values[0], expected);
+    }
+}
+
+#[test]
+fn bulk_fields_are_not_metadata() {
+    let lines = vec![
+        json!({"op": "put", "id": "1", "text": "a", "external_version": 10, "metadata": {}}),
+        json!({"op": "delete", "id": "1", "external_version": 11}),
+    ];
+    assert_eq!(convert_text(&format_lines(lines.clone()), ""), Ok(lines));
+    let patch = r#"{"Op": "patch", "Id": 1, "If_Version": 3, "append": "a", "add": {"tags": ["vip"]}}"#;
+    let line = &convert_text(patch, "").unwrap()[0];
+    let fields = ["op", "if_version", "append", "add"].map(|name| &line[name]);
+    assert_eq!(json!(fields), json!(["patch", 3, "a", {"tags": ["vip"]}]));
+    assert_eq!(select_values("id,text,remove\n1,a,true\n", &[], "/metadata/remove"), json!([true]));
+    let changes = "{\"id\": 1, \"subject\": \"a\", \"body\": \"b\"}\n{\"op\": \"delete\", \"id\": 1}";
+    assert_eq!(select_values(changes, &["--text-column=subject,body"], "/op"), json!(["put", "delete"]));
+}
+
+#[test]
+fn parquet_lists_survive_legacy_layouts_and_empty_pages() {
+    let file = include_bytes!("../fixtures/parquet/two-level-list-checksums.parquet");
+    assert_eq!(select_values(file, &[], "/metadata/tags"), json!([["a", "b"], ["c"], [], null]));
+    let file = include_bytes!("../fixtures/parquet/empty-page.parquet");
+    assert_eq!(select_values(file, &[], "/metadata/order"), json!([{"number": 7, "items": [1, 2]}]));
+}
+
+#[test]
+fn damaged_parquet_page_is_refused() {
+    let mut file = *include_bytes!("../fixtures/parquet/two-level-list-checksums.parquet");
+    file[memchr::memmem::find(&file, b"refund 100").unwrap()] = b'R';
+    assert!(convert_file(&file, &[]).unwrap_err().contains("checksum"));
+}
