@@ -9,6 +9,7 @@
 **Fix.** Messages to a closed output are discarded, and the command goes on. A command whose output is its work, such as
 `export`, ends with status 141.
 
-**Test.** `test_closed_output_neither_stops_a_restore_nor_passes_for_an_export`.
+**Test.** `test_closed_output_neither_stops_a_restore_nor_passes_for_an_export`,
+`test_failed_import_is_reported_with_a_closed_output`.
 
 **Cost.** `export | head` fails under `pipefail`, as other programs do.

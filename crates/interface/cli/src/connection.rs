@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use raftsearch_client::{Client, ClientOptions};
+use raftsearch_client::{Client, ClientError, ClientOptions};
 
 /// How long an interactive command retries before it reports an error.
 pub const INTERACTIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +30,20 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    /// Retries `request` for `retry_timeout`, unless no node accepts a connection, which suggests a wrong URL.
+    pub async fn send_first_request<T>(
+        &self,
+        retry_timeout: Duration,
+        request: impl AsyncFn(&Client) -> raftsearch_client::Result<T>,
+    ) -> Result<T> {
+        match request(&self.create_client(Duration::ZERO)?).await {
+            Err(error) if error.is_transient() && !matches!(error, ClientError::Connection { .. }) => {
+                Ok(request(&self.create_client(retry_timeout)?).await?)
+            }
+            result => Ok(result?),
+        }
+    }
+
     pub fn create_client(&self, retry_timeout: Duration) -> Result<Client> {
         let api_key = match &self.api_key_file {
             Some(path) => {

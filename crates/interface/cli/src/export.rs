@@ -1,18 +1,20 @@
 //! `raftsearch export`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
-use std::time::Duration;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::{Client, Collection};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Change, ErrorCode, Operation, SearchRequest, json};
+use raftsearch_model::{Change, ChangesRequest, ErrorCode, FeedStart, Operation, SearchRequest, Token, json};
 
 use crate::connection::ConnectionArguments;
 
@@ -22,7 +24,10 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST_PAGE_DOCUMENTS: usize = 50;
 /// Most tenants fit one page, so the first pages of several are fetched at once.
 const CONCURRENT_TENANTS: usize = 16;
+const MIN_PAGE_BYTES: usize = 1 << 20;
 const TARGET_PAGE_BYTES: usize = 16 << 20;
+/// Pages shrink to take this long, so that they stay within [`PAGE_TIMEOUT`] on a slow link.
+const TARGET_PAGE_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -51,16 +56,26 @@ struct Export {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let filter = arguments.filter.as_deref().map(json::decode_filter).transpose()?;
-    let tenants = list_tenants(&arguments.connection.create_client(Duration::ZERO)?, &arguments).await?;
+    let name = &arguments.collection;
+    let pin = async |client: &Client| pin_collection(client, name, &arguments.tenants).await;
+    let (name, tokens) = arguments.connection.send_first_request(RETRY_TIMEOUT, pin).await?;
+    let client = arguments.connection.create_client(RETRY_TIMEOUT)?;
+    let tenants = list_tenants(&client, &name, arguments.tenants).await?;
     let export = Export {
-        collection: arguments.connection.create_client(RETRY_TIMEOUT)?.open_collection(&arguments.collection),
-        selection: SearchRequest { filter, include_vector: true, timeout: PAGE_TIMEOUT, ..SearchRequest::default() },
+        collection: client.open_collection(&name),
+        selection: SearchRequest {
+            filter,
+            tokens,
+            include_vector: true,
+            timeout: PAGE_TIMEOUT,
+            ..SearchRequest::default()
+        },
         tenants,
         progress_bar: ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} documents, {per_sec}")?),
     };
     let path = &arguments.file;
-    if path == "-" {
+    if path == "-" || is_link_to_standard_output(path) {
         export.write_documents(&mut io::stdout()).await?;
     } else if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
         // A pipe or a device must not be replaced by a file.
@@ -68,10 +83,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             .write_documents(&mut File::create(path).with_context(|| format!("cannot open {}", path.display()))?)
             .await?;
     } else {
+        let path = &if path.is_symlink() {
+            fs::canonicalize(path).with_context(|| format!("cannot follow the link {}", path.display()))?
+        } else {
+            std::path::absolute(path)?
+        };
         // The file appears only when it is complete, so a failed export neither passes for one nor destroys an older one.
-        let directory = std::path::absolute(path)?.with_file_name("");
+        let directory = path.with_file_name("");
         let mut file = tempfile::Builder::new().prefix(".partial-export-").tempfile_in(&directory)?;
-        if path.extension().is_some_and(|extension| extension == "gz") {
+        if arguments.file.extension().is_some_and(|extension| extension == "gz") {
             let mut encoder = GzEncoder::new(&mut file, Compression::fast());
             export.write_documents(&mut encoder).await?;
             encoder.finish()?;
@@ -87,14 +107,44 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-async fn list_tenants(client: &Client, arguments: &Arguments) -> Result<Vec<String>> {
-    if !arguments.tenants.is_empty() {
-        return Ok(arguments.tenants.clone());
+fn is_link_to_standard_output(path: &Path) -> bool {
+    let identify_file = |path: &Path| fs::metadata(path).ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    path.is_symlink() && identify_file(path).is_some_and(|file| identify_file(Path::new("/dev/fd/1")) == Some(file))
+}
+
+/// Returns a name and tokens with which a scroll reads the collection that `name` stands for now, or fails. A token
+/// survives a reindex, and the change feed gives one to any API key that may search.
+async fn pin_collection(
+    client: &Client,
+    name: &str,
+    tenants: &[String],
+) -> raftsearch_client::Result<(String, Vec<Token>)> {
+    for tenant in tenants.iter().cloned().map(Some).chain(tenants.is_empty().then_some(None)) {
+        let request = ChangesRequest { start: FeedStart::Now, tenant, include_deletions: false, ..Default::default() };
+        match client.open_collection(name).read_changes(&request).await.map(|page| page.cursor) {
+            Ok(cursor) => {
+                let token = Token { collection: cursor.collection, shard: 0, index: cursor.positions[0].version };
+                return Ok((name.to_owned(), vec![token]));
+            }
+            Err(error) if error.is_transient() => return Err(error),
+            // Cluster version 1 and an API key's shared tenants have no feed. Any other refusal recurs in the scroll.
+            Err(_) => {}
+        }
     }
-    if !client.get_collection(&arguments.collection).await?.settings.multi_tenant {
+    match client.list_aliases().await {
+        Err(error) if error.is_transient() => Err(error),
+        aliases => Ok((aliases.unwrap_or_default().remove(name).unwrap_or_else(|| name.to_owned()), Vec::new())),
+    }
+}
+
+async fn list_tenants(client: &Client, name: &str, selected_tenants: Vec<String>) -> Result<Vec<String>> {
+    if !selected_tenants.is_empty() {
+        return Ok(Vec::from_iter(BTreeSet::from_iter(selected_tenants)));
+    }
+    if !client.get_collection(name).await?.settings.multi_tenant {
         return Ok(vec![String::new()]);
     }
-    let tenants = client.open_collection(&arguments.collection).list_tenants().await?;
+    let tenants = client.open_collection(name).list_tenants().await?;
     Ok(tenants.into_iter().map(|(tenant, _)| tenant).collect())
 }
 
@@ -103,6 +153,7 @@ struct Page {
     lines: Vec<u8>,
     document_count: usize,
     cursor: Option<String>,
+    duration: Duration,
 }
 
 impl Export {
@@ -122,16 +173,22 @@ impl Export {
             output.write_all(&page.lines)?;
             self.progress_bar.inc(page.document_count as u64);
             let Some(cursor) = page.cursor else { return Ok(()) };
-            let limit = (page.document_count * TARGET_PAGE_BYTES / page.lines.len().max(1)).clamp(1, MAX_RESULT_WINDOW);
+            let byte_count = page.lines.len() as f64 * TARGET_PAGE_DURATION.div_duration_f64(page.duration);
+            let byte_count = (byte_count as usize).clamp(MIN_PAGE_BYTES, TARGET_PAGE_BYTES);
+            let limit = (page.document_count * byte_count / page.lines.len().max(1)).clamp(1, MAX_RESULT_WINDOW);
             page = self.fetch_page(tenant, limit, Some(&cursor)).await?;
         }
     }
 
     async fn fetch_page(&self, tenant: &str, mut limit: usize, cursor: Option<&str>) -> Result<Page> {
         let selection = SearchRequest { tenant: tenant.to_owned(), ..self.selection.clone() };
+        let start = Instant::now();
         let page = loop {
             match self.collection.scroll(selection.clone(), limit, cursor).await {
                 Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && limit > 1 => limit = limit.div_ceil(8),
+                Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => {
+                    bail!("the alias moved, or the collection was replaced or recovered by force, during the export")
+                }
                 page => break page?,
             }
         };
@@ -140,6 +197,6 @@ impl Export {
             let operation = Operation { key: document.key, change: Change::Put(document.content), if_version: None };
             json::encode_bulk_line(&operation, &mut lines);
         }
-        Ok(Page { lines, document_count, cursor: page.cursor })
+        Ok(Page { lines, document_count, cursor: page.cursor, duration: start.elapsed() })
     }
 }

@@ -10,10 +10,11 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
+use crate::tcp::TcpConnector;
 use crate::{ClientError, Result};
 
 /// Opens `http` and `https` connections for a `hyper_util` client.
-pub type Connector = HttpsConnector<HttpConnector>;
+pub type Connector = HttpsConnector<TcpConnector>;
 
 /// Returns the connector of a [`crate::Client`], for programs that schedule their own requests.
 pub fn create_connector(uses_tls: bool, ca_file: Option<&Path>, timeout: Option<Duration>) -> Result<Connector> {
@@ -21,7 +22,7 @@ pub fn create_connector(uses_tls: bool, ca_file: Option<&Path>, timeout: Option<
     connector.set_nodelay(true);
     connector.set_connect_timeout(timeout);
     connector.enforce_http(false);
-    Ok((connector, create_tls_config(uses_tls, ca_file)?).into())
+    Ok((TcpConnector(connector), create_tls_config(uses_tls, ca_file)?).into())
 }
 
 /// Trusts the authorities in `ca_file`, or else those of the system. Those are read only if `uses_tls`.

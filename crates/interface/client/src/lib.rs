@@ -28,6 +28,7 @@ mod path;
 mod retry;
 mod selection;
 mod session;
+mod tcp;
 mod transport;
 
 pub use client::{Client, ClientOptions};

@@ -47,8 +47,9 @@ impl Collection {
         send(&request).await
     }
 
-    /// Replaces `tokens` of the session by those of the current shards, and returns those.
-    async fn resolve_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
+    /// Replaces `tokens` of the session by those of the current shards, and returns those. A token of another
+    /// collection is left out if this handle names an alias, and else gives `invalid_token`.
+    pub async fn resolve_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
         let (target, body) = (format!("{}/resolve_tokens", self.path), json::encode(&TokenListJson::new(tokens)));
         let request = Request::new(Method::POST, target, body, DEFAULT_SCAN_TIMEOUT);
         let resolved = send_idempotent(&self.transport, &request, json::decode_tokens).await?;

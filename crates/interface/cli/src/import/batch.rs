@@ -1,67 +1,115 @@
 //! Groups rows into the bodies of bulk requests.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use anyhow::Result;
 use tokio::sync::mpsc;
 
+use super::checkpoint::Checkpoint;
 use super::mapping::Mapping;
 use super::source::{Row, Source};
 
 /// A batch ends with the row that takes its text past this size.
 const TARGET_BATCH_BYTES: usize = 4 << 20;
 
-/// Consecutive rows of the file.
+const EXPIRED_APPEND: &str = "the interrupted import may have applied this `append`, and its idempotency key has \
+                              expired; check the document";
+
+/// Consecutive rows of the file. A resumed import forms the same batches.
 #[derive(Default)]
 pub struct Batch {
+    pub first_row_index: u64,
+    /// The rows that are not superseded.
     pub rows: Vec<Row>,
+    /// With `--no-overwrite`, how many rows are left out because a later one has their key.
+    pub superseded_count: u64,
     /// One bulk line for each row without a defect.
     pub body: Vec<u8>,
     /// The hashes of the lines' document keys.
-    pub key_hashes: HashSet<u64>,
-    /// The size of `rows`.
-    row_byte_count: usize,
+    pub key_hashes: HashSet<u128>,
+    pub has_append: bool,
+    /// The size of `rows`, or of their lines where those are longer.
+    byte_count: usize,
 }
 
 impl Batch {
-    fn add_row(&mut self, mut row: Row, row_index: u64, mapping: &Mapping) {
-        match mapping.append_line(&row, row_index, &mut self.body) {
-            Ok(key_hash) => drop(self.key_hashes.insert(key_hash)),
+    fn add_row(&mut self, mut row: Row, row_index: u64, mapping: &Mapping, omissions: &Omissions) {
+        if self.byte_count == 0 {
+            self.first_row_index = row_index;
+        }
+        let start = self.body.len();
+        let line = mapping.append_line(&row, row_index, &mut self.body);
+        self.byte_count += row.json.len().max(self.body.len() - start);
+        match line {
+            Ok(line) if omissions.last_row_indexes.get(&line.key_hash).is_some_and(|&index| index > row_index) => {
+                self.body.truncate(start);
+                self.superseded_count += 1;
+                return;
+            }
+            Ok(line) if line.has_append && omissions.expired_batches.contains(&self.first_row_index) => {
+                self.body.truncate(start);
+                row.defect = Some(EXPIRED_APPEND.to_owned());
+            }
+            Ok(line) => {
+                self.key_hashes.insert(line.key_hash);
+                self.has_append |= line.has_append;
+            }
             Err(error) => row.defect = Some(format!("{error:#}")),
         }
-        self.row_byte_count += row.json.len();
         self.rows.push(row);
     }
 }
 
-/// Reads the rows after the first `skipped_count` on a thread of its own. The last item is an error or `None`.
+/// Identifies the valid rows that must not be sent.
+struct Omissions {
+    /// With `--no-overwrite`, the last row of each key that has several. An earlier one would block it.
+    last_row_indexes: HashMap<u128, u64>,
+    expired_batches: Vec<u64>,
+}
+
+fn find_last_duplicates(source: &mut Source, mapping: &Mapping) -> Result<HashMap<u128, u64>> {
+    let (mut keys, mut row_index) = (Vec::new(), 0);
+    if mapping.no_overwrite && mapping.get_id_column().is_some() {
+        source.run_pass(false, &mut |row| {
+            keys.extend(mapping.append_line(&row, row_index, &mut Vec::new()).map(|line| (line.key_hash, row_index)));
+            row_index += 1;
+            ControlFlow::Continue(())
+        })?;
+    }
+    keys.sort_unstable();
+    Ok(keys.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1]).collect())
+}
+
+/// Reads the rows after `checkpoint` on a thread of its own. The last item is an error or `None`.
 pub fn read_batches(
-    source: Source,
+    mut source: Source,
     mapping: Mapping,
-    skipped_count: u64,
+    checkpoint: &Checkpoint,
     max_rows: usize,
-) -> mpsc::Receiver<Result<Option<Batch>>> {
+) -> Result<mpsc::Receiver<Result<Option<Batch>>>> {
     let (sender, receiver) = mpsc::channel(2);
+    let skipped_count = checkpoint.get_row_count();
+    let last_row_indexes = find_last_duplicates(&mut source, &mapping)?;
+    let omissions = Omissions { last_row_indexes, expired_batches: checkpoint.list_expired_batches() };
     std::thread::spawn(move || {
         let (mut batch, mut row_count) = (Batch::default(), 0);
         let result = source.read_rows(&mut |row| {
             if row_count >= skipped_count {
-                batch.add_row(row, row_count, &mapping);
+                batch.add_row(row, row_count, &mapping, &omissions);
             }
             row_count += 1;
-            let is_full =
-                batch.rows.len() >= max_rows || batch.row_byte_count.max(batch.body.len()) >= TARGET_BATCH_BYTES;
+            let is_full = batch.rows.len() >= max_rows || batch.byte_count >= TARGET_BATCH_BYTES;
             if is_full && sender.blocking_send(Ok(Some(std::mem::take(&mut batch)))).is_err() {
                 return ControlFlow::Break(());
             }
             ControlFlow::Continue(())
         });
-        let last_batch = (!batch.rows.is_empty()).then_some(Ok(Some(batch)));
+        let last_batch = (batch.byte_count > 0).then_some(Ok(Some(batch)));
         for item in last_batch.into_iter().chain([result.map(|()| None)]) {
             // A failure means that the import has already ended with another error.
             let _ = sender.blocking_send(item);
         }
     });
-    receiver
+    Ok(receiver)
 }

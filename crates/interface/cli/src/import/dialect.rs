@@ -104,10 +104,11 @@ impl Dialect {
             )
         };
         for &candidate in &matches {
-            if candidate.match_count <= header.match_count {
+            let is_wider = candidate.count_names() > header.count_names();
+            let adds_content_column = is_wider && candidate.has_content_column && !header.has_content_column;
+            if candidate.match_count <= header.match_count && !adds_content_column {
                 continue;
             }
-            let is_wider = candidate.count_names() > header.count_names();
             let offsets = header.end_offset..candidate.dialect.header_offset;
             let skipped_count = candidates
                 .iter()

@@ -5,11 +5,10 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use raftsearch_model::DocumentKey;
 use regex::Regex;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::cell::{ColumnType, parse_column_type};
 use super::compile_pattern;
@@ -29,7 +28,7 @@ static ID_COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Names are compared without regard to case, and with spaces and hyphens as underscores. A name such as
 /// _source.subject reaches into nested objects.
-#[derive(clap::Args)]
+#[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Columns")]
 pub struct Mapping {
     /// The column or key of the id [default: id].
@@ -98,6 +97,13 @@ struct BulkLine<'a> {
     metadata: Option<ValueOrObject<'a>>,
     #[serde(flatten)]
     other_fields: Object<'a>,
+}
+
+/// What the order and the repetition of a bulk line depend on.
+pub struct LineSummary {
+    /// A hash of the tenant and the id.
+    pub key_hash: u128,
+    pub has_append: bool,
 }
 
 impl Mapping {
@@ -176,8 +182,8 @@ impl Mapping {
         Ok(())
     }
 
-    /// Appends the bulk line of `row`, which has `row_index` in the file, to `body`. Returns the hash of its key.
-    pub fn append_line(&self, row: &Row, row_index: u64, body: &mut Vec<u8>) -> Result<u64> {
+    /// Appends the bulk line of `row`, which has `row_index` in the file, to `body`.
+    pub fn append_line(&self, row: &Row, row_index: u64, body: &mut Vec<u8>) -> Result<LineSummary> {
         ensure!(row.json.len() <= MAX_ROW_BYTES, "the row is longer than {MAX_ROW_BYTES} bytes");
         if let Some(defect) = &row.defect {
             bail!("{defect}");
@@ -211,6 +217,7 @@ impl Mapping {
             Vec::from_iter(columns.iter_names())
         );
         let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;
+        let has_append = other_fields.find_key("append").is_some();
         let start = body.len();
         serde_json::to_writer(
             &mut *body,
@@ -221,7 +228,8 @@ impl Mapping {
             body[start..].iter_mut().filter(|byte| **byte == b'\n').for_each(|byte| *byte = b' ');
         }
         body.push(b'\n');
-        Ok(DocumentKey::hash_parts(tenant.unwrap_or_default(), &id))
+        let key_hash = xxh3_128_with_seed(id.as_bytes(), xxh3_64(tenant.unwrap_or_default().as_bytes()));
+        Ok(LineSummary { key_hash, has_append })
     }
 
     /// Parses a row, and applies `--ignore-column` and `--type`.

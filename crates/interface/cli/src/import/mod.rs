@@ -5,6 +5,7 @@
 
 mod batch;
 mod cell;
+mod checkpoint;
 mod date;
 mod dialect;
 mod inference;
@@ -27,6 +28,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use raftsearch_client::Client;
 use raftsearch_model::{WriteOptions, json};
 use regex::Regex;
 
@@ -47,7 +49,7 @@ pub struct Arguments {
     /// Accept ids and tenants that have the path segment . or .., as an export of an older collection may.
     #[arg(long)]
     allow_dot_segments: bool,
-    /// The requests in progress at once.
+    /// The most requests in progress at once.
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..))]
     concurrency: u8,
     /// The most rows in one request.
@@ -68,10 +70,12 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { collection, file, mut mapping, .. } = arguments;
+    let retry_timeout = Duration::from_secs(arguments.retry_timeout.into());
     if !arguments.dry_run {
-        // A wrong URL or name is reported at once, before the file is read and without retries.
-        let client = arguments.connection.create_client(Duration::ZERO)?;
-        client.open_collection(&collection).write_bulk(&[], &WriteOptions::default()).await?;
+        // A wrong URL or name is reported before the file is read.
+        let check_collection =
+            async |client: &Client| client.open_collection(&collection).write_bulk(&[], &WriteOptions::default()).await;
+        arguments.connection.send_first_request(retry_timeout, check_collection).await?;
     }
     let source = Source::open(&file, &arguments.source, &mut mapping)
         .with_context(|| format!("cannot read {}", file.display()))?;
@@ -80,10 +84,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         progress_bar.finish_and_clear();
         return print_lines(source, &mapping);
     }
-    let client = arguments.connection.create_client(Duration::from_secs(arguments.retry_timeout.into()))?;
-    let mut report = Report::open(arguments.report, &collection, &file, mapping.no_overwrite, progress_bar)?;
-    let batches = batch::read_batches(source, mapping, report.get_row_count(), arguments.batch_size as usize);
-    let collection = client.open_collection(&collection);
+    let options =
+        format!("{:?}", (&collection, &mapping, &arguments.source, arguments.batch_size, arguments.allow_dot_segments));
+    let collection = arguments.connection.create_client(retry_timeout)?.open_collection(&collection);
+    let mut report =
+        Report::open(arguments.report, &collection, &file, &options, mapping.no_overwrite, progress_bar).await?;
+    let batches = batch::read_batches(source, mapping, &report.checkpoint, arguments.batch_size as usize)?;
     let collection = if arguments.allow_dot_segments { collection.allow_dot_segments() } else { collection };
     let result = upload::upload_batches(collection, batches, arguments.concurrency.into(), &mut report).await;
     report.finish(result)

@@ -118,10 +118,14 @@ impl Record<'_> {
         let (mut first_id, mut complete_count, mut are_rows) = (None, 0, Vec::new());
         for cells in lines.map(|line| split_line(line, delimiter)) {
             let id = id_index.and_then(|index| cells.get(index).copied()).unwrap_or_default();
-            let has_similar_id = are_similar_ids(first_id.get_or_insert(id), id);
+            let first_id = *first_id.get_or_insert(id);
+            let has_similar_id = are_similar_ids(first_id, id);
+            // Tabs are rare in prose, so they decide unless the ids are plain numbers.
+            let has_row_delimiters =
+                delimiter == b'\t' && (first_id.is_empty() || !first_id.iter().all(u8::is_ascii_digit));
             let is_complete = cells.len() == column_count && column_count > 1;
             complete_count += usize::from(is_complete);
-            are_rows.push((has_similar_id && cells.len() >= column_count) || (is_complete && delimiter == b'\t'));
+            are_rows.push((has_similar_id && cells.len() >= column_count) || (is_complete && has_row_delimiters));
         }
         let (line_count, row_count) = (are_rows.len(), are_rows.iter().filter(|&&is_row| is_row).count());
         let has_rows = 2 * row_count > line_count && (row_count >= 3 || matches!(are_rows[..], [true, .., true]));

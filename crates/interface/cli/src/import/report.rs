@@ -1,21 +1,21 @@
 //! Records the outcomes of rows: the counts, the file of rejected rows, and the checkpoint.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use raftsearch_client::ClientError;
+use raftsearch_client::{ClientError, Collection};
 use raftsearch_model::{ErrorCode, WriteResult};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::batch::Batch;
+use super::checkpoint::{Checkpoint, Counts};
 use super::source::Row;
 use crate::output::print_line;
 
-const CHECKPOINT_VERSION: u32 = 1;
 /// How many rejections are also shown on the terminal.
 const SHOWN_REJECTIONS: u64 = 5;
 
@@ -32,28 +32,9 @@ pub struct ReportArguments {
     max_rejects: u64,
 }
 
-/// What a checkpoint belongs to.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Identity {
-    version: u32,
-    collection: String,
-    file_bytes: u64,
-    file_modified: SystemTime,
-}
-
-/// The outcomes of a prefix of the file's rows.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Counts {
-    imported: u64,
-    skipped: u64,
-    rejected: u64,
-}
-
 pub struct Report {
     arguments: ReportArguments,
-    /// Present exactly if there is a checkpoint file.
-    identity: Option<Identity>,
-    counts: Counts,
+    pub checkpoint: Checkpoint,
     /// Whether a version conflict means that the row is skipped on purpose.
     skips_conflicts: bool,
     progress_bar: ProgressBar,
@@ -65,44 +46,45 @@ pub fn describe_rejection(line_number: u64, reason: &str) -> String {
 }
 
 impl Report {
-    pub fn open(
+    /// `options` describes everything besides `file` that the requests depend on.
+    pub async fn open(
         arguments: ReportArguments,
-        collection: &str,
+        collection: &Collection,
         file: &Path,
+        options: &str,
         skips_conflicts: bool,
         progress_bar: ProgressBar,
     ) -> Result<Self> {
-        let (mut identity, mut counts) = (None, Counts::default());
-        if let Some(path) = &arguments.checkpoint {
-            let metadata = fs::metadata(file)
-                .ok()
-                .filter(fs::Metadata::is_file)
-                .context("--checkpoint needs a regular input file")?;
-            let identity = identity.insert(Identity {
-                version: CHECKPOINT_VERSION,
-                collection: collection.to_owned(),
-                file_bytes: metadata.len(),
-                file_modified: metadata.modified()?,
-            });
-            counts =
-                read_checkpoint(path, identity).with_context(|| format!("cannot resume from {}", path.display()))?;
+        let checkpoint = match &arguments.checkpoint {
+            Some(path) => Checkpoint::load(path, file, options, collection)
+                .await
+                .with_context(|| format!("cannot resume from {}", path.display()))?,
+            None => Checkpoint::new(),
+        };
+        let mut report = Self { arguments, checkpoint, skips_conflicts, progress_bar };
+        report.save_progress(report.checkpoint.counts, "")?;
+        Ok(report)
+    }
+
+    /// Records that `batch` is about to be sent.
+    pub fn begin_batch(&mut self, batch: &Batch) -> Result<()> {
+        if !batch.has_append {
+            return Ok(());
         }
-        Ok(Self { arguments, identity, counts, skips_conflicts, progress_bar })
+        self.checkpoint.append_times.entry(batch.first_row_index).or_insert_with(SystemTime::now);
+        self.save_progress(self.checkpoint.counts, "")
     }
 
-    /// Returns how many rows from the start of the file have an outcome.
-    pub fn get_row_count(&self) -> u64 {
-        self.counts.imported + self.counts.skipped + self.counts.rejected
-    }
-
-    /// Records the next `rows` of the file. `outcomes` has an item for each row without a defect.
-    pub fn record_batch(&mut self, rows: &[Row], outcomes: Vec<raftsearch_model::Result<WriteResult>>) -> Result<()> {
-        let (mut counts, mut outcomes, mut rejections) = (self.counts, outcomes.into_iter(), String::new());
-        for row in rows {
+    /// Records the next `batch` of the file. `outcomes` has an item for each row without a defect.
+    pub fn record_batch(&mut self, batch: &Batch, outcomes: Vec<raftsearch_model::Result<WriteResult>>) -> Result<()> {
+        let (mut counts, mut outcomes, mut rejections) = (self.checkpoint.counts, outcomes.into_iter(), String::new());
+        counts.skipped += batch.superseded_count;
+        for row in &batch.rows {
             let reason = match &row.defect {
                 Some(defect) => defect.clone(),
                 None => match outcomes.next().context("the bulk response has too few items")? {
-                    Ok(_) => {
+                    Ok(result) => {
+                        self.checkpoint.token.get_or_insert(result.token);
                         counts.imported += 1;
                         continue;
                     }
@@ -132,14 +114,12 @@ impl Report {
             file.and_then(|mut file| file.write_all(rejections.as_bytes()))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        self.counts = counts;
-        self.progress_bar.set_message(format!("{} rows", self.get_row_count()));
+        self.checkpoint.counts = counts;
+        let row_count = self.checkpoint.get_row_count();
+        self.checkpoint.append_times.retain(|&index, _| index >= row_count);
+        self.progress_bar.set_message(format!("{row_count} rows"));
         if let Some(path) = &self.arguments.checkpoint {
-            let temporary_path = path.with_added_extension("tmp");
-            let written = fs::write(&temporary_path, serde_json::to_vec(&(&self.identity, counts))?);
-            written
-                .and_then(|()| fs::rename(&temporary_path, path))
-                .with_context(|| format!("cannot write {}", path.display()))?;
+            self.checkpoint.save(path).with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(())
     }
@@ -147,7 +127,7 @@ impl Report {
     /// Prints the counts, and fails if `result` is an error or a row was rejected.
     pub fn finish(self, result: Result<()>) -> Result<()> {
         self.progress_bar.finish_and_clear();
-        let Counts { imported, skipped, rejected } = self.counts;
+        let Counts { imported, skipped, rejected } = self.checkpoint.counts;
         let elapsed = self.progress_bar.elapsed();
         print_line(format_args!("{imported} rows imported, {skipped} skipped, {rejected} rejected in {elapsed:.1?}"))?;
         if let Some(path) = self.arguments.checkpoint.filter(|path| path.exists()) {
@@ -171,17 +151,4 @@ fn describe_row_error(row: &Row, error: ClientError) -> Result<String> {
         }
         error => bail!("cannot write the row on line {}: {error}", row.line_number),
     }
-}
-
-fn read_checkpoint(path: &Path, identity: &Identity) -> Result<Counts> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Counts::default()),
-        result => result?,
-    };
-    let (stored_identity, counts): (Identity, Counts) = serde_json::from_slice(&bytes)?;
-    ensure!(
-        stored_identity == *identity,
-        "it belongs to another collection, input file or release; delete it to start over"
-    );
-    Ok(counts)
 }

@@ -34,7 +34,7 @@ pub struct Row {
     pub defect: Option<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Format {
     #[value(alias = "jsonl")]
     Json,
@@ -42,7 +42,7 @@ enum Format {
     Parquet,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Debug)]
 #[command(next_help_heading = "File format")]
 pub struct SourceArguments {
     /// The format. json includes JSON Lines [default: from the file's start and name].
@@ -101,7 +101,7 @@ impl Source {
         self.run_pass(true, sink)
     }
 
-    fn run_pass(&mut self, is_last_pass: bool, sink: RowSink) -> Result<()> {
+    pub fn run_pass(&mut self, is_last_pass: bool, sink: RowSink) -> Result<()> {
         match &self.reader {
             Reader::Json(layout) => layout.read_rows(self.input.open_text(is_last_pass)?, sink),
             Reader::Csv(table) => table.read_rows(self.input.open_text(is_last_pass)?, sink),

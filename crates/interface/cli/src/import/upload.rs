@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -12,27 +12,31 @@ use raftsearch_client::{ClientError, Collection};
 use raftsearch_model::{ErrorCode, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::Batch;
 use super::report::Report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A slower batch lowers the concurrency, so that requests which share a slow link stay within their timeout.
+const TARGET_BATCH_DURATION: Duration = Duration::from_secs(8);
 
 type Outcomes = Vec<raftsearch_model::Result<WriteResult>>;
 
 struct Upload {
     batch: Batch,
-    task: JoinHandle<raftsearch_client::Result<Outcomes>>,
+    task: JoinHandle<raftsearch_client::Result<(Outcomes, Duration)>>,
 }
 
 pub async fn upload_batches(
     collection: Collection,
     mut batches: mpsc::Receiver<Result<Option<Batch>>>,
-    concurrency: usize,
+    max_concurrency: usize,
     report: &mut Report,
 ) -> Result<()> {
     let mut uploads = VecDeque::<Upload>::new();
     let max_body_bytes = Arc::new(AtomicUsize::new(usize::MAX));
+    let mut concurrency = 1;
     let read_result = loop {
         let mut batch = match batches.recv().await.context("the thread that reads the file has panicked")? {
             Ok(Some(batch)) => batch,
@@ -42,10 +46,13 @@ pub async fn upload_batches(
         while uploads.len() >= concurrency
             || uploads.iter().any(|upload| !upload.batch.key_hashes.is_disjoint(&batch.key_hashes))
         {
-            finish_oldest(&mut uploads, report).await?;
+            let is_slow = finish_oldest(&mut uploads, report).await? > TARGET_BATCH_DURATION;
+            concurrency = (if is_slow { concurrency - 1 } else { concurrency + 1 }).clamp(1, max_concurrency);
         }
+        report.begin_batch(&batch)?;
+        let key_prefix = format!("import-{:x}-{}", report.checkpoint.import_id, batch.first_row_index);
         let lines = std::mem::take(&mut batch.body).into();
-        let task = tokio::spawn(write_lines(collection.clone(), lines, max_body_bytes.clone()));
+        let task = tokio::spawn(write_lines(collection.clone(), lines, key_prefix, max_body_bytes.clone()));
         uploads.push_back(Upload { batch, task });
     };
     while !uploads.is_empty() {
@@ -54,33 +61,41 @@ pub async fn upload_batches(
     read_result
 }
 
-/// Writes `lines` in order, in requests of up to `max_body_bytes`, which shrinks whenever a proxy refuses a request's size.
+/// Writes `lines` in order, and halves a part whose size a proxy refuses. `max_body_bytes` only spares requests that would
+/// be refused too, so that a resumed import sends the same parts under the same idempotency keys.
 async fn write_lines(
     collection: Collection,
-    mut lines: Bytes,
+    lines: Bytes,
+    key_prefix: String,
     max_body_bytes: Arc<AtomicUsize>,
-) -> raftsearch_client::Result<Outcomes> {
-    let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: None };
-    let mut outcomes = Vec::new();
-    while let Some(first_line_end) = memchr(b'\n', &lines) {
-        let limit = max_body_bytes.load(Ordering::Relaxed).min(lines.len());
-        let end = memrchr(b'\n', &lines[..limit]).unwrap_or(first_line_end);
-        match collection.write_bulk_lines(lines.slice(..=end), &options).await {
-            Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge && end > first_line_end => {
-                max_body_bytes.fetch_min(end / 2, Ordering::Relaxed);
-                continue;
+) -> raftsearch_client::Result<(Outcomes, Duration)> {
+    let (mut outcomes, start) = (Vec::new(), Instant::now());
+    let mut parts = vec![lines];
+    while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
+        let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
+        if middle.is_none() || part.len() <= max_body_bytes.load(Ordering::Relaxed) {
+            let key = format!("{key_prefix}-{}-{:x}", outcomes.len(), xxh3_64(&part));
+            let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key) };
+            match collection.write_bulk_lines(part.clone(), &options).await {
+                Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
+                    max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);
+                    outcomes.extend(middle.is_none().then_some(Err(error)));
+                }
+                result => {
+                    outcomes.extend(result?);
+                    continue;
+                }
             }
-            Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => outcomes.push(Err(error)),
-            result => outcomes.extend(result?),
         }
-        lines = lines.slice(end + 1..);
+        parts.extend(middle.into_iter().flat_map(|middle| [part.slice(middle + 1..), part.slice(..=middle)]));
     }
-    Ok(outcomes)
+    Ok((outcomes, start.elapsed()))
 }
 
-async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &mut Report) -> Result<()> {
-    let Some(Upload { batch, task }) = uploads.pop_front() else { return Ok(()) };
-    let outcomes =
+/// Returns how long the upload took.
+async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &mut Report) -> Result<Duration> {
+    let Some(Upload { batch, task }) = uploads.pop_front() else { return Ok(Duration::ZERO) };
+    let (outcomes, duration) =
         task.await?.with_context(|| format!("cannot write the rows from line {}", batch.rows[0].line_number))?;
-    report.record_batch(&batch.rows, outcomes)
+    report.record_batch(&batch, outcomes).map(|()| duration)
 }

@@ -1,5 +1,8 @@
 //! Files of which `raftsearch import` could lose rows or change values without an error.
 
+use parquet::data_type::Int32Type;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -121,16 +124,30 @@ fn bulk_fields_are_not_metadata() {
 }
 
 #[test]
-fn parquet_lists_survive_legacy_layouts_and_empty_pages() {
-    let file = include_bytes!("../fixtures/parquet/two-level-list-checksums.parquet");
-    assert_eq!(select_values(file, &[], "/metadata/tags"), json!([["a", "b"], ["c"], [], null]));
+fn two_level_parquet_list_is_flat() {
+    let schema = "message m { required int32 text; optional group tags (LIST) { repeated int32 array; } }";
+    let schema = parse_message_type(schema).unwrap().into();
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let tags = (&[1, 2, 3][..], Some(&[2, 2, 2, 1, 0][..]), Some(&[0, 1, 0, 0, 0][..]));
+    for (values, definition_levels, repetition_levels) in [(&[0; 4][..], None, None), tags] {
+        let mut column = row_group.next_column().unwrap().unwrap();
+        column.typed::<Int32Type>().write_batch(values, definition_levels, repetition_levels).unwrap();
+        column.close().unwrap();
+    }
+    row_group.close().unwrap();
+    assert_eq!(select_values(writer.into_inner().unwrap(), &[], "/metadata/tags"), json!([[1, 2], [3], [], null]));
+}
+
+#[test]
+fn empty_parquet_page_ends_no_column() {
     let file = include_bytes!("../fixtures/parquet/empty-page.parquet");
     assert_eq!(select_values(file, &[], "/metadata/order"), json!([{"number": 7, "items": [1, 2]}]));
 }
 
 #[test]
 fn damaged_parquet_page_is_refused() {
-    let mut file = *include_bytes!("../fixtures/parquet/two-level-list-checksums.parquet");
+    let mut file = *include_bytes!("../fixtures/parquet/empty-page.parquet");
     file[memchr::memmem::find(&file, b"refund 100").unwrap()] = b'R';
     assert!(convert_file(&file, &[]).unwrap_err().contains("checksum"));
 }

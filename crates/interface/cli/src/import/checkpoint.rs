@@ -1,0 +1,97 @@
+//! The file from which an import resumes.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use raftsearch_client::Collection;
+use raftsearch_model::{ErrorCode, Token};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+/// It changes whenever the same command would form other requests.
+const CHECKPOINT_VERSION: u64 = 2;
+/// How long a cluster remembers an idempotency key at least.
+const KEY_RETENTION: Duration = Duration::from_secs(10 * 60);
+
+/// The outcomes of a prefix of the file's rows.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub imported: u64,
+    pub skipped: u64,
+    pub rejected: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// A hash of the input file and of the options that shape the requests.
+    input_hash: u64,
+    /// A random part of all idempotency keys, so that a resumed import repeats the keys of its unfinished batches.
+    pub import_id: u64,
+    pub counts: Counts,
+    /// The token of the first write, which identifies the collection.
+    pub token: Option<Token>,
+    /// When each unfinished batch with appends was first sent, by the index of its first row.
+    pub append_times: BTreeMap<u64, SystemTime>,
+}
+
+impl Checkpoint {
+    pub fn new() -> Self {
+        Self { import_id: rand::random(), ..Self::default() }
+    }
+
+    /// Reads the checkpoint at `path`, if there is one. It must be of an import of `file` with `options` into `collection`.
+    pub async fn load(path: &Path, file: &Path, options: &str, collection: &Collection) -> Result<Self> {
+        ensure!(file.is_file(), "--checkpoint needs a regular input file");
+        let mut hasher = Xxh3::with_seed(CHECKPOINT_VERSION);
+        hasher.update(options.as_bytes());
+        let (mut file, mut buffer) = (File::open(file)?, vec![0; 1 << 20]);
+        while let length @ 1.. = file.read(&mut buffer)? {
+            hasher.update(&buffer[..length]);
+        }
+        let empty = Self { input_hash: hasher.digest(), ..Self::new() };
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(empty),
+            result => result?,
+        };
+        let stored: Self = serde_json::from_slice(&bytes)
+            .ok()
+            .context("it is damaged or of another release; delete it to start over")?;
+        if stored.input_hash != empty.input_hash {
+            let has_progress = stored.get_row_count() > 0 || !stored.append_times.is_empty();
+            ensure!(!has_progress, "it belongs to another collection, input file or options; delete it to start over");
+            return Ok(empty);
+        }
+        if let Some(token) = stored.token {
+            let tokens = match collection.resolve_tokens(&[token]).await {
+                Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Vec::new(),
+                result => result?,
+            };
+            ensure!(
+                !tokens.is_empty(),
+                "its rows went to another collection of that name, or precede a forced recovery; delete it to start over"
+            );
+        }
+        Ok(stored)
+    }
+
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        fs::write(&temporary_path, serde_json::to_vec(self)?)?;
+        fs::rename(temporary_path, path)
+    }
+
+    /// Returns how many rows from the start of the file have an outcome.
+    pub fn get_row_count(&self) -> u64 {
+        self.counts.imported + self.counts.skipped + self.counts.rejected
+    }
+
+    /// Returns the index of the first row of each batch whose appends would apply twice if it were sent again.
+    pub fn list_expired_batches(&self) -> Vec<u64> {
+        let is_expired = |time: &SystemTime| time.elapsed().is_ok_and(|age| age > KEY_RETENTION);
+        self.append_times.iter().filter(|(_, time)| is_expired(time)).map(|(&index, _)| index).collect()
+    }
+}

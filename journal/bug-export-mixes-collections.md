@@ -1,0 +1,19 @@
+# `export` mixed two collections, repeated tenants, or left its output empty
+
+**Found by:** models that tested the clients and commands, and wrote none of the code.
+
+**Symptom.** After an alias moved, the export went on in the new collection. `--tenant b --tenant a --tenant b` wrote b
+twice. An export to a link such as `/dev/stdout` replaced the link.
+
+**Cause.** Each page resolved the name again. Tenants were used as given. The temporary file was renamed over the link.
+
+**Fix.** Each page carries a token, which a node refuses for any other collection but accepts after a reindex. It comes
+from the change feed, the only source that a key with just `search` has. Cluster version 1 has no feed, so there the
+alias is resolved once if the key may list aliases. Tenants are sorted. A link is followed, and one to the standard
+output is written as that.
+
+Not fixed: a key that may not list aliases, at cluster version 1 or when it exports only its `shared_tenants`.
+
+**Test.** The last three tests of `tests/test_import_export.py`.
+
+**Cost.** One more request. It counts as a read of the feed, so a purge in the next minute waits up to 10 s.

@@ -1,0 +1,203 @@
+"""`import` and `export` through proxies that fail, and with unusual outputs."""
+
+import json
+import os
+import time
+
+import pytest
+
+from support.cluster import Cluster
+from support.proxy import Proxy, ProxyResponse, RequestHandler
+from support.requests import encode_lines
+from support.system import run_checked_command, run_command
+
+
+@pytest.fixture
+def cluster():
+    with Cluster(1) as cluster:
+        yield cluster
+
+
+class Importer:
+    """Imports into a new collection. Its proxy holds back the first request that contains `interrupt`."""
+
+    def __init__(self, cluster, directory):
+        self.cluster, self.directory, self.name, self.held_request = cluster, directory, directory.name, None
+        self.path = cluster.create_collection(self.name, multi_tenant=True)
+        self.proxy = Proxy(cluster.get_port(1), self.hold_request)
+
+    def hold_request(self, request, forward):
+        if self.held_request or b"interrupt" not in request.body:
+            return forward(request)
+        self.held_request = request
+        return None
+
+    def write_rows(self, *rows):
+        (self.directory / "rows").write_bytes(encode_lines(rows))
+        os.utime(self.directory / "rows", (0, 0))
+
+    def run_import(self, *arguments, tenant="acme", **options):
+        command = ["import", self.name, "rows", "--url", self.proxy.url, "--tenant", tenant, "--retry-timeout", 0]
+        return run_command(*command, *arguments, cwd=self.directory, **options)
+
+    def resume_import(self, **options):
+        return self.run_import("--checkpoint", "checkpoint", "--batch-size", 1, **options)
+
+    def read_texts(self):
+        documents = self.cluster.scroll_documents(self.path, tenant="acme")
+        return [document["text"] for document in documents.values()]
+
+
+@pytest.fixture
+def importer(cluster, tmp_path):
+    importer = Importer(cluster, tmp_path)
+    with importer.proxy:
+        yield importer
+
+
+@pytest.mark.parametrize("change", ["collection", "tenant", "file"])
+def test_checkpoint_of_another_import_is_refused(cluster, importer, change):
+    importer.write_rows({"id": 1, "text": "old"}, {"id": 2, "text": "interrupt"})
+    assert "resumes it" in importer.resume_import().stderr
+    if change == "collection":
+        cluster.send_checked(1, "DELETE", importer.path)
+        cluster.create_collection(importer.name, multi_tenant=True)
+    elif change == "file":
+        importer.write_rows({"id": 1, "text": "new"}, {"id": 2, "text": "interrupt"})
+    assert "delete it to start over" in importer.resume_import(tenant="other" if change == "tenant" else "acme").stderr
+    assert "interrupt" not in importer.read_texts()
+
+
+def test_late_request_of_an_interrupted_import_changes_nothing(importer):
+    importer.write_rows(*({"id": 1, "text": text} for text in ("interrupt", "last")))
+    assert [importer.resume_import().returncode for _ in range(2)] == [1, 0]
+    assert importer.proxy.forward_request(importer.held_request).status == 200
+    assert importer.read_texts() == ["last"]
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_resumed_append_applies_once(importer, is_expired):
+    importer.write_rows({"id": 1, "text": "a"}, {"op": "patch", "id": 1, "append": "interrupt"})
+    assert importer.resume_import().returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    if is_expired:
+        checkpoint = json.loads((importer.directory / "checkpoint").read_text())
+        checkpoint["append_times"]["1"]["secs_since_epoch"] -= 3600
+        (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    result = importer.resume_import()
+    assert (result.returncode, "may have applied this `append`" in result.stderr) == (is_expired, is_expired)
+    assert importer.read_texts() == ["a\ninterrupt"]
+
+
+def test_last_duplicate_wins_without_overwriting(importer):
+    importer.write_rows(*({"id": index % 2, "text": str(index)} for index in range(5)))
+    assert importer.run_import("--no-overwrite", "--batch-size", 1).stdout.startswith("2 rows imported, 3 skipped")
+    assert importer.read_texts() == ["4", "3"]
+
+
+def test_failed_import_is_reported_with_a_closed_output(importer):
+    importer.write_rows({"id": 1, "text": "a"}, {"id": 1.5, "text": "b"})
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    with open(write_descriptor, "wb") as output:
+        result = importer.run_import(stdout=output)
+    assert result.returncode == 1
+    assert "1 rows were rejected" in result.stderr
+
+
+def test_early_413_shrinks_requests(importer):
+    class LimitingHandler(RequestHandler):
+        def do_POST(self):
+            if int(self.headers.get("Content-Length", 0)) > 1 << 20:
+                self.send_error(413)
+                self.rfile.close()
+                self.connection.close()
+            else:
+                self.serve_request()
+
+    importer.proxy.RequestHandlerClass = LimitingHandler
+    # The reset races with the response, so many rows are too large.
+    importer.write_rows(*({"id": index, "text": "a" * (4_000_000 if index % 2 else 1)} for index in range(80)))
+    assert importer.run_import().stdout.startswith("40 rows imported, 0 skipped, 40 rejected")
+
+
+def test_slow_batch_keeps_the_concurrency_low(importer):
+    events = []
+
+    def delay_batch(request, forward):
+        if request.body:
+            events.append("start")
+            time.sleep(8.5 if len(events) == 1 else 0.3)
+            events.append("end")
+        return forward(request)
+
+    importer.proxy.handle = delay_batch
+    importer.write_rows(*({"id": index, "text": "a"} for index in range(3)))
+    assert importer.run_import("--batch-size", 1).returncode == 0
+    assert events == ["start", "end"] * 3
+
+
+def test_slow_page_shrinks_the_next_one(cluster, importer):
+    cluster.write_bulk(importer.path, [{"id": str(index), "tenant": "a", "text": "a" * 1000} for index in range(60)])
+    limits = []
+
+    def delay_page(request, forward):
+        if request.path.endswith("/scroll"):
+            limits.append(json.loads(request.body)["limit"])
+            time.sleep(0.5)
+        return forward(request)
+
+    importer.proxy.handle = delay_page
+    run_checked_command("export", importer.name, "--url", importer.proxy.url)
+    assert limits[1] <= 1000
+
+
+def test_first_request_is_retried(importer):
+    refusals = [ProxyResponse(429)]
+    importer.proxy.handle = lambda request, forward: refusals.pop() if refusals else forward(request)
+    importer.write_rows({"id": 1, "tenant": "acme", "text": "a"})
+    run_checked_command("import", importer.name, importer.directory / "rows", "--url", importer.proxy.url)
+    refusals.append(ProxyResponse(429))
+    assert json.loads(run_checked_command("export", importer.name, "--url", importer.proxy.url).stdout)["text"] == "a"
+
+
+@pytest.mark.parametrize("change", ["alias", "reindex"])
+def test_export_stays_in_its_collection(cluster, change):
+    for name in (change, f"{change}-new"):
+        path = cluster.create_collection(name, multi_tenant=False)
+        cluster.write_bulk(path, [{"id": str(index), "text": name} for index in range(60)])
+    cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": change})
+
+    def change_after_first_page(request, forward):
+        response = forward(request)
+        if request.path.endswith("/scroll") and json.loads(response.body).get("cursor"):
+            if change == "alias":
+                cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "alias-new"})
+            else:
+                run_checked_command("reindex", change, "--shards", 5, "--url", cluster.get_url())
+        return response
+
+    with Proxy(cluster.get_port(1), change_after_first_page) as proxy:
+        result = run_command("export", "current", "--url", proxy.url)
+    texts = [json.loads(line)["text"] for line in result.stdout.splitlines()]
+    assert (result.returncode, texts) == ((1, [change] * 50) if change == "alias" else (0, [change] * 60))
+
+
+def test_export_orders_tenants_and_repeats_none(cluster, importer):
+    cluster.write_bulk(importer.path, [{"id": "1", "tenant": tenant} for tenant in "ab"])
+    options = [f"--tenant={tenant}" for tenant in "bab"]
+    result = run_checked_command("export", importer.name, "--url", cluster.get_url(), *options)
+    assert [json.loads(line)["tenant"] for line in result.stdout.splitlines()] == ["a", "b"]
+
+
+@pytest.mark.parametrize(("target", "line_count"), [("/proc/self/fd/1", 2), ("output", 1)])
+def test_export_follows_a_link(cluster, importer, target, line_count):
+    cluster.write_bulk(importer.path, [{"id": "1", "tenant": "acme"}])
+    link, output_path = importer.directory / "link", importer.directory / "output"
+    link.symlink_to(target)
+    output_path.write_text("{}\n")
+    with output_path.open("a") as output:
+        options = {} if target == "output" else {"stdout": output}
+        run_checked_command("export", importer.name, link, "--url", cluster.get_url(), **options)
+    lines = output_path.read_text().splitlines()
+    assert (link.is_symlink(), len(lines), json.loads(lines[-1]).get("id")) == (True, line_count, "1")
