@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Collection;
 use raftsearch_model::{ErrorCode, Token};
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,9 @@ impl Checkpoint {
         if let Some(token) = stored.token {
             let tokens = match collection.resolve_tokens(&[token]).await {
                 Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Vec::new(),
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    bail!("a node of release 0.1 cannot check its collection; pass only upgraded nodes in --url")
+                }
                 result => result?,
             };
             ensure!(
