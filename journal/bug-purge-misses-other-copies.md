@@ -14,8 +14,11 @@ from the metadata leader, or in `quarantine-*/`.
   and from then on fetches no snapshot that precedes the purge entry. A replica that needs its snapshot to reach that entry gets it
   first, because each repetition of the purge would otherwise restart the transfer.
 
+A failed removal of an old or temporary file was only logged or ignored. Now the purge waits for it to succeed
+(`purge_fails_while_an_old_file_cannot_be_removed`).
+
 A quarantine can be the last copy of other data, so the purge does not delete it. It fails with the path after all other work.
-The simulator's final purge therefore deletes the quarantines first, as an operator would.
+The simulator and `verify` therefore delete the quarantines first, as an operator would.
 
 **Tests.** `purge_removes_an_abandoned_snapshot_with_or_without_a_local_replica`,
 `purge_covers_a_cancelled_reindex_on_a_node_with_old_metadata` and `purge_fails_with_the_name_of_a_quarantine_until_that_is_deleted`.

@@ -74,10 +74,8 @@ impl StateMachine for MetadataStateMachine {
         Box::pin(self.store.runtime.run_blocking(Pool::Disk, move || Ok(store.write_checkpoint(&state)?)))
     }
 
-    fn remove_unused_files(&mut self, retained_files: &[String]) {
-        if let Err(error) = self.store.remove_unused_files(retained_files) {
-            tracing::warn!("cannot remove unused metadata files: {error}");
-        }
+    fn remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
+        Ok(self.store.remove_unused_files(retained_files)?)
     }
 
     fn get_reader(&self) -> Reader {

@@ -622,7 +622,7 @@ impl StateMachine for ShardStateMachine {
         }))
     }
 
-    fn remove_unused_files(&mut self, retained_files: &[String]) {
+    fn remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
         self.idempotency.release_durable_records();
         self.reader.deletions.lock().release_durable_records();
         if self.format_version >= FormatVersion::V3 {
@@ -630,9 +630,7 @@ impl StateMachine for ShardStateMachine {
         }
         self.charge_deletion_memory();
         self.charge_key_memory();
-        if let Err(error) = self.try_remove_unused_files(retained_files) {
-            tracing::warn!(directory = %self.directory.display(), "cannot remove unused files: {error:#}");
-        }
+        self.try_remove_unused_files(retained_files)
     }
 
     fn set_only_replica(&mut self, is_only_replica: bool) {

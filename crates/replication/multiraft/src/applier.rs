@@ -98,8 +98,13 @@ impl Applier {
                 if self.handle.is_cleanup_requested.load(Relaxed) {
                     self.handle.is_cleanup_running.store(true, Release);
                     take_flag(&self.handle.is_cleanup_requested);
-                    machine = self.remove_unused_files(machine).await;
-                    self.handle.is_cleanup_running.store(false, Release);
+                    let result;
+                    (result, machine) = self.remove_unused_files(machine).await;
+                    match result {
+                        Ok(()) => self.handle.is_cleanup_running.store(false, Release),
+                        // No purge ends before a later cleanup has succeeded.
+                        Err(error) => tracing::warn!("cannot remove unused files: {error:#}"),
+                    }
                 }
                 if take_flag(&self.handle.is_checkpoint_requested) {
                     self.begin_checkpoint(&mut machine);
@@ -258,18 +263,15 @@ impl Applier {
         }));
     }
 
-    async fn remove_unused_files(&mut self, mut machine: Machine) -> Machine {
+    async fn remove_unused_files(&mut self, mut machine: Machine) -> (anyhow::Result<()>, Machine) {
         self.checkpoints.retain(|checkpoint| checkpoint.strong_count() > 0);
         let checkpoints = self.checkpoints.iter().filter_map(Weak::upgrade);
         let retained_files: Vec<String> = checkpoints.flat_map(|checkpoint| checkpoint.get_files().to_vec()).collect();
         // The driver closes the handle before it drops its checkpoints, so this check must follow the listing.
         if self.handle.is_closed() {
-            return machine;
+            return (Ok(()), machine);
         }
-        let job = move || {
-            machine.remove_unused_files(&retained_files);
-            machine
-        };
+        let job = move || (machine.remove_unused_files(&retained_files), machine);
         self.shared.runtime.run_blocking(Pool::Disk, job).await
     }
 

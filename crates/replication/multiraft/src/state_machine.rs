@@ -78,7 +78,9 @@ pub trait StateMachine: Send {
     /// Allows the removal of every file that neither the current state nor `retained_files` needs. Until the next call,
     /// `retained_files` and the files of later checkpoints must stay; before the first call, those of the opened
     /// checkpoint. It is never called while a checkpoint is in flight, and it runs on `Pool::Disk`.
-    fn remove_unused_files(&mut self, _retained_files: &[String]) {}
+    fn remove_unused_files(&mut self, _retained_files: &[String]) -> anyhow::Result<()> {
+        Ok(())
+    }
 
     /// Tells whether the group is meant to have no other replica that could repair this one's files. It is called after
     /// opening and after each change of the configuration.

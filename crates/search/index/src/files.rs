@@ -8,6 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption};
@@ -18,6 +19,7 @@ use crate::Result;
 const TEMPORARY_SUFFIX: &str = ".building";
 const SEGMENT_SUFFIX: &str = ".segment";
 const STATE_SUFFIX: &str = ".state";
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Verifies every byte of one of a checkpoint's files.
 pub fn verify_file(runtime: &Runtime, path: &Path) -> Result<()> {
@@ -107,6 +109,19 @@ impl Directory {
         self.runtime.disk.sync_directory(&self.path)
     }
 
+    /// Removes a file in the background, and retries until it is gone, because a purge waits for that.
+    fn remove_temporary_file(self: Arc<Self>, path: PathBuf) {
+        let tasks = self.runtime.tasks.clone();
+        let remove = move || match self.runtime.disk.remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => self.runtime.clone().spawn(async move {
+                self.runtime.sleep(REMOVAL_RETRY_DELAY).await;
+                self.remove_temporary_file(path);
+            }),
+            _ => _ = self.temporary_file_count.fetch_sub(1, Ordering::Release),
+        };
+        tasks.spawn_blocking(Pool::Disk, Box::new(remove));
+    }
+
     fn remove_files(&self, is_unused: impl Fn(&str) -> bool) -> io::Result<()> {
         for name in self.runtime.disk.list_directory(&self.path)?.iter().filter(|name| is_unused(name)) {
             match self.runtime.disk.remove_file(&self.path.join(name)) {
@@ -150,14 +165,9 @@ impl TemporaryFile {
 
 impl Drop for TemporaryFile {
     fn drop(&mut self) {
-        let Some(path) = self.path.get_mut().take() else { return };
-        let directory = self.directory.clone();
-        let remove = move || {
-            // If the removal fails, the next `Directory::open` repeats it.
-            directory.runtime.disk.remove_file(&path).ok();
-            directory.temporary_file_count.fetch_sub(1, Ordering::Release);
-        };
-        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(remove));
+        if let Some(path) = self.path.get_mut().take() {
+            self.directory.clone().remove_temporary_file(path);
+        }
     }
 }
 

@@ -112,7 +112,7 @@ impl<'a> Replica<'a> {
     fn restart_from_checkpoint(&mut self) -> Checkpoint {
         self.machine.publish(self.log_index);
         let checkpoint = self.simulation.block_on(self.machine.begin_checkpoint()).unwrap();
-        self.machine.remove_unused_files(&checkpoint.files);
+        self.machine.remove_unused_files(&checkpoint.files).unwrap();
         self.host.cut_power();
         self.runtime = self.host.start();
         self.stamper = Stamper::new(&self.runtime);

@@ -101,12 +101,13 @@ impl StateMachine for ListMachine {
         }))
     }
 
-    fn remove_unused_files(&mut self, retained_files: &[String]) {
-        for name in self.runtime.disk.list_directory(&self.directory).unwrap_or_default() {
+    fn remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
+        for name in self.runtime.disk.list_directory(&self.directory)? {
             if !retained_files.contains(&name) {
-                let _ = self.runtime.disk.remove_file(&self.directory.join(name));
+                self.runtime.disk.remove_file(&self.directory.join(name))?;
             }
         }
+        Ok(())
     }
 
     fn get_pressure(&self) -> Pressure {

@@ -7,6 +7,7 @@ use raftsearch_model::ReindexRequest;
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
+use raftsearch_simulation::DiskOperation;
 use raftsearch_simulator::Member;
 
 use crate::harness::{Harness, create_delete, create_put, run_scenario};
@@ -141,4 +142,26 @@ fn purge_covers_a_node_that_joins_during_it() {
         futures::join!(harness.purge_secret(&member), join).0.unwrap();
         harness.cluster.list_members().iter().for_each(|member| delay_builds(member, 0));
     });
+}
+
+#[test]
+fn purge_fails_while_an_old_file_cannot_be_removed() {
+    for is_checkpointed in [true, false] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            let member = harness.cluster.get_member(1);
+            if is_checkpointed {
+                harness.write_secret(0).await;
+            } else {
+                harness.commit(&member, (0..6).map(|id| create_put(id, SECRET))).await;
+                harness.sleep_millis(20).await;
+            }
+            let path = list_files_with_secret(&member).remove(0);
+            assert_eq!(path.extension().unwrap(), if is_checkpointed { "segment" } else { "building" });
+            member.host.get_disk().set_failing_paths(&path.to_string_lossy());
+            member.host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+            harness.purge_secret(&member).await.unwrap_err();
+            member.host.get_disk().set_failing_operation(None);
+            harness.purge_secret(&member).await.unwrap();
+        });
+    }
 }
