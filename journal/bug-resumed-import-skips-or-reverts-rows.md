@@ -15,4 +15,4 @@ unfinished batch with appends, and after 10 minutes those rows are rejected inst
 **Test.** The first three tests of `tests/test_import_export.py`.
 
 **Cost.** `--checkpoint` reads the file once more. Earlier releases' checkpoints are refused.
-Nodes of release 0.1 have no `resolve_tokens`, so in a mixed cluster an import resumes only through upgraded nodes.
+Nodes of format version 1 have no `resolve_tokens`, so in a mixed cluster an import resumes only through upgraded nodes.

@@ -69,7 +69,7 @@ impl Checkpoint {
             let tokens = match collection.resolve_tokens(&[token]).await {
                 Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Vec::new(),
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    bail!("a node of release 0.1 cannot check its collection; pass only upgraded nodes in --url")
+                    bail!("a node of format version 1 cannot check its collection; pass only upgraded nodes in --url")
                 }
                 result => result?,
             };
