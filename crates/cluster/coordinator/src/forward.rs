@@ -63,7 +63,7 @@ impl Coordinator {
         let is_cheap = request.get_page_end() <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
         let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always)
             && deadline - now >= MIN_REMAINING_TIME
-            && routes.find_synonyms(request).is_none()
+            && (self.get_cluster_version() >= FormatVersion::V3 || routes.find_synonyms(request).is_none())
             && self.get_cluster_version() >= FormatVersion::V2;
         let batch = match is_suitable.then(|| self.choose_owner(routes, now)).flatten() {
             None => None,
@@ -119,8 +119,8 @@ impl Coordinator {
         let (Forwarding { hedge_delay, forwarded_searches, hedges, .. }, now) = (&self.forwarding, self.runtime.now());
         forwarded_searches.increment(1);
         let (collection, clock) = (routes.first_group, self.slots.read_clock(now));
-        // The owner's metadata may be older, so the search must depend on neither its synonyms nor its weights.
-        let mut resolved = SearchRequest { use_synonyms: false, ..request.clone() };
+        // The owner's metadata may be older, so it gets the weights, and synonyms come with their metadata index.
+        let mut resolved = SearchRequest { use_synonyms: routes.find_synonyms(request).is_some(), ..request.clone() };
         resolved.text_options.field_weights.get_or_insert_with(|| routes.settings.field_weights.clone());
         let call = ForwardCall { collection, request: resolved, clock, slot: slot.0 };
         let mut forwarded = pin!(self.call_owner(owner, call, deadline));
@@ -184,7 +184,11 @@ impl Coordinator {
     }
 
     async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {
-        let response = self.cluster.call(owner, Request::Forward(Box::new(call)), deadline).await;
+        let request = match call.request.use_synonyms {
+            true => Request::ForwardAfter(Box::new(call), self.cluster.get_synonym_index()),
+            false => Request::Forward(Box::new(call)),
+        };
+        let response = self.cluster.call(owner, request, deadline).await;
         let Ok(Response::Forward(reply)) = response else { return None };
         self.slots.advance_clock(reply.clock, self.runtime.now());
         Some(reply.result)

@@ -75,6 +75,9 @@ pub trait Cluster: Send + Sync {
     /// Returns a version that every member supports. It never falls.
     fn get_version(&self) -> FormatVersion;
 
+    /// Returns the metadata index of the last change of synonyms that this node has applied.
+    fn get_synonym_index(&self) -> LogIndex;
+
     /// Returns a metadata index through which every attempt to switch from the generation `id` was aborted, unless this node
     /// knows of one that was not.
     fn get_last_aborted_switch(&self, id: CollectionId) -> Option<LogIndex>;

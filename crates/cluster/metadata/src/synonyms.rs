@@ -19,7 +19,7 @@ pub struct SynonymStore {
     pub collections: BTreeMap<String, Arc<TenantSynonyms>>,
     byte_count: usize,
     /// The log index of the last change.
-    last_index: LogIndex,
+    pub last_index: LogIndex,
 }
 
 /// Replaces the synonyms of one tenant.

@@ -58,7 +58,7 @@ impl Cluster for Peers {
         let (transport, service_id) = (service.multiraft.get_transport(), get_coordinator_service(version));
         let earlier_pin = match request {
             Request::Search(SearchCall { pin, .. }) => pin,
-            Request::Forward(_) => None,
+            Request::Forward(_) | Request::ForwardAfter(..) => None,
             _ => {
                 let call = transport.call_within(node, lane, service_id, &payload, times);
                 return Box::pin(async move {
@@ -85,6 +85,10 @@ impl Cluster for Peers {
 
     fn get_executor(&self) -> &SearchExecutor {
         &self.0.executor
+    }
+
+    fn get_synonym_index(&self) -> LogIndex {
+        self.0.catalog.snapshot.load().state.extension.synonyms.last_index
     }
 
     fn get_version(&self) -> FormatVersion {
@@ -186,12 +190,17 @@ fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
             call.responder.join_batch();
             service.runtime.tasks.expect_bursts();
         }
-        let is_search = matches!(request, Request::Search(_) | Request::Forward(_));
+        let is_search = matches!(request, Request::Search(_) | Request::Forward(_) | Request::ForwardAfter(..));
         let cancellation = OptionFuture::from(is_search.then(|| call.responder.watch_lease(service.runtime.now())));
         member.clone().runtime.spawn(async move {
             let handle_request = async {
                 match request {
-                    Request::Forward(call) => Box::pin(serve_forwarded_search(&member, &call, deadline)).await,
+                    Request::ForwardAfter(_, index) if member.catalog.snapshot.load().state.index < index => {
+                        Response::Overloaded
+                    }
+                    Request::Forward(call) | Request::ForwardAfter(call, _) => {
+                        Box::pin(serve_forwarded_search(&member, &call, deadline)).await
+                    }
                     Request::FindGrouping(hash) => Response::FindGrouping(member.coordinator.find_page_grouping(hash)),
                     request => member.service.handle_request(request, Origin::Remote, deadline).await,
                 }

@@ -66,6 +66,8 @@ pub enum Request {
         /// The log index after which the page begins.
         after: LogIndex,
     },
+    /// Like [`Request::Forward`], if the owner has applied the metadata through this log index. It needs version 3.
+    ForwardAfter(Box<ForwardCall>, LogIndex),
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
