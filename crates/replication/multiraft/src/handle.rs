@@ -70,6 +70,7 @@ pub struct ReplicaHandle {
     pub(crate) confirmed_other_disk_count: AtomicU64,
     pub(crate) has_quorum_contact: AtomicBool,
     pub(crate) is_commit_stalled: AtomicBool,
+    pub(crate) is_lagging: AtomicBool,
     pub(crate) is_under_pressure: AtomicBool,
     pub(crate) is_halted: AtomicBool,
     is_cold: AtomicBool,
@@ -113,6 +114,7 @@ impl ReplicaHandle {
             confirmed_other_disk_count: AtomicU64::new(ABSENT),
             has_quorum_contact: AtomicBool::new(false),
             is_commit_stalled: AtomicBool::new(false),
+            is_lagging: AtomicBool::new(false),
             is_under_pressure: AtomicBool::new(false),
             is_halted: AtomicBool::new(record.is_halted),
             is_cold: AtomicBool::new(is_cold),
@@ -197,6 +199,11 @@ impl ReplicaHandle {
     /// it since. Only then does it repair a pair of voters by itself.
     pub fn is_confirmed_current(&self, recovery: &Recovery) -> bool {
         self.confirmed_other_disk_count.load(Relaxed) == recovery.count_other_disks()
+    }
+
+    /// Returns whether this ready follower may lack entries that were committed several seconds ago.
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging.load(Relaxed)
     }
 
     /// Returns whether the replica leads, but refuses proposals because no majority stores its entries.

@@ -39,7 +39,7 @@ pub(super) fn take_views(
         }
         if position < Some(get_minimum_index(call, shard).max(replicas.get_import_index(shard))) {
             omissions.push((shard, Omission::Lagging));
-        } else if call.is_validated && !replica.handle.has_quorum_contact() {
+        } else if call.is_validated && (!replica.handle.has_quorum_contact() || replica.handle.is_lagging()) {
             omissions.push((shard, Omission::Unavailable));
         }
     }

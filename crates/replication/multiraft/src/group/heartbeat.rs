@@ -70,6 +70,7 @@ impl Group {
         }
         self.raft.leader_id = leader.replica;
         self.election.contact_tick = context.tick;
+        self.stalls.record_leader_commit(commit.index, context.tick);
         has_changed |= self.raft.raft_log.maybe_commit(commit.index, commit.term);
 
         let commit_index = self.raft.raft_log.committed;

@@ -218,7 +218,9 @@ impl Group {
     /// Returns for how many ticks the state machine has applied nothing, although entries wait or it refuses them.
     pub fn count_stalled_ticks(&mut self, context: &Context) -> u64 {
         let (handle, applied_index) = (&self.handle, self.handle.get_applied_index());
-        let has_work = applied_index < handle.get_commit_index() || handle.is_under_pressure.load(Relaxed);
+        let awaited_index = if handle.is_ready() { self.stalls.get_awaited_index() } else { 0 };
+        let has_work =
+            applied_index < handle.get_commit_index().max(awaited_index) || handle.is_under_pressure.load(Relaxed);
         if !has_work || handle.is_damaged() || applied_index != self.last_progress.0 {
             self.last_progress = (applied_index, context.tick);
         }

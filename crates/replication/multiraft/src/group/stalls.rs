@@ -11,6 +11,8 @@ use crate::Member;
 
 /// A leader's uncommitted entries get the time that their transfer takes at this rate, before it resigns.
 const MIN_REPLICATION_BYTES_PER_SECOND: f64 = 1e6;
+/// A follower lags once it may lack entries that were committed this many quorum timeouts ago. It outlasts a failover.
+const MAX_LAG_QUORUM_TIMEOUTS: u64 = 3;
 
 /// Measures for how long an index has not advanced although it should.
 #[derive(Default)]
@@ -36,6 +38,20 @@ pub(super) struct Stalls {
     apply: StallTimer,
     /// A leader that has resigned declines the leadership before this tick.
     penalty_end_tick: u64,
+    /// A leader's commit index that is not applied yet, and the tick at which it was received.
+    awaited_commit: Option<(LogIndex, u64)>,
+    /// The replica has applied all that was committed at this tick.
+    caught_up_tick: u64,
+}
+
+impl Stalls {
+    pub fn record_leader_commit(&mut self, commit_index: LogIndex, tick: u64) {
+        self.awaited_commit.get_or_insert((commit_index, tick));
+    }
+
+    pub fn get_awaited_index(&self) -> LogIndex {
+        self.awaited_commit.map_or(0, |(index, _)| index)
+    }
 }
 
 impl Group {
@@ -45,6 +61,15 @@ impl Group {
         self.stalls.commit.record_tick(context.tick, log.committed, has_uncommitted_entries);
         self.stalls.apply.record_tick(context.tick, applied_index, applied_index < self.dispatched_index);
         self.handle.is_commit_stalled.store(self.is_commit_stalled(context, 0), Relaxed);
+        if let Some((_, tick)) = self.stalls.awaited_commit.take_if(|(index, _)| *index <= applied_index) {
+            self.stalls.caught_up_tick = self.stalls.caught_up_tick.max(tick);
+        }
+        // A replica that is not ready serves nothing, and has caught up when it becomes ready.
+        if self.is_leader() || !self.handle.is_ready() {
+            self.stalls.caught_up_tick = context.tick;
+        }
+        let is_lagging = context.tick > self.stalls.caught_up_tick + MAX_LAG_QUORUM_TIMEOUTS * context.quorum_ticks;
+        self.handle.is_lagging.store(is_lagging, Relaxed);
     }
 
     /// Returns whether this leader has waited for a majority for `extra_ticks` beyond the timeout, which is just below

@@ -1,10 +1,17 @@
-//! A shard whose replicas answer heartbeats, but cannot commit.
+//! A shard whose replicas answer heartbeats, but store no entries.
 
-use raftsearch_model::{Change, Content, ErrorCode, HealthStatus, Operation, Text, WriteOptions};
+use std::time::Duration;
+
+use raftsearch_model::{
+    Change, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, Text, WriteOptions,
+};
 use raftsearch_node::Node;
+use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
 
 use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[test]
 fn shard_that_cannot_commit_refuses_writes_and_is_red() {
@@ -20,9 +27,35 @@ fn shard_that_cannot_commit_refuses_writes_and_is_red() {
             let error = harness.write(&leader, operation, WriteOptions::default()).await.unwrap().unwrap_err();
             assert_eq!(error.code, expected_code);
         }
-        let health =
-            leader.call(std::time::Duration::from_secs(60), |node: Node| async move { node.get_health().await });
+        let health = leader.call(TIMEOUT, |node: Node| async move { node.get_health().await });
         assert_eq!(health.await.unwrap().unwrap().status, HealthStatus::Red);
         network.heal();
     });
+}
+
+#[test]
+fn follower_that_receives_no_entries_leaves_default_searches_to_the_others() {
+    for is_link_cut in [true, false] {
+        run_scenario(0..1, (1, 3), async |harness| {
+            let [leader, follower, _] = harness.list_roles().await;
+            let network = harness.cluster.simulation.get_network();
+            let set_log_latency = |latency: Duration| follower.host.set_pool_latency(Pool::Log, latency..=latency);
+            if is_link_cut {
+                network.block_link(&leader.host, &follower.host)
+            } else {
+                set_log_latency(TIMEOUT / 2)
+            }
+            harness.commit(&leader, (0..400).map(|id| create_put(id, "open"))).await;
+            harness.sleep_millis(3_500).await;
+            for _ in 0..20 {
+                assert_eq!(harness.find_hits(&follower, create_search(Consistency::Validated)).await.len(), 400);
+            }
+            if !is_link_cut {
+                // The leader keeps its log for the follower.
+                harness.wait_for_health(&[HealthCode::ApplyStalled, HealthCode::WalGrowing]).await;
+            }
+            network.heal();
+            set_log_latency(Duration::ZERO);
+        });
+    }
 }
