@@ -10,7 +10,10 @@
 request's fingerprint in the upgrade, so that its retry conflicts. A refused line therefore counts in the fingerprint, and the entry
 has a placeholder for it.
 
+The fault test from 0.1.0 then showed two mistakes of that fix. The retry of a single patch that 0.1.0 had applied got the refusal; a
+placeholder now asks whether the key is in use. And 0.1.0 reported a bulk line's placeholder as a version conflict; it is now a patch
+that every release calls invalid, unless the request is too large for a vector in each line.
+
 **Tests.** `a_patch_of_named_fields_is_refused_at_version_1_and_its_bulk_request_keeps_its_results`, `tests/test_upgrade.py`.
 
-**Cost.** Until the version rises, upgraded nodes refuse such a patch even if it names every field, or is the retry of a single write
-that release 0.1.0 has applied.
+**Cost.** Until the version rises, upgraded nodes refuse such a patch even if it names every field.

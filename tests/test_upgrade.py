@@ -43,3 +43,27 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
         assert send_keyed_bulk() == response
         search = {"text": "patched", "tokens": response["tokens"]}
         assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
+
+
+def test_keyed_patch_of_named_fields_has_one_result_through_both_releases():
+    with Cluster(binary=get_release_binary(1)) as cluster:
+        collection = cluster.create_collection(shards=1)
+        cluster.write_bulk(collection, [{"id": "1", "text": {"body": "new"}}])
+        cluster.replace_binary(1)
+        patch = {"text": {"body": "patched"}}
+
+        def send_keyed(node, key, method="PATCH", path="documents/1", body=patch):
+            def send():
+                return cluster.send(node, method, f"{collection}/{path}", body, headers={"Idempotency-Key": key})
+
+            return wait_until(lambda: (response := send()).status < 500 and response)
+
+        assert send_keyed(2, "applied").require_success() == send_keyed(1, "applied").body
+        assert send_keyed(1, "refused").code == "invalid_request"
+        for node in (1, 2):
+            response = send_keyed(node, "bulk", "POST", "bulk", encode_lines([{"op": "patch", "id": "1", **patch}]))
+            assert response.body["items"][0]["error"]["code"] == "invalid_request"
+        for node in (2, 3):
+            cluster.replace_binary(node)
+        wait_until_upgraded(cluster)
+        assert send_keyed(1, "refused").require_success() == send_keyed(2, "refused").body

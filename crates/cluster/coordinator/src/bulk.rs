@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{Change, Content, Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
     Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes, create_placeholder,
@@ -32,6 +32,8 @@ struct BulkWrite<'a> {
     routes: &'a CollectionRoutes,
     idempotency_key: Option<&'a str>,
     is_throttled: bool,
+    /// Whether a vector for each line would fit one entry.
+    has_room_for_vectors: bool,
     start: Instant,
     deadline: Instant,
 }
@@ -78,7 +80,17 @@ impl Coordinator {
     ) -> Vec<Result<WriteResult>> {
         let is_throttled = operations.len() > MAX_UNTHROTTLED_OPERATIONS && !routes.generation.is_retired;
         let start = self.runtime.now();
-        let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
+        let has_room_for_vectors =
+            operations.len() * routes.settings.dimensions as usize * size_of::<f32>() <= MAX_ENTRY_WORK_BYTES;
+        let write = &BulkWrite {
+            coordinator: self,
+            routes,
+            idempotency_key,
+            is_throttled,
+            has_room_for_vectors,
+            start,
+            deadline,
+        };
         let mut results = Vec::with_capacity(operations.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
         for (line, &operation) in operations.iter().enumerate() {
@@ -116,9 +128,10 @@ impl BulkWrite<'_> {
     /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
     async fn write_batch(&self, shard: ShardId, lines: &[&Operation]) -> Vec<Result<WriteResult>> {
         let version = self.coordinator.get_cluster_version();
-        let refusals = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
-            Some((index, line.check_meaning(version).err()?, create_placeholder(&line.key)))
-        }));
+        let refusals =
+            Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
+                Some((index, line.check_meaning(version).err()?, self.replace_line(line)))
+            }));
         let (mut operations, mut results) = (lines.to_vec(), Vec::with_capacity(lines.len()));
         refusals.iter().for_each(|(index, _, placeholder)| operations[*index] = placeholder);
         let fingerprint = (!refusals.is_empty()).then(|| compute_fingerprint(lines));
@@ -131,6 +144,17 @@ impl BulkWrite<'_> {
             }
         }
         results
+    }
+
+    /// Returns an operation without effect for a refused `line`. Every release reports a patch of only the vector as invalid,
+    /// whereas an earlier one reports the general placeholder as a version conflict.
+    fn replace_line(&self, line: &Operation) -> Operation {
+        if !(self.has_room_for_vectors && matches!(line.change, Change::Patch(_))) {
+            return create_placeholder(&line.key);
+        }
+        let content =
+            Content { vector: Some(vec![0.0; self.routes.settings.dimensions as usize]), ..Content::default() };
+        Operation { key: line.key.clone(), change: Change::Patch(content), if_version: None }
     }
 
     /// Appends the result of each operation to `results`, or returns the error of all that have none yet. `fingerprint`

@@ -1,31 +1,67 @@
 //! Commits entries in shards.
 
 use futures::future::join_all;
-use raftsearch_model::{Error, ErrorCode, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{Change, Error, ErrorCode, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{AttemptId, Command, Fence, Idempotency, IdempotencyScope, decode_output, encode_write};
+use raftsearch_shard::{
+    AttemptId, Command, Fence, Idempotency, IdempotencyScope, create_placeholder, decode_output, encode_write,
+};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
 impl Coordinator {
-    /// Commits one operation.
+    /// Commits one operation. The inner result is that of the shard, if one has evaluated the operation.
     pub async fn write(
         &self,
         routes: &CollectionRoutes,
         operation: Operation,
         idempotency_key: Option<&str>,
         deadline: Instant,
-    ) -> Result<WriteResult> {
-        operation.check_meaning(self.get_cluster_version())?;
+    ) -> Result<Result<WriteResult>> {
+        let write = async |routes| match (idempotency_key, &operation.change) {
+            (Some(key), Change::Patch(_)) => Box::pin(self.write_keyed_patch(routes, &operation, key, deadline)).await,
+            _ => {
+                operation.check_meaning(self.get_cluster_version())?;
+                self.write_document(routes, &operation, idempotency_key, deadline).await
+            }
+        };
         // A retry of a write from before a reindex gets the result that the old shard remembers.
         for retired in routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some()) {
-            let result = Box::pin(self.write_document(retired, &operation, idempotency_key, deadline)).await;
+            let result = Box::pin(write(retired)).await;
             if !is_fenced(&result) {
                 return result;
             }
         }
-        self.write_document(routes, &operation, idempotency_key, deadline).await
+        write(routes).await
+    }
+
+    /// An earlier release may have applied a `patch` that [`Operation::check_meaning`] refuses, and its retry must get that
+    /// result. A placeholder shows whether `key` is in use, and otherwise takes it, so that the refusal stays true. A patch
+    /// that is accepted later then uses a second key.
+    async fn write_keyed_patch(
+        &self,
+        routes: &CollectionRoutes,
+        patch: &Operation,
+        key: &str,
+        deadline: Instant,
+    ) -> Result<Result<WriteResult>> {
+        let is_conflict =
+            |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
+        let check = patch.check_meaning(self.get_cluster_version());
+        if check.is_ok() {
+            let result = self.write_document(routes, patch, Some(key), deadline).await;
+            if !is_conflict(&result) {
+                return result;
+            }
+        }
+        let probe = self.write_document(routes, &create_placeholder(&patch.key), Some(key), deadline).await;
+        if check.is_err() && is_conflict(&probe) {
+            return self.write_document(routes, patch, Some(key), deadline).await;
+        }
+        probe.and(check)?;
+        // No header has a NUL.
+        self.write_document(routes, patch, Some(&format!("{key}\0")), deadline).await
     }
 
     async fn write_document(
@@ -34,12 +70,12 @@ impl Coordinator {
         operation: &Operation,
         idempotency_key: Option<&str>,
         deadline: Instant,
-    ) -> Result<WriteResult> {
+    ) -> Result<Result<WriteResult>> {
         let shard = operation.key.compute_shard(routes.settings.shards);
         let idempotency =
             idempotency_key.map(|key| Idempotency { key: key.to_owned(), scope: IdempotencyScope::Document });
         let mut results = self.write_shard(routes, shard, &[operation], idempotency, false, deadline).await?;
-        results.pop().unwrap_or_else(|| Err(routes.describe_write_failure(shard, LeaderFailure::Unknown)))
+        results.pop().ok_or_else(|| routes.describe_write_failure(shard, LeaderFailure::Unknown))
     }
 
     /// Commits `command`, which is no write, in `shard`.

@@ -1,5 +1,6 @@
 //! Writes, reads and searches.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -31,7 +32,7 @@ impl Node {
             entry.routes.settings.check_operation(operation)?;
             member.coordinator.write(&entry.routes, operation.clone(), key, deadline).await
         };
-        context.run_on_collection(collection, |_| false, write).await
+        context.run_on_collection(collection, |_| false, write).await?
     }
 
     /// Commits many writes, and returns the result of each in order.
@@ -46,13 +47,17 @@ impl Node {
         let (operations, key) = (&operations, options.idempotency_key.as_deref());
         // The results so far, once a reindex or a drop has fenced some lines.
         let known_results = &Mutex::new(Vec::<Result<WriteResult>>::new());
+        // A shard's own refusals hold whatever the state of the catalog.
+        let has_local_refusal = &AtomicBool::new(false);
         let write = |entry: Entry| async move {
             let mut results = known_results.lock().clone();
             // A key stands for all lines of a shard, and makes repeating the applied ones harmless.
             let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
             let lines: Vec<_> = (0..operations.len()).filter(is_due).collect();
             let due_operations = Vec::from_iter(lines.iter().map(|&line| &operations[line]));
-            let check = |operation: &Operation| entry.routes.settings.check_operation(operation);
+            let check = |operation: &Operation| {
+                entry.routes.settings.check_operation(operation).inspect_err(|_| has_local_refusal.store(true, Relaxed))
+            };
             let outcomes = member.coordinator.write_bulk(&entry.routes, &due_operations, check, key, deadline).await;
             if results.is_empty() {
                 results = outcomes;
@@ -74,8 +79,7 @@ impl Node {
         let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
             let has_no_effect = |error: &Error| depends_on_collection(error) || is_refusal(error);
             results.iter().all(|result| result.as_ref().is_err_and(has_no_effect))
-                && (results.is_empty()
-                    || results.iter().any(|result| result.as_ref().is_err_and(depends_on_collection)))
+                && (results.is_empty() || has_local_refusal.load(Relaxed))
         };
         context.run_on_collection(collection, may_be_outdated, write).await.or_else(|error| {
             let results = std::mem::take(&mut *known_results.lock());
