@@ -206,3 +206,10 @@ def test_repeated_search_sends_only_resolved_tokens() -> None:
     session = open_collection([], 0)[0].start_session([encode_token(0, 5)])
     session._pool = Pool(1, transport=httpx.MockTransport(respond))
     assert session.count() == 1
+
+
+def test_write_is_not_retried_after_its_key_may_have_expired(monkeypatch: pytest.MonkeyPatch) -> None:
+    collection, requests = open_collection([httpx.ReadTimeout("scripted"), COMMITTED], 60)
+    monkeypatch.setattr(time, "time", lambda: 1e9 + 900 * len(requests))
+    with pytest.raises(OutcomeUnknownError):
+        collection.delete("1")

@@ -36,6 +36,8 @@ _TRANSFER_TIMEOUT = 1.0
 _NODE_COOLDOWN = 5.0
 _INITIAL_DELAY = 0.02
 _MAX_DELAY = 1.0
+# How many seconds a shard remembers an idempotency key at least.
+_KEY_RETENTION = 600.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 _PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
@@ -166,7 +168,9 @@ class Cluster:
         """Send `count` operations under one idempotency key until each has a final outcome or the retries end."""
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         known: list[Outcome] = [UnavailableError("the write was not sent")] * count
-        while True:
+        key_expiry = float("inf")
+        # Unlike the monotonic clock, the wall clock advances while the machine is suspended.
+        while (start := time.time()) < key_expiry:
             reply, _ = yield from self._send_once(request, backoff)
             attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
             # A refusal speaks of its own attempt alone, so it never hides an earlier result.
@@ -174,8 +178,11 @@ class Cluster:
             errors = (outcome for outcome in known if isinstance(outcome, RaftsearchError) and outcome.is_transient)
             error = reply if isinstance(reply, RaftsearchError) else next(errors, None)
             if error is None or (delay := backoff.compute_delay(error)) is None:
-                return known
+                break
+            if any(_rank_outcome(outcome) > 1 for outcome in attempt):
+                key_expiry = min(key_expiry, start + _KEY_RETENTION)
             yield delay
+        return known
 
     def _select_url(self) -> str:
         start, now = next(self._counter) % len(self._urls), time.monotonic()

@@ -1,6 +1,6 @@
 //! Retries of reads and of writes.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use hyper::HeaderMap;
 use raftsearch_model::{Error, ErrorCode, WriteResult};
@@ -10,6 +10,8 @@ use crate::{ClientError, Result};
 
 const INITIAL_DELAY: Duration = Duration::from_millis(20);
 pub(crate) const MAX_DELAY: Duration = Duration::from_secs(1);
+/// How long a shard remembers an idempotency key at least.
+const KEY_RETENTION: Duration = Duration::from_secs(600);
 
 /// Exponential backoff with jitter, up to the client's `retry_timeout` after the first failure.
 struct Backoff {
@@ -109,13 +111,19 @@ pub(crate) async fn send_write(
 ) -> Result<Outcomes> {
     let mut backoff = Backoff::new(transport);
     let mut known: Option<Result<Outcomes>> = None;
+    let mut key_expiry = None;
     loop {
+        // Unlike `Instant`, it advances while the machine is suspended.
+        let start = SystemTime::now();
         let (attempt, failure) = match transport.send(request, decode_body).await {
             Ok(outcomes) => (Ok(outcomes), None),
             Err(failure) => (Err(mark_outcome_unknown(failure.error.clone())), Some(failure)),
         };
         let is_from_proxy = failure.as_ref().is_some_and(|failure| failure.is_from_proxy);
         let is_refusal = |error: &ClientError| rank_code(error.get_code()) <= Evidence::Refused;
+        if !attempt.as_ref().is_err_and(is_refusal) {
+            key_expiry.get_or_insert(start + KEY_RETENTION);
+        }
         let merged = match known {
             Some(earlier) if is_from_proxy && !earlier.as_ref().is_err_and(is_refusal) => earlier,
             Some(earlier) => merge_attempts(earlier, attempt),
@@ -126,7 +134,11 @@ pub(crate) async fn send_write(
             errors.map(ClientError::Api).find(ClientError::is_transient).map(Failure::from)
         });
         match failure {
-            Some(failure) if backoff.wait(&failure).await => known = Some(merged),
+            Some(failure)
+                if backoff.wait(&failure).await && key_expiry.is_none_or(|expiry| SystemTime::now() < expiry) =>
+            {
+                known = Some(merged)
+            }
             _ => return merged,
         }
     }

@@ -1,6 +1,7 @@
 //! Accepts connections and serves HTTP/1.1 on them, over TLS if the node has credentials.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
@@ -41,6 +42,7 @@ use crate::request_log::{REQUEST_ID, RequestLog};
 use crate::response::ApiError;
 use crate::routes::{PlainWrite, create_router, match_plain_search, serve_plain_search};
 use crate::state::ServerState;
+use crate::suspension::{SuspensionDetector, TICK_INTERVAL};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// The read buffer of a connection past the limit, which is the least that hyper accepts.
@@ -74,7 +76,8 @@ pub async fn serve<T>(
     // A connection holds its descriptor before its task has run.
     let descriptors = Arc::new(Semaphore::new(config.max_connections + config.max_excess_connections));
     let bodies = BodyPool::new(node.get_runtime().clone());
-    let state = Arc::new(ServerState { config, node, recorder, bodies });
+    let suspension = SuspensionDetector::new(config.client_timeout);
+    let state = Arc::new(ServerState { config, node, recorder, bodies, suspension });
     let server = Arc::new(HttpServer {
         router: create_router(state.clone()),
         connections: Semaphore::new(state.config.max_connections),
@@ -89,12 +92,18 @@ pub async fn serve<T>(
         let accepted = tokio::select! {
             biased;
             output = &mut stop => break output,
-            accepted = listener.accept() => accepted,
+            accepted = timeout(TICK_INTERVAL, listener.accept()) => accepted,
         };
+        let accept_time_ms = server.state.suspension.record_tick();
+        let Ok(accepted) = accepted else { continue };
         match accepted.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
                 let Ok(permit) = descriptors.clone().try_acquire_owned() else { continue };
-                server.state.node.get_runtime().spawn(server.clone().serve_connection(stream).map(|()| drop(permit)));
+                server
+                    .state
+                    .node
+                    .get_runtime()
+                    .spawn(server.clone().serve_until_suspended(stream, accept_time_ms).map(|()| drop(permit)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -163,7 +172,13 @@ impl HttpBody for ObservedBody {
 }
 
 impl HttpServer {
-    async fn serve_connection(self: Arc<Self>, stream: std::net::TcpStream) {
+    async fn serve_until_suspended(self: Arc<Self>, stream: std::net::TcpStream, accept_time_ms: u64) {
+        let mut connection = pin!(self.serve_connection(stream));
+        let is_stale = || self.state.suspension.is_stale(accept_time_ms);
+        poll_fn(|context| if is_stale() { Poll::Ready(()) } else { connection.as_mut().poll(context) }).await;
+    }
+
+    async fn serve_connection(&self, stream: std::net::TcpStream) {
         let client_timeout = self.state.config.client_timeout;
         let permit = self.connections.try_acquire().map_err(|_| {
             let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);

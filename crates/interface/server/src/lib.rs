@@ -22,6 +22,7 @@ mod request_log;
 mod response;
 mod routes;
 mod state;
+mod suspension;
 
 pub use authentication::AdminKeys;
 pub use config::{Security, ServerConfig};

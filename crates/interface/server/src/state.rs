@@ -8,6 +8,7 @@ use raftsearch_node::Node;
 use crate::body::BodyPool;
 use crate::config::ServerConfig;
 use crate::monitoring::MetricsRecorder;
+use crate::suspension::SuspensionDetector;
 
 /// The extractor of the [`ServerState`].
 pub(crate) type SharedState = State<Arc<ServerState>>;
@@ -17,4 +18,5 @@ pub(crate) struct ServerState {
     pub node: Node,
     pub recorder: MetricsRecorder,
     pub bodies: BodyPool,
+    pub suspension: SuspensionDetector,
 }

@@ -163,6 +163,7 @@ impl WriteTarget {
         let change = change.with_external_version(self.external_version)?;
         let operation = Operation { key: self.key, change, if_version: self.if_version };
         check_dot_segments(&operation)?;
+        state.suspension.check_write()?;
         let result = state.node.write(&self.collection, operation, self.options).await?;
         Ok(JsonBody::encode(&WriteResultJson::from(result)))
     }
@@ -265,6 +266,7 @@ pub(super) async fn write_bulk(
     // The operations reuse the memory of the lines.
     let operations: Vec<_> = lines.into_iter().filter_map(take_operation).collect();
     let options = caller.isolate_bulk_options(options, &operations, &state.node);
+    state.suspension.check_write()?;
     let outcomes = state.node.write_bulk(&collection, operations, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
