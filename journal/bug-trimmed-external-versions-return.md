@@ -19,5 +19,6 @@ whole chunk, and a load derived the front from age and capacity alone.
 **Tests.** `versions_that_version_2_has_trimmed_stay_trimmed_until_version_3`. For the kind,
 `reopening_a_checkpoint_at_any_index_changes_no_later_result` (shards) and `reopening_a_checkpoint_at_any_index_gives_the_same_state`
 (metadata) apply random logs of every command across all versions. They found no second case.
+The finders' scripts need a trim, so their set-up now fails. A variant that requires a 409 throughout the pressure and the restarts passed.
 
 **Limit.** A checkpoint that the earlier release wrote after a trim does not show it. Such replicas may differ until the version rises.
