@@ -122,6 +122,32 @@ def test_repeated_copy_replaces_vectors_but_no_edit_of_the_target(client: Client
     assert copy_documents(3) == [[3]] * 3
 
 
+def test_failed_copy_into_an_emptied_target_can_start_again(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    client.create_collection(f"{name}-new", 1, shards=3)
+    source, target = client.open_collection(name), client.open_collection(f"{name}-new")
+    source.write_bulk({"id": id} for id in range(10))
+    reembed_documents(source, target, lambda documents: [[1]] * len(documents))
+    target.delete_by_query(filter={})
+    pages = iter([[[2.0]], []])
+    with pytest.raises(ValueError, match="returned 0 vectors"):
+        reembed_documents(source, target, lambda _: next(pages), page_size=1)
+    reembed_documents(source, target, lambda documents: [[3]] * len(documents))
+    assert [found and found.vector for found in target.get_many(range(10))] == [[3]] * 10
+
+
+def test_copy_from_another_source_is_reported(client: Client, name: str) -> None:
+    for suffix in "abc":
+        client.create_collection(f"{name}-{suffix}", 1, shards=1)
+    first, second, target = (client.open_collection(f"{name}-{suffix}") for suffix in "abc")
+    version = second.put(1, text="second").version
+    while first.put(1, text="first").version <= version:
+        pass
+    reembed_documents(first, target, lambda _: [[1]])
+    with pytest.raises(VersionConflictError, match="another source"):
+        reembed_documents(second, target, lambda _: [[1]])
+
+
 def test_reembedding_example_runs(cluster: LocalCluster) -> None:
     command = [sys.executable, str(REPOSITORY / "python/examples/reembed.py")]
     output = subprocess.check_output(command, env=os.environ | {"RAFTSEARCH_URL": cluster.urls[0]}, text=True)

@@ -53,10 +53,20 @@ def reembed_documents(
 
     Raises:
         CursorExpiredError: If deletions were missed. Start again with an empty `target`.
+        VersionConflictError: If `target` has copies from another source.
         ApiError: If `target` refused a document.
     """
     state = _Cursor(*cursor.split(":", 3)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
+
+    def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
+        """Return the version conflicts by line index, and raise any other error."""
+        conflicts: dict[int, ApiError] = {}
+        for index, error in target._write_copies(lines, state.target_empty_at or None).errors.items():
+            if not isinstance(error, VersionConflictError):
+                raise error
+            conflicts[index] = error
+        return conflicts
 
     def apply_page(page: ChangesPage) -> None:
         documents: list[Document] = [change for change in page.changes if change.op == "put"]
@@ -69,9 +79,14 @@ def reembed_documents(
             if change.op == "put":
                 line["text"], line["metadata"], line["vector"] = change.text, change.metadata, next(remaining_vectors)
             lines.append(line)
-        for error in target._write_copies(lines, state.target_empty_at or None).errors.values():
-            if not isinstance(error, VersionConflictError):
-                raise error
+        for index, conflict in write_copies(lines).items():
+            change = page.changes[index]
+            # A copy of a higher version than the source has now is of another collection or history.
+            if f"version {change.version} was already copied" not in conflict.message:
+                current = source.get(change.id, tenant=change.tenant)
+                if current and current.version == change.version:
+                    message = f"`target` has a copy of id {change.id!r} from another source; use an empty `target`"
+                    raise VersionConflictError(conflict.code, message)
 
     def copy_deleted_versions() -> None:
         has_more = True
@@ -79,6 +94,17 @@ def reembed_documents(
             page = source._export_deleted_versions(state.deleted_versions or None, tenant)
             target._import_deleted_versions(page["versions"])
             state.deleted_versions, has_more = page["cursor"], page["has_more"]
+
+    # After the first write, another call cannot know that the target was empty. So the source versions of earlier
+    # copies are reset before it.
+    if not cursor and state.target_empty_at:
+        for page in read_pages(None):
+            write_copies(
+                [
+                    BulkLine(op="delete", id=change.id, tenant=change.tenant, if_version=0, source_version=0)
+                    for change in page.changes
+                ]
+            )
 
     # A feed from the beginning has no deletion of a document that an interrupted call wrote from its own first page.
     # So a position is saved before the first write, and a resumed call also applies the changes since then.
