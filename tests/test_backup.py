@@ -3,16 +3,19 @@
 import json
 import os
 import signal
+import tempfile
 
 import pytest
 
 from support.cluster import Cluster
 from support.disks import copy_directory, flip_byte
 from support.proxy import Proxy, ProxyResponse
+from support.requests import encode_lines
 from support.s3 import MockS3
-from support.system import get_release_binary, require_programs, run_checked_command, run_command
+from support.system import BINARY, get_release_binary, require_programs, require_root, run_checked_command, run_command
 
 HELD_AT_VERSION_1 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}
+UNPRIVILEGED_USER = 65534
 SYNONYMS = {"rules": [{"terms": ["refund", "money back"], "also_finds": []}]}
 
 
@@ -159,6 +162,59 @@ def test_incomplete_restore_does_not_replace_its_backup(cluster, tmp_path):
     check_round_trip(cluster, collection, tmp_path)
 
 
+def run_refused_restore(cluster, location, *options):
+    """Leave an unfinished restore behind."""
+
+    def refuse_bulk(request, forward):
+        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
+
+    with Proxy(cluster.get_port(1), refuse_bulk) as proxy:
+        assert run_command("restore", location, "--url", proxy.url, *options).returncode == 1
+
+
+def test_unfinished_restore_of_one_collection_selects_no_backup_for_others(cluster, tmp_path):
+    dropped, other = create_tickets(cluster), create_tickets(cluster, "other")
+    back_up(cluster, tmp_path)
+    write_tickets(cluster, other, "new")
+    back_up(cluster, tmp_path)
+    cluster.send_checked(1, "DELETE", dropped)
+    run_refused_restore(cluster, tmp_path, "--collection=tickets", "--backup=1")
+    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+    assert cluster.scroll_documents(other)["0"]["text"] == "new"
+
+
+def test_retention_spares_the_backup_of_an_unfinished_restore(cluster, tmp_path):
+    collection, options = create_tickets(cluster), ("--collection=tickets", "--as=old")
+    back_up(cluster, tmp_path)
+    write_tickets(cluster, collection, "overwritten")
+    run_refused_restore(cluster, tmp_path, *options)
+    assert run_command("backup", tmp_path, "--url", cluster.get_url(), "--keep=1").returncode == 1
+    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), *options, "--merge")
+    assert cluster.scroll_documents("/v1/collections/old")["0"]["text"] == "refund"
+    back_up(cluster, tmp_path, "--keep=1")
+    assert len(list(tmp_path.glob("manifests/*"))) == 1
+
+
+def test_restore_of_a_mistyped_tenant_blocks_no_backup(cluster, tmp_path):
+    write_tickets(cluster, cluster.create_collection(multi_tenant=True), tenant="acme")
+    back_up(cluster, tmp_path)
+    command = ("restore", tmp_path, "--url", cluster.get_url(), "--collection=tickets", "--as=old", "--merge")
+    assert run_command(*command, "--tenant=amce").returncode == 1
+    run_checked_command(*command, "--tenant=acme")
+    back_up(cluster, tmp_path)
+
+
+def test_restore_by_another_user_does_not_stop_retention(cluster):
+    require_root()
+    create_tickets(cluster)
+    with tempfile.TemporaryDirectory() as location:
+        os.chown(location, UNPRIVILEGED_USER, -1)
+        options = {"user": UNPRIVILEGED_USER, "binary": f"./{BINARY.name}", "cwd": BINARY.parent}
+        back_up(cluster, location, **options)
+        drop_and_restore(cluster, location)
+        back_up(cluster, location, "--keep=1", **options)
+
+
 def create_stat_fault(path):
     require_programs("strace")
     return ("strace", "-f", "-o", os.devnull, "-P", path, "-e", "inject=statx:error=EIO")
@@ -190,6 +246,21 @@ def test_node_that_serves_nothing_costs_neither_synonyms_nor_pages(cluster, tmp_
         run_checked_command("backup", tmp_path, "--url", f"{proxy.url},{cluster.get_url()}")
     drop_and_restore(cluster, tmp_path)
     assert cluster.read_json(f"{collection}/synonyms") == SYNONYMS
+
+
+def test_node_that_serves_nothing_costs_no_deleted_versions(cluster, tmp_path):
+    collection = cluster.create_collection(shards=3)
+    lines = [{"op": "delete", "id": str(index), "external_version": 5} for index in range(3000)]
+    cluster.write_bulk(collection, lines)
+
+    def refuse(request, _):
+        return create_error(404, "not_found") if "deleted_versions" in request.path else create_error(503, "no_quorum")
+
+    with Proxy(None, refuse) as proxy:
+        run_checked_command("backup", tmp_path, "--url", f"{proxy.url},{cluster.get_url()}")
+    drop_and_restore(cluster, tmp_path)
+    items = cluster.send_checked(1, "POST", f"{collection}/bulk?timeout_ms=30000", encode_lines(lines))["items"]
+    assert {item.get("error", {}).get("code") for item in items} == {"version_conflict"}
 
 
 def test_backup_survives_a_moved_alias_and_a_dropped_collection(cluster, tmp_path):
@@ -242,6 +313,21 @@ def test_retention_spares_a_dropped_collection_whose_name_is_reused(cluster, tmp
     run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
     back_up(cluster, tmp_path, "--keep=1", "--full")
     assert sorted(path.name[:6] for path in tmp_path.glob("manifests/*")) == ["000001", "000003"]
+
+
+def test_retention_tells_a_reindexed_restore_from_a_reindexed_new_collection(cluster, tmp_path):
+    def reindex_and_back_up():
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
+        back_up(cluster, tmp_path, "--keep=1")
+        return sorted(path.name[:6] for path in tmp_path.glob("manifests/*"))
+
+    collection = create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    drop_and_restore(cluster, tmp_path)
+    assert reindex_and_back_up() == ["000002"]
+    cluster.send_checked(1, "DELETE", collection)
+    cluster.create_collection()
+    assert reindex_and_back_up() == ["000002", "000003"]
 
 
 def test_retention_deletes_the_temporary_object_of_an_interrupted_backup(cluster, tmp_path):

@@ -37,6 +37,8 @@ pub struct ExportPage {
     pub documents: ExportedDocuments,
     /// The cursor of the next page, or `None` after the last one.
     pub next: Option<String>,
+    /// Whether the earlier position is of another collection, which this one cannot have replaced by a reindex or a restore.
+    pub is_since_unrelated: bool,
 }
 
 /// The most versions of one import. A page of an export exceeds it only to complete a log entry.

@@ -36,6 +36,12 @@ impl Coordinator {
                 (ExportStart::New { minimum_index }, nodes)
             }
         };
+        // Only a restored collection begins after epoch 0.
+        let may_be_restored = match routes.generation.lineage.ancestors.first() {
+            Some(first) => !first.epochs.contains(&0),
+            None => routes.get_group(shard).get_placement().first_epoch > 0,
+        };
+        let is_since_unrelated = !may_be_restored && since.is_some_and(|token| !routes.has_issued(&token));
         let since = since.filter(|token| (token.collection, token.shard) == (routes.id, shard));
         let since = since.map_or(0, |token| token.index);
         let request = Request::Export(ExportCall { collection: routes.first_group, shard, since, start });
@@ -46,6 +52,7 @@ impl Coordinator {
                         position: Token { collection: routes.id, shard, index: reply.position },
                         document_count: reply.document_count,
                         documents: reply.documents,
+                        is_since_unrelated,
                         next: reply
                             .next
                             .map(|(export, RowAddress { source, row })| format!("{node}-{export}-{source}-{row}")),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
-use raftsearch_client::model::ErrorCode;
+use raftsearch_client::model::{ErrorCode, get_epoch};
 
 use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::ShardBackup;
@@ -78,8 +78,10 @@ pub async fn create_backup(
         }
         let own_aliases = aliases.iter().flatten().filter(|(_, target)| **target == name);
         backup.aliases = own_aliases.map(|(alias, _)| alias.clone()).collect();
-        backup.first_backup = base
-            .and_then(|base| if backup.continues_backup(base) { base.first_backup.clone() } else { Some(id.clone()) });
+        if let Some(base) = base {
+            let is_continued = continues_backup(client, &name, &backup, base).await?;
+            backup.first_backup = if is_continued { base.first_backup.clone() } else { Some(id.clone()) };
+        }
         collections.insert(name, backup);
     }
     if collections.is_empty() && !unfinished_restores.is_empty() {
@@ -88,6 +90,20 @@ pub async fn create_backup(
     let manifest = Manifest { id, added_bytes: writer.added_bytes.into_inner(), collections };
     repository.write_manifest(&manifest).await?;
     Ok(BackupResult { manifest: Some(manifest), unfinished_restores })
+}
+
+/// Returns whether the collection of `backup` is that of `earlier`, or can have replaced it by a reindex or a restore.
+async fn continues_backup(
+    client: &Client,
+    name: &str,
+    backup: &CollectionBackup,
+    earlier: &CollectionBackup,
+) -> Result<bool> {
+    let (position, earlier) = (backup.shards[0].position, earlier.shards[0].position);
+    // Earlier releases lack `is_since_unrelated`, but a collection in epoch 0 has replaced none.
+    Ok(position.collection == earlier.collection
+        || (get_epoch(position.index) > 0
+            && !client.open_collection(name).export_shard(0, Some(earlier), None).await?.is_since_unrelated))
 }
 
 /// Returns the newest backup of each of `names` that has one.

@@ -1,13 +1,13 @@
 //! The external versions of a collection's deleted documents. Each backup stores all of them.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use raftsearch_client::Client;
 use raftsearch_client::model::{DocumentKey, ErrorCode, ExportedVersion};
 
 use crate::chunk::{compress_lines, decompress_lines};
 use crate::manifest::{ObjectReference, ShardBackup};
 use crate::shard_writer::Writer;
-use crate::{CollectionBackup, Repository, RestoreOptions, run_blocking};
+use crate::{CollectionBackup, Repository, RestoreOptions, call_if_supported, run_blocking};
 
 /// An object is closed at this size before compression.
 const OBJECT_BYTES: usize = 8 << 20;
@@ -18,14 +18,12 @@ pub(crate) async fn back_up_deleted_versions(
     name: &str,
     shards: &[ShardBackup],
 ) -> Result<Vec<ObjectReference>> {
-    let collection = writer.client.open_collection(name);
-    let mut page = match collection.export_deleted_versions(None).await {
+    let read_page = async |cursor: Option<String>| {
+        let export = async |node: &Client| node.open_collection(name).export_deleted_versions(cursor.clone()).await;
         // A node of an earlier release lacks the route, and the others refuse it before cluster version 3.
-        Err(error) if matches!(error.get_code(), Some(ErrorCode::NotFound | ErrorCode::InvalidRequest)) => {
-            return Ok(Vec::new());
-        }
-        result => result?,
+        call_if_supported(writer.client, name, &[ErrorCode::NotFound, ErrorCode::InvalidRequest], export).await
     };
+    let Some(mut page) = read_page(None).await? else { return Ok(Vec::new()) };
     let (mut objects, mut lines) = (Vec::new(), Vec::new());
     loop {
         for version in page.versions {
@@ -42,7 +40,7 @@ pub(crate) async fn back_up_deleted_versions(
         if !page.has_more {
             return Ok(objects);
         }
-        page = collection.export_deleted_versions(Some(page.cursor)).await?;
+        page = read_page(Some(page.cursor)).await?.context("the cluster refused a later page of deleted versions")?;
     }
 }
 

@@ -37,8 +37,8 @@ mod unfinished;
 
 use std::collections::BTreeMap;
 
-use raftsearch_client::Client;
 use raftsearch_client::model::ErrorCode;
+use raftsearch_client::{Client, ClientError};
 
 pub use create::{BackupOptions, BackupResult, create_backup};
 pub use exclusions::ExcludedTenants;
@@ -68,4 +68,28 @@ async fn list_aliases(client: &Client) -> anyhow::Result<Option<BTreeMap<String,
 
 fn get_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
     error.downcast_ref::<raftsearch_client::ClientError>()?.get_code()
+}
+
+/// Returns the result of `call` on any node, or `None` if the cluster's version lacks it. One of `unsupported_codes` shows
+/// that only on a node that serves the collection `name`: the cluster may have refused another for its old release.
+async fn call_if_supported<T>(
+    client: &Client,
+    name: &str,
+    unsupported_codes: &[ErrorCode],
+    call: impl AsyncFn(&Client) -> Result<T, ClientError>,
+) -> Result<Option<T>, ClientError> {
+    // `client` comes first, because it avoids the nodes that have not responded.
+    for node in std::iter::once(client.clone()).chain(client.split_by_node()) {
+        if let Ok(result) = call(&node).await {
+            return Ok(Some(result));
+        }
+    }
+    let call_member = async |node: &Client| {
+        node.get_collection(name).await?;
+        match call(node).await {
+            Err(error) if error.get_code().is_some_and(|code| unsupported_codes.contains(&code)) => Ok(None),
+            result => result.map(Some),
+        }
+    };
+    client.run_on_one_node(call_member).await
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use raftsearch_client::model::{CollectionSettings, Token, get_epoch};
+use raftsearch_client::model::{CollectionSettings, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -66,13 +66,6 @@ pub struct CollectionBackup {
 }
 
 impl CollectionBackup {
-    /// Returns whether the collection is that of `earlier`, or can have replaced it by a reindex or a restore. One that
-    /// only reuses the name starts at epoch 0.
-    pub(crate) fn continues_backup(&self, earlier: &Self) -> bool {
-        let (position, earlier) = (self.shards[0].position, earlier.shards[0].position);
-        position.collection == earlier.collection || get_epoch(position.index) > 0
-    }
-
     /// Returns the live documents of all tenants.
     pub fn get_document_count(&self) -> u64 {
         self.shards.iter().map(|shard| shard.document_count).sum()

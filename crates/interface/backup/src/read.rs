@@ -46,6 +46,20 @@ pub(crate) async fn read_collection(
     counts.buffer_unordered(concurrency).try_fold(0, async |total, count| Ok(total + count)).await
 }
 
+/// Returns whether a chunk of `collection` has a document of `tenant`, live or not.
+pub(crate) async fn stores_tenant(
+    repository: &Repository,
+    collection: &CollectionBackup,
+    tenant: &str,
+) -> Result<bool> {
+    for chunk in collection.shards.iter().flat_map(|shard| &shard.chunks) {
+        if read_chunk(repository, chunk).await?.iter().any(|document| document.key.tenant == tenant) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 async fn read_shard(
     repository: &Repository,
     shard: &ShardBackup,

@@ -15,8 +15,8 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 
-use crate::Manifest;
 use crate::manifest::ObjectReference;
+use crate::{Manifest, UnfinishedRestore};
 
 const MANIFESTS: &str = "manifests";
 pub(crate) const OBJECTS: &str = "objects";
@@ -137,8 +137,14 @@ impl Repository {
     }
 
     /// Removes each collection of `newest` from all but the newest `kept_count` backups that hold it. Then deletes the
-    /// backups that hold nothing and the objects that no backup needs. Returns how many backups it deleted.
-    pub async fn delete_old_backups(&self, newest: &Manifest, kept_count: usize) -> Result<usize> {
+    /// backups that hold nothing and the objects that no backup needs. It spares the backups that `restores` need to
+    /// continue. Returns how many backups it deleted.
+    pub async fn delete_old_backups(
+        &self,
+        newest: &Manifest,
+        kept_count: usize,
+        restores: &[UnfinishedRestore],
+    ) -> Result<usize> {
         let mut unused_names = BTreeSet::from_iter(self.list_directory(OBJECTS).await?);
         unused_names.retain(|name| name.len() == CHECKSUM_LENGTH && name.bytes().all(|byte| byte.is_ascii_hexdigit()));
         let mut backup_counts: HashMap<&String, usize> = newest.collections.keys().map(|name| (name, 0)).collect();
@@ -149,7 +155,9 @@ impl Repository {
             manifest.collections.retain(|name, _| {
                 backup_counts.get_mut(name).is_none_or(|count| {
                     *count += 1;
-                    *count <= kept_count || Some(id) < newest.collections[name].first_backup.as_ref()
+                    *count <= kept_count
+                        || Some(id) < newest.collections[name].first_backup.as_ref()
+                        || restores.iter().any(|restore| restore.backup == *id)
                 })
             });
             manifest.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
@@ -164,7 +172,8 @@ impl Repository {
         }
         let deleted_count = empty_paths.len();
         self.delete_paths(empty_paths).await?;
-        self.delete_paths(self.read_restores().await?.1).await?;
+        // These files are empty, and their directory belongs to the user who ran the first restore.
+        self.delete_paths(self.read_restores().await?.1).await.ok();
         self.delete_temporary_files()?;
         self.delete_paths(unused_names.iter().map(|name| get_object_path(name)).collect()).await?;
         Ok(deleted_count)

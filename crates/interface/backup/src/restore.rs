@@ -12,7 +12,7 @@ use raftsearch_client::model::{
 use raftsearch_client::{Client, ClientError};
 
 use crate::deleted_versions::restore_deleted_versions;
-use crate::read::read_collection;
+use crate::read::{read_collection, stores_tenant};
 use crate::synonyms::{read_synonyms, restore_synonyms};
 use crate::unfinished::{UnfinishedRestore, read_collection_id};
 use crate::{CollectionBackup, ExcludedTenants, Progress, Repository, list_aliases, run_blocking};
@@ -26,6 +26,8 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct RestoreOptions {
     /// The id of the backup.
     pub backup_id: String,
+    /// Whether the restore is limited to one collection of the backup.
+    pub is_single_collection: bool,
     /// The only tenant to restore.
     pub tenant: Option<String>,
     /// The tenants to leave out.
@@ -90,6 +92,10 @@ pub async fn restore_collection(
             }
         }
         Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
+            // No later restore would finish the record of a mistyped tenant.
+            if let Some(tenant) = tenant {
+                require_tenant(repository, backup, tenant, stores_tenant(repository, backup, tenant).await?).await?;
+            }
             record_error = create_collection(client, repository, backup, name, options).await?;
         }
         Err(error) => return Err(error.into()),
@@ -108,9 +114,8 @@ pub async fn restore_collection(
     };
     let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
     let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
-    if let Some(tenant) = tenant.filter(|_| document_count == 0) {
-        let has_synonyms = read_synonyms(repository, backup).await?.contains_key(tenant);
-        ensure!(has_synonyms, "the backup has no document of tenant \"{tenant}\"");
+    if let Some(tenant) = tenant {
+        require_tenant(repository, backup, tenant, document_count > 0).await?;
     }
     let result = restore_synonyms(client, name, repository, backup, options).await;
     if let Some(refusal) = first_refusal.get() {
@@ -120,6 +125,17 @@ pub async fn restore_collection(
     versions_result.context("the documents are complete, but not the external versions of deleted ones")?;
     let excluded = excluded_count.into_inner();
     Ok(RestoreResult { restored: document_count - excluded, excluded, omitted_synonym_count, record_error })
+}
+
+async fn require_tenant(
+    repository: &Repository,
+    backup: &CollectionBackup,
+    tenant: &str,
+    has_documents: bool,
+) -> Result<()> {
+    let is_present = has_documents || read_synonyms(repository, backup).await?.contains_key(tenant);
+    ensure!(is_present, "the backup has no document of tenant \"{tenant}\"");
+    Ok(())
 }
 
 /// Points the aliases of `backup` to the collection `name`. Returns those that it left alone, because they name
@@ -146,7 +162,13 @@ async fn create_collection(
 ) -> Result<Option<anyhow::Error>> {
     let request = create_request(client, backup, options).await?;
     let (backup_id, tenant) = (options.backup_id.clone(), options.tenant.clone());
-    let record = UnfinishedRestore { backup: backup_id, name: name.to_owned(), tenant, collection: None };
+    let record = UnfinishedRestore {
+        backup: backup_id,
+        name: name.to_owned(),
+        tenant,
+        is_single_collection: options.is_single_collection,
+        collection: None,
+    };
     let record_error = repository.record_restore(&record).await.err();
     let creation = client.create_collection(name, &request).await;
     if record_error.is_none() && !creation.as_ref().is_err_and(|error| error.is_transient()) {

@@ -7,28 +7,13 @@ use raftsearch_client::model::{ErrorCode, SynonymRule, SynonymSet, TenantSynonym
 use raftsearch_textquery::SynonymMap;
 
 use crate::chunk::EncodedObject;
-use crate::{CollectionBackup, Repository, RestoreOptions};
+use crate::{CollectionBackup, Repository, RestoreOptions, call_if_supported};
 
 /// Returns `None` if no tenant has synonyms.
 pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Option<EncodedObject>> {
-    let synonyms = fetch_synonyms(client, name).await?;
+    let export = async |node: &Client| node.open_collection(name).export_synonyms().await;
+    let synonyms = call_if_supported(client, name, &[ErrorCode::NotFound], export).await?.unwrap_or_default();
     Ok((!synonyms.is_empty()).then(|| serde_json::to_vec(&synonyms)).transpose()?.map(EncodedObject::new))
-}
-
-async fn fetch_synonyms(client: &Client, name: &str) -> Result<TenantSynonyms> {
-    for node in client.split_by_node() {
-        if let Ok(synonyms) = node.open_collection(name).export_synonyms().await {
-            return Ok(synonyms);
-        }
-    }
-    let export = async |node: &Client| match node.open_collection(name).export_synonyms().await {
-        // A node of the first release lacks the route. If it serves the collection, the cluster has no synonyms.
-        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-            node.get_collection(name).await.map(|_| TenantSynonyms::new())
-        }
-        result => result,
-    };
-    Ok(client.run_on_one_node(export).await?)
 }
 
 pub(crate) async fn read_synonyms(repository: &Repository, backup: &CollectionBackup) -> Result<TenantSynonyms> {

@@ -21,6 +21,9 @@ pub struct UnfinishedRestore {
     pub name: String,
     /// The only tenant of the restore.
     pub tenant: Option<String>,
+    /// Whether the restore was limited to this collection.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_single_collection: bool,
     /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
     pub(crate) collection: Option<CollectionId>,
 }

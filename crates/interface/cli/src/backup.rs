@@ -112,13 +112,14 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
         drop(progress_bar);
         print_line(format_backups(&manifest))?;
         if let Some((manifest, kept_count)) = manifest.zip(keep) {
-            let deleted_count = repository.delete_old_backups(&manifest, kept_count.get()).await?;
+            let deleted_count =
+                repository.delete_old_backups(&manifest, kept_count.get(), &unfinished_restores).await?;
             print_line(format_args!("Deleted {deleted_count} older backups."))?;
         }
         let names = Vec::from_iter(unfinished_restores.into_iter().map(|restore| restore.name));
         ensure!(
             names.is_empty(),
-            "left out the collections {names:?}, whose restore has not finished; complete it with `restore --merge`, or drop them"
+            "left out the collections {names:?}, whose restore has not finished; repeat its command with --merge, or drop them"
         );
         Ok(())
     };
@@ -166,10 +167,10 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let target_name = new_name.as_deref().or(collection.as_deref());
     let mut selection = source.backup;
     if may_merge && selection.is_none() {
-        // An interrupted restore continues with its own backup, whichever were added since.
+        // An interrupted restore continues with its own backup, whichever were added since. A wider one is no continuation.
         for restore in repository.find_restores(&client, target_name).await? {
-            if target_name.is_some()
-                || repository.read_manifest(&restore.backup).await?.collections.contains_key(&restore.name)
+            if (target_name.is_some() || !restore.is_single_collection)
+                && (restore.tenant.is_none() || restore.tenant == tenant)
             {
                 selection = selection.max(Some(restore.backup));
             }
@@ -181,6 +182,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
     let options = RestoreOptions {
         backup_id: manifest.id.clone(),
+        is_single_collection: collection.is_some(),
         tenant,
         excluded_tenants,
         shards,

@@ -24,6 +24,9 @@ pub struct ExportPageJson<'a> {
     unchanged: String,
     /// The `cursor` of the next page, or null after the last page.
     next: Option<String>,
+    /// True if `since` is of another collection, which this one cannot have replaced by a reindex or a restore.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_since_unrelated: bool,
 }
 
 /// Encodes the response to an export.
@@ -34,17 +37,18 @@ pub fn encode_export_page(page: &ExportPage) -> Vec<u8> {
         documents: page.documents.changed.iter().map(DocumentJson::new).collect(),
         unchanged: STANDARD.encode(page.documents.unchanged.as_flattened()),
         next: page.next.clone(),
+        is_since_unrelated: page.is_since_unrelated,
     })
 }
 
 /// Decodes the response to an export.
 pub fn decode_export_page(body: &[u8]) -> Result<ExportPage> {
-    let ExportPageJson { position, document_count, documents, unchanged, next } = decode(body)?;
+    let ExportPageJson { position, document_count, documents, unchanged, next, is_since_unrelated } = decode(body)?;
     let bytes = STANDARD.decode(unchanged).ok();
     let Some((unchanged, [])) = bytes.as_deref().map(<[u8]>::as_chunks) else {
         return Err(Error::invalid_request("`unchanged` is not a list of fingerprints in base64"));
     };
     let changed = documents.into_iter().map(DocumentJson::into_document).collect::<Result<_>>()?;
     let documents = ExportedDocuments { changed, unchanged: unchanged.to_vec() };
-    Ok(ExportPage { position: position.parse()?, document_count, documents, next })
+    Ok(ExportPage { position: position.parse()?, document_count, documents, next, is_since_unrelated })
 }
