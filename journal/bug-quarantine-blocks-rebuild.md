@@ -11,6 +11,9 @@ never had a forced recovery: such a shard has every entry that the old disk ackn
 for all shards, and nothing after a forced recovery of the metadata. A shard of two replicas has no majority before its rebuild, so the
 operator still decides about its files.
 
-**Test.** `quarantine_is_removed_for_lack_of_space_except_for_a_last_copy`.
+The first version also deleted the quarantine of an earlier cluster, as a reviewing model saw. A quarantine's name now ends with its
+cluster's id, and one with another id or none is never deleted.
+
+**Tests.** `quarantine_is_removed_for_lack_of_space_except_for_a_last_copy` and `a_quarantine_of_another_or_an_unknown_cluster_is_never_removed`.
 
 **Cost.** On a small disk the quarantine may be gone before anybody has examined it.

@@ -34,9 +34,10 @@ impl MultiRaft {
         Ok(self.call_driver(|sender| Command::DiscardFiles { group, min_index, sender }).await??)
     }
 
-    /// Removes the files of `groups` from the quarantined directories, or with `None` these directories themselves.
+    /// Removes the files of `groups` from this cluster's quarantines, or with `None` these directories themselves.
     pub async fn remove_quarantined_files(&self, groups: Option<&[GroupId]>) -> io::Result<()> {
-        for path in self.get_recovery().list_quarantines().await? {
+        let recovery = self.get_recovery();
+        for path in recovery.list_quarantines().await?.into_iter().filter(|path| recovery.is_own_quarantine(path)) {
             let get_directory = |group: &GroupId| path.join(GROUPS_DIRECTORY).join(group.to_string());
             let directories = groups.map_or(vec![path.clone()], |groups| groups.iter().map(get_directory).collect());
             remove_directories(self.shared.runtime.clone(), directories).await?;

@@ -163,12 +163,18 @@ pub(crate) fn list_quarantines(runtime: &Runtime, directory: &Path) -> io::Resul
     Ok(names.filter(|name| name.starts_with(QUARANTINE_PREFIX)).map(|name| directory.join(name)).collect())
 }
 
+/// Returns the end of the name of a quarantine that is known to hold data of the cluster of `genesis`.
+pub(crate) fn format_cluster_suffix(genesis: &crate::Genesis) -> String {
+    format!("-cluster-{:016x}", genesis.cluster_id)
+}
+
 fn quarantine_data(runtime: &Runtime, directory: &Path, identity: &Identity) -> io::Result<()> {
     if has_data(runtime, directory)? {
         // An old copy that is restored over the directory can bring a disk id back, so the name has a random part.
         let name =
             format!("{QUARANTINE_PREFIX}{:016x}-{:04x}", identity.history.current.disk_id, generate_id(runtime) as u16);
-        let target = directory.join(name);
+        let suffix = identity.genesis.as_ref().map(format_cluster_suffix).unwrap_or_default();
+        let target = directory.join(name + &suffix);
         runtime.disk.rename(&directory.join(DATA_NAME), &target)?;
         tracing::warn!(path = %target.display(), "quarantined the old data; delete it once the cluster is healthy");
         metrics::counter!("raftsearch_recovery_quarantined_disks_total").increment(1);

@@ -11,7 +11,7 @@ use raftsearch_runtime::Pool;
 use raftsearch_transport::{NodeId, Transport};
 
 use crate::boot::Boot;
-use crate::directory::{DirectoryLock, list_quarantines};
+use crate::directory::{DirectoryLock, format_cluster_suffix, list_quarantines};
 use crate::{DiskId, Genesis, Log, WATERMARK_BYTES};
 
 /// A member of a cluster that may take part in Raft. Its disk id and genesis never change. Cloning is cheap.
@@ -58,6 +58,11 @@ impl Recovery {
             .runtime
             .run_blocking(Pool::Disk, move || list_quarantines(&boot.runtime, &boot.config.data_directory))
             .await
+    }
+
+    /// Returns whether the quarantine at `path` is known to hold data of this cluster.
+    pub fn is_own_quarantine(&self, path: &Path) -> bool {
+        path.to_string_lossy().ends_with(&format_cluster_suffix(&self.genesis))
     }
 
     /// Returns the cluster's genesis.

@@ -120,3 +120,18 @@ fn a_full_follower_of_another_group_does_not_block_a_purge() {
         cluster.wait_until_converged(lagging, &[1, 2, 3]).await;
     });
 }
+
+#[test]
+fn a_quarantine_of_another_or_an_unknown_cluster_is_never_removed() {
+    run_cluster(1, 1, Tuning::default(), async |cluster| {
+        let disk = cluster.get_host(1).start().disk;
+        for directory in ["/data/quarantine-1-1", "/data/quarantine-1-1-cluster-0000000000000001"] {
+            disk.create_directory(directory.as_ref()).unwrap();
+            disk.create_file(format!("{directory}/file").as_ref()).unwrap();
+        }
+        cluster.start(1);
+        cluster.wait_until("the node starts", || cluster.find_node(1).is_some()).await;
+        cluster.find_node(1).unwrap().remove_quarantined_files(None).await.unwrap();
+        assert_eq!(cluster.list_files(1, "quarantine-").len(), 2);
+    });
+}
