@@ -17,3 +17,7 @@ A first version also allowed for numbers that grow when stored, until its test s
 **Test.** `test_every_stored_document_is_restored` and the four tests after it in `tests/test_backup.py`.
 
 **Cost.** A bulk line's parsed form can be larger.
+
+**Independent test.** A model that did not write the fix stored deeply nested and large metadata, extreme numbers,
+control characters and unusual ids with the previous release, and restored its backups and new ones after an upgrade.
+All documents were equal.

@@ -16,3 +16,7 @@ then without. A backup of only version 1 collections has a version 1 manifest.
 `tests/test_backup.py`. The slow first page takes over two minutes, and was checked only with its script.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix took 12 backups while nodes were killed and paused, used keys
+that are limited to one collection, and alternated the commands of two releases on one location. None failed. It did not
+try S3's retries, slow uploads or mixed clusters.

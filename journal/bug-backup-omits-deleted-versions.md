@@ -14,3 +14,8 @@ deletion. From version 3 on, a record has a digest of its tenant, which a reinde
 
 **Cost.** Each backup reads all such versions, and then has manifest version 3, so that no earlier `--keep` deletes their objects. A cluster
 at version 2 cannot export or import them. A restore begins their 7 days again.
+
+**Independent test.** A model that did not write the fix restored 12 backups that were taken under versioned writes,
+kills and pauses, to other shard counts, and replayed each document's last acknowledged version: all were refused.
+Exclusions, damaged objects, deletions from version 2 and ten kinds of API key behaved as documented. It found that [one
+node's 404 left the versions out](bug-backup-omits-deleted-versions-after-404.md).

@@ -17,3 +17,9 @@ A backup to another location, or after a restore from a read-only one, cannot se
 `test_retention_spares_a_dropped_collection_whose_name_is_reused` and `test_overlapping_backup_is_refused`.
 
 **Cost.** A restore writes to the location. On S3, the backup after a killed one waits a minute.
+
+**Independent test.** A model that did not write the fix combined failed restores, reused names and simultaneous backups
+with `--keep`. It found bugs with [a reindex](bug-retention-deletes-backups-after-reindex.md), [an unfinished restore's
+backup](bug-retention-deletes-backup-of-unfinished-restore.md),
+[`--merge`](bug-merge-selects-backup-of-another-restore.md), [the record](bug-restore-record-fails-backups.md) and [a
+restore under a dropped name](bug-restore-under-dropped-name-ends-its-backups.md).

@@ -19,3 +19,7 @@ a collection is an error.
 that serves nothing, the moved alias, the successor and the limited keys.
 
 **Cost.** One more request per collection.
+
+**Independent test.** A model that did not write the fix excluded a tenant, and listed a refused node of the previous
+release in `--url`. It found [the same mistake for deleted versions](bug-backup-omits-deleted-versions-after-404.md). It
+tried no new faults of listings.

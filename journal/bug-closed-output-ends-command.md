@@ -13,3 +13,6 @@
 `test_failed_import_is_reported_with_a_closed_output`.
 
 **Cost.** `export | head` fails under `pipefail`, as other programs do.
+
+**Independent test.** A model that did not write the fix ran `backup` and `restore` with a full device, a closed
+descriptor and a closed pipe for both outputs. Each either finished its work or exited with 1.

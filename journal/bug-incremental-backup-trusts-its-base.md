@@ -17,3 +17,6 @@ protect clusters of the earlier versions.
 
 **Cost.** An incremental backup stores as little as before, but reads as much as a full one and a check. It holds about
 50 bytes per document of the shards in progress. A tenant's restore reads all chunks. Not timed.
+
+**Independent test.** A model that did not write the fix damaged each object in turn, and restored 12 successive backups
+that were taken under writes and node faults. Every next backup was intact, and no acknowledged write was missing.

@@ -16,3 +16,7 @@ empty passes that position as `empty_at`, which voids earlier copies. Deleted do
 
 **Cost.** It needs cluster version 3. The target keeps 8 bytes of memory per copied change for 7 days, and a write that is delayed for longer is
 not refused. A key with `tenants` cannot copy deleted versions, because a hash does not prove its tenant.
+
+**Independent test.** A model that did not write the fix ran two copies at once under versioned writes, kills, pauses
+and a reindex of the target. The target equaled the source and refused each document's last acknowledged version. It
+found that [repeated copies could skip documents](bug-repeated-reembedding-skips-documents.md).

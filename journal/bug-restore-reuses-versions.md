@@ -15,3 +15,6 @@ in the metadata was rejected: restore drills would exhaust the 4,095 epochs, and
 
 **Cost.** Such an epoch has room for at least 2^39 entries instead of 2^40. The versions of two restores are distinct, but not ordered.
 A forced recovery still begins at the first index of its epoch.
+
+**Independent test.** A model that did not write the fix restored one backup three times while a node was down, and
+restarted nodes afterward. The replicas recovered, and no version repeated.

@@ -14,3 +14,6 @@ first write, and a call that resumes there also applies the changes since.
 **Test.** `test_resumed_copy_deletes_the_documents_of_an_unsaved_page` in `python/tests/test_changes.py`.
 
 **Cost.** A first copy's early cursors are a few bytes per shard longer.
+
+**Independent test.** A model that did not write the fix ran 25 copies whose `save_cursor` failed at random while
+documents were deleted and written. Each resumed copy ended with the source's ids.
