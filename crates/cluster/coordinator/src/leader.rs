@@ -19,6 +19,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(20);
 /// The wait before an entry is offered again to a leader whose builds are behind, or a quarter of the wait so far if
 /// that is longer.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
+/// A refused proposal is not sent again this close to its deadline, which would leave its outcome unknown.
+const MAX_RETRY_MARGIN: Duration = Duration::from_millis(100);
 /// How often a pending call checks whether its node is still alive and still leads.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the first attempt waits for a live node. Each further attempt waits twice as long.
@@ -86,6 +88,7 @@ impl Coordinator {
         mut may_retry: impl FnMut() -> bool,
     ) -> Result<LeaderReply, LeaderFailure> {
         let is_proposal = matches!(action, LeaderAction::Propose(_));
+        let retry_margin = MAX_RETRY_MARGIN.min((deadline - self.runtime.now()) / 10);
         let mut is_unresolved = false;
         let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
         let mut backoff = MIN_BACKOFF;
@@ -98,6 +101,9 @@ impl Coordinator {
             }
             let Some(node) = self.choose_leader(route, hint.take(), &asked) else {
                 if !may_have_leader && !is_unresolved && !self.cluster.is_resuming() {
+                    break LeaderFailure::NoQuorum;
+                }
+                if is_proposal && !is_unresolved && self.runtime.now() + backoff + retry_margin >= deadline {
                     break LeaderFailure::NoQuorum;
                 }
                 self.runtime.clock.sleep_until(deadline.min(self.runtime.now() + backoff)).await;

@@ -117,10 +117,13 @@ impl Node {
     }
 }
 
-/// If no line has committed and some have timed out, nothing confirms the settings by which the others are invalid.
+/// If no shard has evaluated a line and some have timed out, nothing confirms the settings by which the others are invalid.
 fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Result<WriteResult>> {
     let is_unknown = |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
-    if results.iter().all(Result::is_err) && results.iter().any(is_unknown) {
+    let is_evaluated = |result: &Result<_>| {
+        result.as_ref().err().is_none_or(|error| matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound))
+    };
+    if !results.iter().any(is_evaluated) && results.iter().any(is_unknown) {
         let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
         for error in errors.filter(|error| error.code == ErrorCode::InvalidRequest) {
             let cause = format!("the node cannot confirm that the line is invalid ({error})");
@@ -134,4 +137,18 @@ fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Res
 fn is_refusal(error: &Error) -> bool {
     use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, Overloaded};
     matches!(error.code, CollectionNotFound | NoQuorum | Overloaded | DiskFull)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_failed_in_its_shard_confirms_the_invalid_ones() {
+        use ErrorCode::{InvalidRequest, NoQuorum, OutcomeUnknown, VersionConflict};
+        for (other_code, expected_code) in [(VersionConflict, InvalidRequest), (OutcomeUnknown, NoQuorum)] {
+            let results = [InvalidRequest, other_code, OutcomeUnknown].map(|code| Err(Error::new(code, "")));
+            assert_eq!(withhold_unconfirmed_errors(results.into()).remove(0).unwrap_err().code, expected_code);
+        }
+    }
 }

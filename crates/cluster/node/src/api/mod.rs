@@ -21,7 +21,7 @@ use std::time::Duration;
 use raftsearch_admission::{Access, Permit};
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, Result};
+use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, Result};
 use raftsearch_runtime::Instant;
 
 pub use self::requests::RequestScope;
@@ -115,7 +115,8 @@ impl<'a> Context<'a> {
                 continue;
             }
             if !self.try_sync_catalog().await {
-                if Box::pin(self.is_confirmed_by_shard(&entry)).await {
+                // A shard does not confirm the cluster version, which may have risen.
+                if version == FormatVersion::LATEST && Box::pin(self.is_confirmed_by_shard(&entry)).await {
                     return result;
                 }
                 if !self.member.sync_catalog(self.deadline).await {

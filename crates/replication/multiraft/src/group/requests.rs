@@ -56,9 +56,10 @@ impl Group {
         }
     }
 
-    /// Appends all queued proposals as one batch. During a leadership transfer they wait for its result.
+    /// Appends all queued proposals as one batch. During a leadership transfer they wait for its result, unless the group
+    /// commits nothing.
     pub(super) fn append_proposals(&mut self, context: &mut Context) {
-        if self.proposals.is_empty() || self.raft.lead_transferee.is_some() {
+        if self.proposals.is_empty() || (self.raft.lead_transferee.is_some() && !self.handle.is_commit_stalled()) {
             return;
         }
         self.refuse_proposals_without_space(context);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_model::{
     Change, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, Text, WriteOptions,
 };
@@ -58,4 +59,21 @@ fn follower_that_receives_no_entries_leaves_default_searches_to_the_others() {
             set_log_latency(Duration::ZERO);
         });
     }
+}
+
+#[test]
+fn write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown() {
+    run_scenario(0..4, (1, 3), async |harness| {
+        let [leader, follower, healthy] = harness.list_roles().await;
+        let set_log_latency =
+            |latency| [&leader, &follower].map(|member| member.host.set_pool_latency(Pool::Log, latency..=latency));
+        set_log_latency(Duration::from_secs(10));
+        let write_after = async |delay_ms| {
+            harness.sleep_millis(delay_ms).await;
+            harness.write(&healthy, create_delete(0), WriteOptions::default()).await.unwrap().unwrap_err().code
+        };
+        let (_, codes) = futures::join!(write_after(0), join_all((2000..4000).step_by(7).map(write_after)));
+        assert!(codes.iter().all(|&code| code == ErrorCode::NoQuorum), "{codes:?}");
+        set_log_latency(Duration::from_millis(1));
+    });
 }

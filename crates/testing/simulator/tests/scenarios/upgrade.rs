@@ -81,3 +81,33 @@ fn a_feed_cursor_from_right_after_the_upgrade_does_not_expire() {
         member.call(TIMEOUT, |node| read_changes(node, FeedStart::Cursor(cursor))).await.unwrap();
     });
 }
+
+#[test]
+fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
+    let create_cluster = |simulation| {
+        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V1))
+    };
+    for shard_count in 1..6 {
+        run_scenario_on(0..1, create_cluster, (shard_count, 3), async |harness| {
+            let [leader, stale, _] = harness.list_metadata_roles();
+            let network = harness.cluster.simulation.get_network();
+            let last_entry = get_metadata_replica(&leader).get_last_term_and_index();
+            let cut_link = async {
+                while get_metadata_replica(&leader).get_last_term_and_index() == last_entry {
+                    harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+                }
+                // The node still reaches a shard that another node leads.
+                network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
+            };
+            futures::join!(leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await), cut_link)
+                .0
+                .unwrap()
+                .unwrap();
+            let text = Some(Text::Fields(vec![("subject".into(), "Refund".into())]));
+            let patch = Operation { change: Change::Patch(Content { text, ..Content::default() }), ..create_delete(0) };
+            let write = async |node: Node| node.write("main", patch, WriteOptions::default()).await;
+            assert_eq!(stale.call(TIMEOUT, write).await.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+            network.heal();
+        });
+    }
+}
