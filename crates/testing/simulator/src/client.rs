@@ -95,7 +95,8 @@ impl<'a> Client<'a> {
             let result = result.map(|result| Ok(vec![result]));
             vec![Call::Write { operations, is_bulk: false, idempotency_key, result }]
         };
-        self.send(member, timeout, request, create_calls).await
+        let result = self.send(member, timeout, request, create_calls).await?;
+        Some(result.inspect(|written| self.cluster.check_retirement(member, written.token.collection)))
     }
 
     /// Sends a bulk write through `member`.

@@ -160,6 +160,11 @@ impl Cluster {
         self.members.borrow().clone()
     }
 
+    /// Returns whether any disk may hold damage that its node has not noticed.
+    pub(crate) fn has_damaged_member(&self) -> bool {
+        self.list_members().iter().any(|member| member.is_damaged.get())
+    }
+
     /// Returns the hosts of [`Cluster::list_members`].
     pub fn list_hosts(&self) -> Vec<Host> {
         self.list_members().iter().map(|member| member.host.clone()).collect()

@@ -1,26 +1,33 @@
-//! Creation and removal of collections while faults strike.
+//! Creation and removal of collections, aliases and API keys while faults strike.
 
 use std::future::Future;
+use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_model::{
-    Change, CollectionRequest, Content, DocumentKey, ErrorCode, Operation, Result, SearchRequest, Text, Token,
-    WriteOptions,
+    Action, ApiKey, Change, CollectionRequest, Content, DocumentKey, ErrorCode, Grant, Operation, Result,
+    SearchRequest, Text, Token, WriteOptions,
 };
-use raftsearch_node::Node;
+use raftsearch_node::{Node, RequestScope};
+use rand::Rng;
 
-use crate::Cluster;
 use crate::client::ADMINISTRATION_TIMEOUT;
 use crate::convergence::PROGRESS_TIMEOUT;
+use crate::{Cluster, Member};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+/// It outlasts the key lease of an unreachable node, which a revocation waits for.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const NAME: &str = "temporary";
+const ALIAS: &str = "alias";
 
-/// Checks that, once the call has returned, no node denies a created collection or serves a dropped one.
+/// Checks that, once the call has returned, no node denies a created collection, alias or API key, or serves a removed
+/// one. An attempt that the client has abandoned keeps running, as it does behind a proxy.
 pub(crate) struct CollectionChurn<'a> {
     cluster: &'a Cluster,
     request: CollectionRequest,
-    /// Part of the name. It changes after a call whose outcome was unknown, because that call may still take effect.
-    generation: u32,
+    cycle_count: u32,
     /// A token of an earlier collection.
     old_token: Option<Token>,
 }
@@ -29,18 +36,21 @@ impl<'a> CollectionChurn<'a> {
     pub fn new(cluster: &'a Cluster, main_request: &CollectionRequest) -> Self {
         let request =
             CollectionRequest { shards: Some(2), replicas: main_request.replicas, ..CollectionRequest::new(1) };
-        Self { cluster, request, generation: 0, old_token: None }
+        Self { cluster, request, cycle_count: 0, old_token: None }
     }
 
-    /// Creates a collection, uses it and drops it.
+    /// Creates a collection with an alias and an API key, uses them and removes them.
     pub async fn run_cycle(&mut self) -> Result<(), String> {
-        let name = format!("temporary-{}", self.generation);
+        self.cycle_count += 1;
+        // Below version 3 an abandoned attempt may still take effect, so its name is not used again.
+        let are_results_recorded = self.cluster.has_latest_version();
+        let name = if are_results_recorded { NAME.to_owned() } else { format!("{NAME}-{}", self.cycle_count) };
         let request = self.request.clone();
         let create = |node: Node, name: String| {
             let request = request.clone();
             async move { node.create_collection(&name, request).await.map(drop) }
         };
-        let is_creation_settled = self.repeat_until_done(&name, create, None).await?;
+        let is_creation_settled = self.repeat_until_done(&name, create).await? || are_results_recorded;
 
         self.check_search(&name, Vec::new(), |result| match result {
             Ok(hit_count) => hit_count == 0,
@@ -52,42 +62,94 @@ impl<'a> CollectionChurn<'a> {
         }
         let token = self.check_write(&name, |result| result != Err(ErrorCode::CollectionNotFound)).await;
         self.old_token = token.or(self.old_token);
+        if are_results_recorded {
+            self.run_alias_and_key_cycle().await?;
+        }
 
-        let remove = |node: Node, name: String| async move { node.drop_collection(&name).await };
-        let is_drop_settled = self.repeat_until_done(&name, remove, Some(ErrorCode::CollectionNotFound)).await?;
+        self.repeat_until_done(&name, |node, name| async move { node.drop_collection(&name).await }).await?;
         if is_creation_settled {
             self.check_search(&name, Vec::new(), |result| result.is_err()).await;
             self.check_write(&name, |result| result.is_err()).await;
         }
-        self.generation += u32::from(!is_creation_settled || !is_drop_settled);
         Ok(())
     }
 
-    /// Repeats `request` until it succeeds, or fails with `repeated_code` after an attempt that failed otherwise.
-    /// Returns whether the first attempt succeeded.
+    async fn run_alias_and_key_cycle(&self) -> Result<(), String> {
+        let key_id = self.cycle_count.to_string();
+        let create_key = |node: Node, id| async move {
+            let grant = Grant { actions: vec![Action::Search], ..Grant::default() };
+            node.create_key(&ApiKey { id, secret_hash: [0; 32], grant }).await
+        };
+        self.repeat_until_done(&key_id, create_key).await?;
+        self.repeat_until_done(ALIAS, |node, alias| async move { node.set_alias(&alias, NAME).await }).await?;
+        self.check_existence(true).await;
+        self.repeat_until_done(ALIAS, |node, alias| async move { node.remove_alias(&alias).await }).await?;
+        self.repeat_until_done(&key_id, |node, id| async move { node.revoke_key(&id).await }).await?;
+        self.check_existence(false).await;
+        metrics::counter!("simulator_revocations_total").increment(1);
+        Ok(())
+    }
+
+    /// Checks that no abandoned attempt has restored what the last cycle removed.
+    pub async fn check_removals(&self) {
+        self.check_existence(false).await;
+        self.check_search(NAME, Vec::new(), |result| result.is_err()).await;
+    }
+
+    /// Checks through every node whether the alias and the newest API key exist.
+    async fn check_existence(&self, expected: bool) {
+        let check_member = async |member: Rc<Member>| {
+            let key_id = self.cycle_count.to_string();
+            let has_key = |node: Node| async move { node.find_key(&key_id).await.map(|key| key.is_some()) };
+            let has_alias =
+                |node: Node| async move { node.list_aliases().await.map(|aliases| aliases.contains_key(ALIAS)) };
+            let (key, alias) =
+                futures::join!(member.call(REQUEST_TIMEOUT, has_key), member.call(REQUEST_TIMEOUT, has_alias));
+            if [&key, &alias].contains(&&Some(Ok(!expected))) {
+                let message =
+                    format!("node {} has the key: {key:?}, and the alias: {alias:?}; expected {expected}", member.id);
+                self.cluster.report_violation("metadata", message);
+            }
+        };
+        join_all(self.cluster.list_members().into_iter().map(check_member)).await;
+    }
+
+    /// Repeats `request` under one id until it succeeds. Returns whether the first attempt did.
     async fn repeat_until_done<F: Future<Output = Result<()>> + Send + 'static>(
         &self,
         name: &str,
         request: impl Fn(Node, String) -> F,
-        repeated_code: Option<ErrorCode>,
     ) -> Result<bool, String> {
-        let mut attempt_count = 0;
+        let (cluster, runtime) = (self.cluster, self.cluster.simulation.get_runtime());
+        let create_scope = || RequestScope { request_id: Some(cluster.get_generator().random()), api_key_id: None };
+        let (is_recorded, mut scope, mut attempt_count) = (cluster.has_latest_version(), create_scope(), 0);
         let attempt = async || {
             attempt_count += 1;
-            match self.cluster.choose_member().call(ADMINISTRATION_TIMEOUT, |node| request(node, name.to_owned())).await
-            {
-                Some(Ok(())) => Ok(attempt_count == 1),
-                Some(Err(error)) if Some(error.code) == repeated_code && attempt_count > 1 => Ok(false),
-                other => Err(format!("collection {name}: {other:?}")),
+            let member = cluster.choose_member();
+            let timeout = if attempt_count == 1 { REQUEST_TIMEOUT } else { RETRY_TIMEOUT };
+            let call = member.call(PROGRESS_TIMEOUT, |node| request(node.with_scope(scope.clone()), name.to_owned()));
+            let result = runtime.timeout_at(runtime.now() + timeout, call).await.ok().flatten();
+            match result.as_ref().map(|result| result.as_ref().map_err(|error| error.code)) {
+                Some(Ok(())) => return Ok(attempt_count == 1),
+                Some(Err(ErrorCode::CollectionNotFound)) if !is_recorded && attempt_count > 1 => return Ok(false),
+                // The cluster has too few nodes, and has recorded that refusal.
+                Some(Err(ErrorCode::InvalidRequest)) => scope = create_scope(),
+                _ => {}
             }
+            Err(format!("attempt {attempt_count} to change \"{name}\" through node {} gave {result:?}", member.id))
         };
-        self.cluster.wait_until(PROGRESS_TIMEOUT, attempt).await
+        cluster.wait_until(PROGRESS_TIMEOUT, attempt).await
+    }
+
+    /// Returns a word that no delayed write of an earlier cycle has.
+    fn format_word(&self) -> String {
+        self.cycle_count.to_string()
     }
 
     /// Searches through every node, and checks the hit count or the error.
     async fn check_search(&self, name: &str, tokens: Vec<Token>, is_expected: fn(Result<usize, ErrorCode>) -> bool) {
         let request =
-            SearchRequest { text: Some("word".into()), tokens, timeout: REQUEST_TIMEOUT, ..Default::default() };
+            SearchRequest { text: Some(self.format_word()), tokens, timeout: REQUEST_TIMEOUT, ..Default::default() };
         for member in self.cluster.list_members() {
             let (sent_name, sent) = (name.to_owned(), request.clone());
             let call = |node: Node| async move { node.search(&sent_name, sent).await };
@@ -102,7 +164,7 @@ impl<'a> CollectionChurn<'a> {
 
     /// Writes through one node, checks the result and returns the token.
     async fn check_write(&self, name: &str, is_expected: fn(Result<(), ErrorCode>) -> bool) -> Option<Token> {
-        let content = Content { text: Some(Text::Plain("word".into())), ..Content::default() };
+        let content = Content { text: Some(Text::Plain(self.format_word())), ..Content::default() };
         let operation = Operation { key: DocumentKey::new("", "1"), change: Change::Put(content), if_version: None };
         let (sent_name, options) = (name.to_owned(), WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: None });
         let member = self.cluster.choose_member();

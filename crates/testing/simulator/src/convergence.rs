@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, Consistency, Document, DocumentKey, ErrorCode, NodeState, Operation, ReplicaState, SearchRequest, Token,
-    WriteOptions,
+    Change, Consistency, Document, DocumentKey, ErrorCode, NodeState, Operation, ReplicaState, Result, SearchRequest,
+    Token, WriteOptions, WriteResult,
 };
 use raftsearch_node::Node;
 
@@ -14,7 +14,7 @@ use crate::{Client, Member};
 
 /// The virtual time within which a cluster without faults must reach any expected state.
 pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(40);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client<'_> {
     /// Waits until every drain has finished, and every shard has a leader and all its replicas at one log index.
@@ -111,18 +111,21 @@ impl Workload<'_> {
     pub async fn write_to_every_shard(&self, member: &Member) -> Result<Vec<Token>, String> {
         let mut tokens = Vec::new();
         for shard in 0..self.client.get_settings().shards {
-            let write = async || {
-                let change = Change::Put(self.create_content());
-                let operation = Operation { key: self.find_key(shard), change, if_version: None };
-                require_success(self.client.write(member, operation, WriteOptions::default()).await)
-            };
+            let write = async || require_success(self.write_to_shard(member, shard).await);
             tokens.push(self.client.cluster.wait_until(PROGRESS_TIMEOUT, write).await?.token);
         }
         Ok(tokens)
     }
 
+    /// Puts new content under [`Workload::find_key`].
+    pub async fn write_to_shard(&self, member: &Member, shard: u32) -> Option<Result<WriteResult>> {
+        let operation =
+            Operation { key: self.find_key(shard), change: Change::Put(self.create_content()), if_version: None };
+        self.client.write(member, operation, WriteOptions::default()).await
+    }
+
     /// Returns a key of `shard` that the clients did not use.
-    fn find_key(&self, shard: u32) -> DocumentKey {
+    pub fn find_key(&self, shard: u32) -> DocumentKey {
         let mut keys = (0..).map(|number| DocumentKey::new(&self.keys[0].tenant, format!("final-{number}")));
         let shard_count = self.client.get_settings().shards;
         keys.find(|key| key.compute_shard(shard_count) == shard).expect("the keys are endless")

@@ -23,7 +23,7 @@ impl Workload<'_> {
             (self.read_documents().await?, self.write_to_every_shard(&cluster.choose_member()).await?);
         client.wait_until_converged().await?;
         let survivor = cluster.choose_member();
-        if cluster.list_members().iter().any(|member| member.is_damaged.get()) {
+        if cluster.has_damaged_member() {
             return Ok(());
         }
         self.destroy_nodes(survivor.id);

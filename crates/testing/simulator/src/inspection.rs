@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use raftsearch_model::NodeId;
+use raftsearch_metadata::MetadataReader;
+use raftsearch_model::{CollectionId, NodeId};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, ReplicaHandle};
+use raftsearch_shard::{Fence, ShardReader};
 
+use crate::client::COLLECTION_NAME;
 use crate::cluster::POLL_INTERVAL;
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::{Cluster, Member};
@@ -51,6 +54,7 @@ impl Cluster {
                 let replica = self.get_multiraft(voter.node).and_then(|multiraft| multiraft.get_replica(group));
                 replica.is_some_and(|replica| {
                     replica.get_replica_id() == voter.replica
+                        && self.get_member(voter.node).has_restarted.get()
                         && !replica.is_ready()
                         && !replica.is_damaged()
                         && !replica.is_halted()
@@ -61,6 +65,34 @@ impl Cluster {
                 .any(|voters| voters.len() == 2 && voters.iter().any(is_lost) && voters.iter().any(is_unconfirmed))
         };
         self.find_newest_configurations().into_iter().filter(is_stopped).count()
+    }
+
+    /// Checks that no shard that preceded `generation` still serves reads, now that `member` has written to it.
+    pub(crate) fn check_retirement(&self, member: &Member, generation: CollectionId) {
+        let find_replica =
+            |node, group| self.get_multiraft(node)?.get_replica(group).filter(|replica| replica.is_ready());
+        let read_state =
+            |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state());
+        let read_fence =
+            |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<ShardReader>()?.get_fence());
+        let Some(state) = find_replica(member.id, GroupId::METADATA).and_then(read_state) else { return };
+        let Some(lineage) = state.extension.lineages.get(COLLECTION_NAME) else { return };
+        let ancestors = lineage.ancestors.iter().take_while(|ancestor| ancestor.id != generation);
+        let configurations = self.find_newest_configurations();
+        for ancestor in ancestors.filter_map(|ancestor| state.find_generation(ancestor.id)) {
+            let groups = GroupId(ancestor.first_group)..GroupId(ancestor.first_group + ancestor.shards.len() as u64);
+            for (&group, configuration) in configurations.range(groups) {
+                // A replica that is down may be the only one that has applied the retirement.
+                let mut fences =
+                    configuration.iter_voters().map(|voter| find_replica(voter.node, group).and_then(read_fence));
+                if fences.all(|fence| fence.is_some_and(|fence| fence != Fence::Retired)) {
+                    self.report_violation(
+                        "retirement",
+                        format!("group {group} serves reads after a write to its successor"),
+                    );
+                }
+            }
+        }
     }
 
     /// Fails if a node still holds a replica that its group has removed.

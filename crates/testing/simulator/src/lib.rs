@@ -23,7 +23,9 @@ mod counters;
 mod faults;
 mod forced_recovery;
 mod inspection;
+mod majority_loss;
 mod member;
+mod purging;
 mod reindexing;
 mod run;
 mod scenario;
@@ -38,7 +40,7 @@ pub use client::Client;
 pub use cluster::Cluster;
 pub use counters::Counters;
 pub use member::Member;
-pub use run::{Report, run_reindex_seed, run_seed, run_upgrade_seed};
+pub use run::{Report, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed};
 pub use scenario::Scenario;
 
 /// A broken promise.

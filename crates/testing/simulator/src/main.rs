@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use raftsearch_simulator::{Counters, Report, Violation, run_reindex_seed, run_seed, run_upgrade_seed};
+use raftsearch_simulator::{
+    Counters, Report, Violation, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,8 +47,8 @@ struct Arguments {
     /// Founds each cluster at version 1, and raises its version during the faults.
     #[arg(long)]
     upgrade: bool,
-    /// Reindexes the collection again and again during the faults.
-    #[arg(long, conflicts_with = "upgrade")]
+    /// Reindexes the collection again and again during the faults; with --upgrade, once the version has risen.
+    #[arg(long)]
     reindex: bool,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]
@@ -65,6 +67,7 @@ struct Totals {
 /// Runs `seed`, and reports a panic as a violation.
 fn check_seed(seed: u64, arguments: &Arguments) -> Report {
     let run_seed = match (arguments.upgrade, arguments.reindex) {
+        (true, true) => run_upgrade_and_reindex_seed,
         (true, _) => run_upgrade_seed,
         (_, true) => run_reindex_seed,
         _ => run_seed,

@@ -75,6 +75,8 @@ pub struct Member {
     pub(crate) full_disks: FaultCounter,
     /// Whether the disk may hold damaged or old data that the node has not noticed.
     pub(crate) is_damaged: Cell<bool>,
+    /// Whether a process has started since the last wipe or rollback of any disk.
+    pub(crate) has_restarted: Cell<bool>,
     /// Whether a drain was requested.
     pub(crate) is_leaving: Cell<bool>,
     /// Whether the node is never started again.
@@ -95,6 +97,7 @@ impl Member {
             disk_faults: FaultCounter::default(),
             full_disks: FaultCounter::default(),
             is_damaged: Cell::default(),
+            has_restarted: Cell::default(),
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
             votes: RefCell::default(),
@@ -104,6 +107,7 @@ impl Member {
     /// Starts a process, always with the same configuration.
     pub fn start(&self) {
         tracing::info!(node = self.id, "starting a process");
+        self.has_restarted.set(true);
         let (runtime, node) = (self.host.start(), Arc::<OnceLock<Node>>::default());
         let mut config = self.config.clone();
         let block_cache =

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{CollectionSettings, ErrorCode, ReindexRequest, SettingsUpdate};
 use raftsearch_node::Node;
 
@@ -21,7 +22,12 @@ impl Client<'_> {
     pub async fn begin_reindex(&self, request: &ReindexRequest) -> Result<(), String> {
         let mut settings = self.get_settings();
         settings.shards = request.shards.unwrap_or(settings.shards);
-        settings.analyzer = request.analyzer.clone().unwrap_or(settings.analyzer);
+        if let Some(analyzer) = &request.analyzer {
+            settings.analyzer.clone_from(analyzer);
+            if self.cluster.has_latest_version() {
+                settings.analyzer_version = Analyzer::CURRENT_VERSION;
+            }
+        }
         self.history.borrow_mut().reindexes.push(settings);
         self.cluster.wait_until(PROGRESS_TIMEOUT, async || self.send_reindex_request(request).await.map(drop)).await
     }
@@ -63,6 +69,10 @@ impl Client<'_> {
         let (cluster, mut generator) = (self.cluster, self.cluster.simulation.create_generator());
         cluster.sleep_millis(0..=1500).await;
         while cluster.simulation.get_elapsed() < end {
+            if !cluster.has_latest_version() {
+                cluster.sleep_millis(10..=200).await;
+                continue;
+            }
             let settings = self.get_settings();
             let shards = choose(&mut generator, &[1, 2, 3, 4, 6]);
             let analyzer = if settings.analyzer == "standard" { "english" } else { "standard" };

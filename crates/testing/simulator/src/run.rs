@@ -47,6 +47,11 @@ pub fn run_reindex_seed(seed: u64) -> Report {
     run_cluster(seed, None, true)
 }
 
+/// Like [`run_upgrade_seed`], but the collection is reindexed again and again once the version has risen.
+pub fn run_upgrade_and_reindex_seed(seed: u64) -> Report {
+    run_cluster(seed, Some(FormatVersion::V1), true)
+}
+
 fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bool) -> Report {
     let simulation = Simulation::new(seed);
     let scenario = Scenario { has_reindexes, ..Scenario::sample(&mut simulation.create_generator()) };
@@ -97,6 +102,9 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     if result.is_ok() && scenario.has_forced_recovery {
         return workload.check_forced_recovery().await;
     }
+    if result.is_ok() && scenario.has_wipe_with_rollback {
+        workload.check_wipe_with_rollback().await?;
+    }
     result
 }
 
@@ -120,6 +128,7 @@ async fn run_workload(
         while scenario.has_collection_churn && is_running() {
             churn.run_cycle().await?;
             cluster.sleep_millis(0..=1500).await;
+            churn.check_removals().await;
         }
         Ok(())
     };
@@ -151,7 +160,12 @@ async fn run_workload(
         workload.check_progress().await?;
     }
     if scenario.faults.contains(&Fault::Purge) {
-        injector.finish_purge().await?;
+        // A purge rightly fails while a silent member may hold deleted documents.
+        injector.drain_destroyed_nodes().await?;
+        workload.check_purge().await?;
+    }
+    if scenario.has_majority_loss {
+        workload.check_majority_loss(injector).await?;
     }
     if scenario.has_final_power_loss {
         tracing::info!("all nodes lose power");

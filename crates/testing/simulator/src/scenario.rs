@@ -45,6 +45,10 @@ pub struct Scenario {
     pub(crate) has_final_power_loss: bool,
     /// Whether most disks are destroyed at the very end, and an operator recovers the cluster.
     pub(crate) has_forced_recovery: bool,
+    /// Whether a shard loses its majority for a while after the final checks, which are then repeated.
+    pub(crate) has_majority_loss: bool,
+    /// Whether a run without a forced recovery ends by wiping one disk and rolling another one back.
+    pub(crate) has_wipe_with_rollback: bool,
     /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
     pub(crate) has_reindexes: bool,
 }
@@ -95,6 +99,8 @@ impl Scenario {
             has_collection_churn: generator.random_bool(0.2),
             has_final_power_loss: generator.random_bool(0.3),
             has_forced_recovery: generator.random_bool(0.1),
+            has_majority_loss: generator.random_bool(0.2),
+            has_wipe_with_rollback: generator.random_bool(if replica_count == 2 { 0.5 } else { 0.1 }),
             has_reindexes: false,
         }
     }

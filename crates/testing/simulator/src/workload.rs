@@ -29,6 +29,8 @@ pub(crate) struct Workload<'a> {
     pub client: &'a Client<'a>,
     pub keys: Vec<DocumentKey>,
     expects_availability: bool,
+    /// Whether slow or full disks, or a tiny limit on unapplied entries, let a few writes be a backlog that a leader refuses.
+    may_have_backlog: bool,
     /// The timeout of a search that must succeed.
     search_timeout: Duration,
     generator: RefCell<Generator>,
@@ -88,6 +90,9 @@ impl<'a> Workload<'a> {
             client,
             keys: keys.collect(),
             expects_availability,
+            may_have_backlog: [Fault::FullDisk, Fault::SlowDisk].iter().any(|fault| scenario.faults.contains(fault))
+                || *scenario.pool_latency.end() > Duration::from_millis(5)
+                || scenario.tuning.raft.max_group_unapplied_bytes < 1 << 20,
             search_timeout,
             generator,
             write_count,
@@ -285,14 +290,17 @@ impl<'a> Workload<'a> {
 
     /// Sends one random request through a random node, and checks its success if the scenario expects availability.
     pub async fn send_request(&self) {
-        use ErrorCode::{DiskFull, NoQuorum, OutcomeUnknown, ShardsUnreachable, TokenNotReached};
+        use ErrorCode::{DiskFull, NoQuorum, OutcomeUnknown, Overloaded, ShardsUnreachable, TokenNotReached};
         let cluster = self.client.cluster;
         let (member, start) = (cluster.choose_member(), cluster.simulation.get_elapsed());
         let (was_ready, ended_faults) = (member.is_ready(), member.faults.get_ended_count());
         let errors = self.send_random_request(&member).await;
         let is_well = was_ready && !member.faults.was_active_since(ended_faults) && !member.is_leaving.get();
-        let is_outage = |error: &&Error| {
-            matches!(error.code, NoQuorum | ShardsUnreachable | TokenNotReached | OutcomeUnknown | DiskFull)
+        let is_outage = |error: &&Error| match error.code {
+            Overloaded => {
+                !(self.may_have_backlog && error.message.ends_with("is overloaded; the write was not applied"))
+            }
+            code => matches!(code, NoQuorum | ShardsUnreachable | TokenNotReached | OutcomeUnknown | DiskFull),
         };
         if let Some(error) = errors.iter().find(is_outage).filter(|_| self.expects_availability && is_well) {
             cluster.report_violation("availability", format!("{error} (sent to node {} at {start:?})", member.id));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use raftsearch_simulation::initialize_logging;
-use raftsearch_simulator::{Report, run_reindex_seed, run_seed, run_upgrade_seed};
+use raftsearch_simulator::{Report, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed};
 
 fn check_seeds(seeds: Range<u64>, run_seed: fn(u64) -> Report) {
     initialize_logging();
@@ -31,6 +31,11 @@ fn seeds_80_to_99_keep_every_promise_during_an_upgrade() {
 #[test]
 fn seeds_100_to_129_keep_every_promise_during_reindexes() {
     check_seeds(100..130, run_reindex_seed);
+}
+
+#[test]
+fn seeds_130_to_139_keep_every_promise_during_reindexes_of_upgraded_data() {
+    check_seeds(130..140, run_upgrade_and_reindex_seed);
 }
 
 #[test]

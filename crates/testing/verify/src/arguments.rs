@@ -40,8 +40,8 @@ pub struct Arguments {
     /// Writes without a key are then not tested.
     #[arg(long)]
     pub(crate) resolve_writes: bool,
-    /// Reindexes the checked collection again and again during the faults.
-    #[arg(long, conflicts_with = "upgrade_from")]
+    /// Reindexes the checked collection again and again during the faults; with --upgrade-from, once the version has risen.
+    #[arg(long)]
     pub(crate) reindex: bool,
     /// The rate of unchecked writes to a second collection, which cause checkpoints and log truncation.
     #[arg(long, value_name = "KIB/S", default_value_t = 4096)]

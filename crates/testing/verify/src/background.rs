@@ -58,8 +58,12 @@ pub async fn churn_collections(cluster: &Cluster, mut generator: Generator) {
     for number in (0..).take_while(|_| cluster.is_running()) {
         let name = format!("{}-churn-{number}", cluster.name_prefix);
         let path = format_collection_path(&name);
-        let mut attempt_count = 1;
-        while cluster.create_collection(&generator.choose(&cluster.list_urls()), &name, &settings).await.is_err() {
+        let (is_recorded, mut attempt_count) = (cluster.has_latest_version(), 1);
+        while cluster
+            .create_collection(&generator.choose(&cluster.list_urls()), &name, &settings, Some(name.clone()))
+            .await
+            .is_err()
+        {
             if !cluster.is_running() {
                 return;
             }
@@ -71,8 +75,8 @@ pub async fn churn_collections(cluster: &Cluster, mut generator: Generator) {
         let request = Request::new(Method::DELETE, &path, "");
         while cluster.is_running() {
             match cluster.http.call::<SuccessJson>(&generator.choose(&cluster.list_urls()), &request).await {
-                // A creation that failed may still arrive, and create the collection again.
-                Ok(_) if attempt_count == 1 => probe_collection(cluster, &path, false).await,
+                // Below version 3, a creation that failed may still arrive, and create the collection again.
+                Ok(_) if is_recorded || attempt_count == 1 => probe_collection(cluster, &path, false).await,
                 Err(error) if get_code(&error) != Some(ErrorCode::CollectionNotFound) => {
                     sleep(RETRY_INTERVAL).await;
                     continue;

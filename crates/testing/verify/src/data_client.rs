@@ -44,7 +44,7 @@ impl<'a> DataClient<'a> {
         Self { cluster, history, generator: generator.into() }
     }
 
-    /// Sends `request` until it succeeds with all its lines, or fails with a status from 400 to 409.
+    /// Sends `request` until it succeeds with all its lines, or fails with a status other than 429, 503 and 504.
     pub async fn resolve_request(&self, name: &str, request: Request) -> Result<Answer, Interruption> {
         let request = Request { timeout: Duration::from_millis(TIMEOUT_MS) + RESPONSE_MARGIN, ..request };
         let mut has_unresolved_attempt = false;
@@ -56,7 +56,7 @@ impl<'a> DataClient<'a> {
                 match attempt.result.map(|result| result.map_err(|error| error.code)) {
                     Some(Ok(body)) if body["errors"] == true => has_unresolved_attempt = true,
                     Some(Err(ErrorCode::OutcomeUnknown)) | None => has_unresolved_attempt = true,
-                    Some(Err(code)) if code.get_http_status() > 409 => {}
+                    Some(Err(code)) if matches!(code.get_http_status(), 429 | 503 | 504) => {}
                     Some(result) => return Ok(Answer { result, has_unresolved_attempt }),
                 }
             }

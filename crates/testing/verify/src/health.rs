@@ -112,11 +112,25 @@ impl Cluster {
         url: &str,
         name: &str,
         request: &CollectionRequest,
+        idempotency_key: Option<String>,
     ) -> Result<CollectionSettings> {
         let replica_count = request.replicas.map_or(self.list_urls().len().min(3), |count| count as usize);
         self.replica_counts.lock().insert(name.to_owned(), replica_count);
         let request = Request::new(Method::PUT, format_collection_path(name), json::encode(request));
+        let request = Request { idempotency_key, ..request };
         Ok(self.http.call::<CollectionJson>(url, &request).await?.settings)
+    }
+
+    /// Returns whether the cluster is known to have the latest version.
+    pub fn has_latest_version(&self) -> bool {
+        *self.upgrade_end.lock() != Duration::MAX
+    }
+
+    /// Waits until the cluster has the latest version, or the clients are stopped.
+    pub async fn wait_for_upgrade(&self) {
+        while self.is_running() && !self.has_latest_version() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the names of the checked collection, the filler collection and the collection of the data clients.

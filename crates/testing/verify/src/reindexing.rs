@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hyper::Method;
+use raftsearch_analyzer::Analyzer;
 use raftsearch_model::ReindexRequest;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson};
 use rand::Rng;
@@ -23,7 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Runs one reindex after another, and cancels some of them on the way. Returns the last request.
 pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Option<ReindexRequest> {
     let (cluster, mut last_request) = (&recorder.cluster, None);
-    for _ in 0..MAX_REINDEX_COUNT {
+    cluster.wait_for_upgrade().await;
+    for number in 0..MAX_REINDEX_COUNT {
         sleep(Duration::from_millis(generator.0.random_range(500..6000))).await;
         if !cluster.is_running() {
             break;
@@ -40,14 +42,22 @@ pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Opt
             max_documents_per_second: generator.choose(&[None, Some(500)]),
         });
         settings.shards = shards;
+        if is_analyzer_new {
+            settings.analyzer_version = Analyzer::CURRENT_VERSION;
+        }
         recorder.record_reindex(settings);
-        let (mut will_cancel, mut has_lost_request) = (generator.0.random_bool(0.3), false);
+        let (mut will_cancel, mut response_count) = (generator.0.random_bool(0.3), 0);
         while cluster.is_running() {
             let url = generator.choose(&cluster.list_urls());
-            let reply = cluster.http.send(&url, &create_request(recorder, request)).await;
-            has_lost_request |= matches!(reply, Reply::Lost);
+            // An attempt is repeated under its key until one has a recorded result, so that none can undo a later reindex.
+            let idempotency_key = Some(format!("reindex-{number}-{response_count}"));
+            let reply =
+                cluster.http.send(&url, &Request { idempotency_key, ..create_request(recorder, request) }).await;
+            response_count += u32::from(matches!(reply, Reply::Received { status: ..=409, .. }));
             match reply.decode(|body| json::decode::<CollectionJson>(body)) {
-                Ok(Some(Ok(collection))) if collection.reindex.is_none() => {
+                Ok(Some(Ok(collection)))
+                    if collection.reindex.is_none() && collection.settings == recorder.get_last_settings() =>
+                {
                     cluster.findings.lock().add_count("checks", "reindexes during the faults", 1);
                     recorder.repeat_keyed_writes(&url, REPEATED_WRITE_COUNT).await;
                     break;
@@ -62,10 +72,6 @@ pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Opt
                 Err(error) => cluster.report_violation(format!("{url} answered a reindex with {error}")),
             }
             sleep(POLL_INTERVAL).await;
-        }
-        // A paused node may still act on that request, and would undo a later reindex.
-        if has_lost_request {
-            break;
         }
     }
     last_request

@@ -95,9 +95,9 @@ impl Round<'_> {
         let [name, filler_name, data_name] = self.cluster.list_main_collections();
         let create = async || {
             let url = generator.choose(&cluster.list_urls());
-            cluster.create_collection(&url, &filler_name, &filler_request).await?;
-            cluster.create_collection(&url, &data_name, &data_request).await?;
-            cluster.create_collection(&url, &name, &request).await
+            cluster.create_collection(&url, &filler_name, &filler_request, None).await?;
+            cluster.create_collection(&url, &data_name, &data_request, None).await?;
+            cluster.create_collection(&url, &name, &request, None).await
         };
         let settings = self.runtime.block_on(cluster.wait_until(create)).context("cannot create the collections")?;
         let shard_count = settings.shards;
@@ -106,19 +106,21 @@ impl Round<'_> {
         let workload = Workload::new(recorder, self.arguments.resolve_writes);
 
         let has_purges = generator.0.random();
-        // The previous release has neither the change feed nor appends.
-        let is_latest_release = self.arguments.upgrade_from.is_none();
-        let tenants = [None, Some("tenant0".to_owned())].into_iter().filter(|_| is_latest_release);
-        let mut readers: Vec<_> = tenants.map(|tenant| FeedReader::new(tenant, has_purges)).collect();
+        let mut readers = [None, Some("tenant0".to_owned())].map(|tenant| FeedReader::new(tenant, has_purges));
         let result = thread::scope(|scope| {
             for (reader, stream) in readers.iter_mut().zip(5..) {
                 let follow = workload.follow_changes(reader, Generator::new(self.seed, stream));
                 scope.spawn(|| self.runtime.block_on(follow));
             }
-            if is_latest_release {
-                let client = DataClient::new(cluster, data_history, Generator::new(self.seed, 7));
-                scope.spawn(|| self.runtime.block_on(run_edit_client(client)));
-            }
+            scope.spawn(|| {
+                // Version 1 has no appends.
+                self.runtime.block_on(cluster.wait_for_upgrade());
+                self.runtime.block_on(run_edit_client(DataClient::new(
+                    cluster,
+                    data_history,
+                    Generator::new(self.seed, 7),
+                )));
+            });
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
             let reindexes = self.arguments.reindex.then(|| {
                 scope.spawn(|| self.runtime.block_on(run_reindexes(&workload.recorder, Generator::new(self.seed, 8))))

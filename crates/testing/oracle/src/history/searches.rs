@@ -34,7 +34,7 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Search { request, result: Some(result) } = call else { continue };
         match result {
-            Ok(response) => match check_envelope(history, request, response) {
+            Ok(response) => match check_envelope(history, event, request, response) {
                 Ok(positions) => searches.push(Search { event, request, response, positions }),
                 Err((kind, message)) => verdict.report(kind, event, message),
             },
@@ -56,6 +56,7 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
 
 fn check_envelope(
     history: &History,
+    event: usize,
     request: &SearchRequest,
     response: &SearchResponse,
 ) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
@@ -97,7 +98,10 @@ fn check_envelope(
             return Err((ViolationKind::NotAPrefix, format!("{key:?} has version {version} at position {position:?}")));
         }
     }
-    check_cursor(request, response)?;
+    // Release 0.1.0 has no such cursors.
+    if response.cursor.is_some() || history.events[event].start >= history.upgrade_end {
+        check_cursor(request, response)?;
+    }
     Ok(positions)
 }
 

@@ -1,6 +1,6 @@
 //! Turns the attempts of writes into log entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raftsearch_model::{DocumentKey, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
@@ -70,6 +70,11 @@ impl<'a> Write<'a> {
 pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Write<'a>> {
     let mut writes = Vec::<Write>::new();
     let mut writes_by_scope = BTreeMap::<_, Vec<usize>>::new();
+    let get_early_key = |event: &'a Event| match &event.call {
+        Call::Write { idempotency_key, .. } if event.start < history.upgrade_end => idempotency_key.as_ref(),
+        _ => None,
+    };
+    let early_keys: BTreeSet<_> = history.events.iter().filter_map(get_early_key).collect();
     for (event, Event { start, end, call }) in history.events.iter().enumerate() {
         let Call::Write { operations, is_bulk, idempotency_key, result } = call else { continue };
         let mut lines_by_shard = BTreeMap::<ShardId, Vec<usize>>::new();
@@ -82,8 +87,8 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
                 (Outcome::Unknown, None)
             });
             let operations: Vec<_> = lines.iter().map(|&line| &operations[line]).collect();
-            // A refusal by version 1 need not be recorded, so a retry after the upgrade may be evaluated.
-            if *start < history.upgrade_end
+            // A refusal by version 1 is recorded only with other lines, so a later retry may repeat it or be evaluated.
+            if (*start < history.upgrade_end || idempotency_key.as_ref().is_some_and(|key| early_keys.contains(key)))
                 && operations.iter().copied().all(is_field_patch)
                 && outcome == Outcome::Evaluated(vec![Err(ErrorCode::InvalidRequest); lines.len()])
             {

@@ -37,7 +37,7 @@ impl FaultInjector<'_> {
         self.reset_pool_latencies(member);
     }
 
-    pub(super) fn reset_pool_latencies(&self, member: &Member) {
+    pub fn reset_pool_latencies(&self, member: &Member) {
         for pool in [Pool::Log, Pool::Disk, Pool::Compute, Pool::Bulk, Pool::Background] {
             member.host.set_pool_latency(pool, self.scenario.pool_latency.clone());
         }
@@ -65,6 +65,17 @@ impl FaultInjector<'_> {
         }
         // An error in the WAL stops the process, which hides what the other files' errors do.
         let path_substring = choose(&mut self.cluster.get_generator(), &["", "/groups", "/incoming", "/identity"]);
+        self.fail_operation(member, operation, path_substring).await;
+    }
+
+    /// Makes reads fail on all nodes at once. No byte changes, so nothing may be lost.
+    pub(super) async fn fail_all_reads(&self) {
+        let (members, path_substring) =
+            (self.cluster.list_members(), choose(&mut self.cluster.get_generator(), &["", "/groups"]));
+        join_all(members.iter().map(|member| self.fail_operation(member, DiskOperation::Read, path_substring))).await;
+    }
+
+    async fn fail_operation(&self, member: &Member, operation: DiskOperation, path_substring: &str) {
         member.host.get_disk().set_failing_paths(path_substring);
         member.host.get_disk().set_failing_operation(Some(operation));
         member.disk_faults.count_during(self.sleep_during_fault()).await;
@@ -135,15 +146,6 @@ impl FaultInjector<'_> {
             }
         }
         true
-    }
-
-    /// Repeats a purge until it succeeds, which it rightly does not while a silent member may hold deleted documents.
-    pub async fn finish_purge(&self) -> Result<(), String> {
-        self.drain_destroyed_nodes().await?;
-        self.cluster.list_members().iter().for_each(|member| member.remove_quarantines());
-        self.cluster
-            .wait_until(PROGRESS_TIMEOUT, async || self.cluster.purge_collection(&self.cluster.choose_member()).await)
-            .await
     }
 
     pub(super) async fn wipe_disk(&self, member: &Rc<Member>) -> bool {

@@ -44,6 +44,7 @@ pub(crate) enum Fault {
     SlowDisk,
     FullDisk,
     IoError,
+    ClusterReadError,
     Corruption,
     DamageInUse,
     Wipe,
@@ -55,7 +56,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 28] = [
         Self::Kill,
         Self::PowerLoss,
         Self::ClusterPowerLoss,
@@ -75,6 +76,7 @@ impl Fault {
         Self::SlowDisk,
         Self::FullDisk,
         Self::IoError,
+        Self::ClusterReadError,
         Self::Corruption,
         Self::DamageInUse,
         Self::Wipe,
@@ -91,7 +93,7 @@ impl Fault {
             self,
             Self::ClusterPowerLoss
                 | Self::Partition
-                | Self::PartialPartition
+                | Self::ClusterReadError
                 | Self::UnreliableNetwork
                 | Self::Corruption
                 | Self::DamageInUse
@@ -188,6 +190,7 @@ impl<'a> FaultInjector<'a> {
             Fault::ThreadPause => is_injected = self.pause_thread(member).await,
             Fault::CpuStarvation => self.starve_process(member).await,
             Fault::ClockJump => self.move_clocks(member).await,
+            Fault::PartialPartition if self.scenario.expects_availability => self.cut_one_link(member).await,
             Fault::Isolation | Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition => {
                 self.partition_network(fault, member).await;
             }
@@ -196,6 +199,7 @@ impl<'a> FaultInjector<'a> {
             Fault::SlowDisk => self.slow_disk(member).await,
             Fault::FullDisk => self.fill_disks(member).await,
             Fault::IoError => self.fail_disk(member).await,
+            Fault::ClusterReadError => self.fail_all_reads().await,
             Fault::DamageInUse => is_injected = self.damage_files_in_use(member),
             Fault::Corruption => is_injected = self.corrupt_files(member).await,
             Fault::Wipe => is_injected = self.wipe_disk(member).await,
@@ -225,6 +229,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn note_state_loss(&self) {
+        self.cluster.list_members().iter().for_each(|member| member.has_restarted.set(false));
         self.next_state_loss_time.set(self.cluster.simulation.get_elapsed() + STATE_LOSS_INTERVAL);
     }
 

@@ -43,11 +43,19 @@ impl FaultInjector<'_> {
         network.heal();
     }
 
+    /// Cuts the link between `member` and one other node. Every third node still reaches all leaders.
+    pub(super) async fn cut_one_link(&self, member: &Member) {
+        let (network, other) = (self.cluster.simulation.get_network(), self.cluster.choose_member());
+        network.partition(std::slice::from_ref(&member.host), std::slice::from_ref(&other.host));
+        other.faults.count_during(self.sleep_during_fault()).await;
+        network.heal();
+    }
+
     pub(super) async fn degrade_network(&self) {
         let conditions = {
             let generator = &mut *self.cluster.get_generator();
             LinkConditions {
-                max_frame_bytes: None,
+                max_frame_bytes: choose(generator, &[None, None, None, Some(300)]),
                 latency: Duration::ZERO..=Duration::from_millis(choose(generator, &[1, 1, 10, 100])),
                 bytes_per_second: choose(generator, &[None, None, Some(20_000)]),
                 loss_probability: choose(generator, &[0.0, 0.01, 0.1, 0.3]),

@@ -1,0 +1,140 @@
+//! Takes the majority from a shard of a healthy cluster, so that the right responses are known exactly.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::{Consistency, ErrorCode, NodeId, SearchRequest, ShardId, ShardStatus};
+use raftsearch_runtime::Pool;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::Member;
+use crate::convergence::REQUEST_TIMEOUT;
+use crate::faults::FaultInjector;
+use crate::scenario::choose;
+use crate::workload::Workload;
+
+/// The promised time from the loss of a majority until writes are refused.
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// It outlasts [`REFUSAL_DELAY`] and the default timeout of a write.
+const OUTAGE_DURATION: Duration = Duration::from_secs(8);
+/// It outlasts the repair of a group after the loss of a disk.
+const REPAIR_DURATION: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outage {
+    Kill,
+    Pause,
+    Isolation,
+    /// The node answers heartbeats and reads, but stores no entry.
+    HungLog,
+}
+
+impl Workload<'_> {
+    /// Disables a majority of one shard. Every other node must refuse writes to each shard without a majority, and name
+    /// exactly those in a `linearizable` search.
+    pub async fn check_majority_loss(&self, injector: &FaultInjector<'_>) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        if client.replica_count.get() < 2 || cluster.has_damaged_member() {
+            return Ok(());
+        }
+        cluster.wait_until_healthy().await?;
+        let shards = client.get_shards(&cluster.choose_member()).await?;
+        let (outage, failed_nodes) = {
+            let generator = &mut *cluster.get_generator();
+            let replicas = &shards[0].replicas;
+            let failed_replicas = replicas.choose_multiple(generator, replicas.len().div_ceil(2));
+            let failed_nodes: Vec<NodeId> = failed_replicas.map(|replica| replica.node).collect();
+            (choose(generator, &[Outage::Kill, Outage::Pause, Outage::Isolation, Outage::HungLog]), failed_nodes)
+        };
+        let lacks_majority = |status: &&ShardStatus| {
+            2 * status.replicas.iter().filter(|replica| failed_nodes.contains(&replica.node)).count()
+                >= status.replicas.len()
+        };
+        let lost_shards = Vec::from_iter(shards.iter().filter(lacks_majority).map(|status| status.shard));
+        let (failed_members, other_members): (Vec<_>, Vec<_>) =
+            cluster.list_members().into_iter().partition(|member| failed_nodes.contains(&member.id));
+        tracing::info!(?outage, ?failed_nodes, ?lost_shards, "shards lose their majority");
+        for member in &failed_members {
+            match outage {
+                Outage::Kill => member.host.kill(),
+                Outage::Pause => member.host.pause(),
+                Outage::Isolation => cluster.isolate_member(member),
+                Outage::HungLog => member.host.set_pool_latency(Pool::Log, OUTAGE_DURATION..=OUTAGE_DURATION),
+            }
+        }
+        let end_outage = async |member: &Rc<Member>| {
+            cluster.keep_stopped(member, cluster.simulation.sleep(OUTAGE_DURATION)).await;
+            member.host.resume();
+            injector.reset_pool_latencies(member);
+        };
+        let check_member = async |member: &Rc<Member>| {
+            cluster.simulation.sleep(REFUSAL_DELAY).await;
+            let writes = join_all(lost_shards.iter().map(|&shard| self.check_refusal(member, shard, outage)));
+            futures::join!(writes, self.check_shard_list(member, &lost_shards, outage));
+        };
+        futures::join!(
+            join_all(failed_members.iter().map(end_outage)),
+            // Only a write shows that a log hangs.
+            join_all(lost_shards.iter().map(|&shard| self.write_to_shard(&other_members[0], shard))),
+            join_all(other_members.iter().map(check_member)),
+        );
+        cluster.simulation.get_network().heal();
+        metrics::counter!("simulator_majority_losses_total").increment(1);
+        self.check_progress().await
+    }
+
+    async fn check_refusal(&self, member: &Member, shard: ShardId, outage: Outage) {
+        let result = self.write_to_shard(member, shard).await;
+        if !matches!(&result, Some(Err(error)) if error.code == ErrorCode::NoQuorum) {
+            let message =
+                format!("after {outage:?}, node {} answered a write to shard {shard} with {result:?}", member.id);
+            self.client.cluster.report_violation("refusal", message);
+        }
+    }
+
+    async fn check_shard_list(&self, member: &Member, lost_shards: &[ShardId], outage: Outage) {
+        if outage == Outage::HungLog {
+            return;
+        }
+        let request =
+            SearchRequest { consistency: Consistency::Linearizable, tokens: Vec::new(), ..self.create_search() };
+        let Some(result) = self.client.search(member, request).await else { return };
+        let named_shards =
+            result.as_ref().map_or_else(|error| &error.unreachable_shards, |page| &page.unreachable_shards);
+        if named_shards != lost_shards {
+            let (node, error) = (member.id, result.as_ref().err());
+            let message =
+                format!("after {outage:?}, node {node} named {named_shards:?}, expected {lost_shards:?}: {error:?}");
+            self.client.cluster.report_violation("shard list", message);
+        }
+    }
+
+    /// Wipes one disk and rolls another one back in place. A shard may stop, but must not serve its old state.
+    pub async fn check_wipe_with_rollback(&self) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        if client.replica_count.get() < 2 || cluster.has_damaged_member() {
+            return Ok(());
+        }
+        cluster.wait_until_healthy().await?;
+        let mut members = cluster.list_members();
+        members.shuffle(&mut *cluster.get_generator());
+        let (wiped, rolled_back) = (&members[0], &members[1]);
+        let image = rolled_back.host.get_disk().create_image();
+        self.write_to_every_shard(wiped).await?;
+        client.wait_until_converged().await?;
+        tracing::info!(wiped = wiped.id, rolled_back = rolled_back.id, "wiping a disk and rolling another one back");
+        wiped.host.cut_power();
+        wiped.host.get_disk().wipe();
+        rolled_back.host.kill();
+        rolled_back.host.get_disk().restore_image(&image);
+        rolled_back.is_damaged.set(true);
+        cluster.simulation.sleep(REPAIR_DURATION).await;
+        let read =
+            async |shard| client.get_document(&cluster.choose_member(), self.find_key(shard), REQUEST_TIMEOUT).await;
+        join_all((0..client.get_settings().shards).map(read)).await;
+        client.check_history();
+        metrics::counter!("simulator_wipes_with_rollback_total").increment(1);
+        Ok(())
+    }
+}
