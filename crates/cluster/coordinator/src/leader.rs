@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -114,7 +114,7 @@ impl Coordinator {
             };
             asked.push(node);
             let attempt_deadline = deadline.min(self.runtime.now() + attempt_timeout);
-            let refusal = match self.attempt_call(route.group, node, action.clone(), attempt_deadline).await {
+            let refusal = match self.attempt_call_or_relay(route.group, node, &action, attempt_deadline).await {
                 Ok(Response::Leader(Ok(reply))) => {
                     *route.last_leader.lock() = Some(node);
                     return Ok(reply);
@@ -173,6 +173,40 @@ impl Coordinator {
             .or_else(|| self.cluster.get_known_leader(route.group).filter(is_candidate))
             .or_else(|| route.last_leader.lock().filter(is_candidate))
             .or_else(|| route.get_placement().nodes.iter().copied().find(is_candidate))
+    }
+
+    /// Calls `node`, and has it relay the call if it follows a leader that this node cannot reach.
+    async fn attempt_call_or_relay(
+        &self,
+        group: u64,
+        node: NodeId,
+        action: &LeaderAction,
+        deadline: Instant,
+    ) -> Result<Response, CallError> {
+        match self.attempt_call(group, node, action.clone(), deadline).await {
+            Ok(Response::Leader(Err(Refusal::NotLeader(Some(leader)))))
+                if node != self.node_id
+                    && !self.cluster.is_node_alive(leader)
+                    && self.cluster.get_version() >= FormatVersion::V3 =>
+            {
+                let request = Request::Relay { leader, group, action: action.clone() };
+                self.supervise_call(node, request, deadline, || false).await
+            }
+            result => result,
+        }
+    }
+
+    /// Answers a [`Request::Relay`] with one attempt, because only the caller knows whether a retry is safe.
+    pub async fn relay_call(&self, group: u64, leader: NodeId, action: LeaderAction, deadline: Instant) -> Response {
+        let result = if self.cluster.is_node_alive(leader) {
+            self.attempt_call(group, leader, action, deadline).await
+        } else {
+            Err(CallError::NotSent)
+        };
+        result.unwrap_or_else(|error| match error {
+            CallError::NotSent => Response::Leader(Err(Refusal::NotLeader(None))),
+            CallError::NoResponse => Response::Leader(Err(Refusal::Unknown)),
+        })
     }
 
     /// Calls `node`, and stops waiting if another node takes over `group`.

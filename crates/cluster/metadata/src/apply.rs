@@ -76,7 +76,9 @@ impl ClusterState {
     }
 
     fn register_node(&mut self, node: NodeId, address: String, zone: Option<String>, disk: DiskId) -> Outcome {
-        if self.removed_nodes.get(&node) == Some(&disk) {
+        if self.removed_nodes.get(&node) == Some(&disk)
+            || self.extension_3.earlier_removed_nodes.contains(&(node, disk))
+        {
             return Outcome::NodeRemoved;
         }
         if !self.nodes.contains_key(&node) {
@@ -125,7 +127,11 @@ impl ClusterState {
         else {
             return;
         };
-        self.removed_nodes.insert(node, record.disk);
+        if let Some(earlier_disk) = self.removed_nodes.insert(node, record.disk)
+            && self.version >= FormatVersion::V3
+        {
+            self.extension_3.earlier_removed_nodes.insert((node, earlier_disk));
+        }
         self.record_member_list();
         self.nodes.remove(&node);
         self.set_metadata_voters(self.metadata_target.voters.clone());

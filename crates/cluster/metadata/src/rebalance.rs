@@ -14,6 +14,22 @@ pub struct Liveness {
     pub down_nodes: BTreeSet<NodeId>,
     /// The down nodes whose replicas are to be replaced.
     pub dead_nodes: BTreeSet<NodeId>,
+    /// The nodes that respond, but are stopping or have a slow or full disk.
+    pub degraded_nodes: BTreeSet<NodeId>,
+    /// The down nodes that have no vote in the metadata group's configuration.
+    pub down_learners: BTreeSet<NodeId>,
+}
+
+impl Liveness {
+    fn count_down_nodes(&self, nodes: &[NodeId]) -> usize {
+        nodes.iter().filter(|node| self.down_nodes.contains(node)).count()
+    }
+
+    /// Returns whether the shard surely has a running majority. Of its current nodes, any surplus may be learners.
+    fn has_majority(&self, placement: &ShardPlacement) -> bool {
+        let voter_count = placement.current_nodes.len().min(placement.target.voters.len());
+        self.count_down_nodes(&placement.current_nodes) * 2 < voter_count
+    }
 }
 
 struct Planner<'a> {
@@ -47,6 +63,11 @@ pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count:
         // A learner cannot be told from the replica that it replaces, so every node of the target counts.
         let is_new = |node: &&NodeId| !placement.current_nodes.contains(node);
         let has_learner = !placement.target.voters.iter().any(|node| is_new(&node));
+        // A move that may be waiting for a down node must not block the moves of other shards.
+        if !liveness.has_majority(placement) || (has_learner && liveness.count_down_nodes(&placement.target.voters) > 0)
+        {
+            continue;
+        }
         for node in placement.target.voters.iter().filter(|node| has_learner || is_new(node)) {
             *planner.incoming_counts.entry(*node).or_default() += 1;
         }
@@ -73,6 +94,7 @@ impl Planner<'_> {
         for (group, placement) in collection.iter_groups() {
             let mut voters = placement.target.voters.clone();
             if self.remaining_count > 0
+                && (placement.is_moving() || self.liveness.has_majority(placement))
                 && let Some((source, destination)) =
                     self.choose_resize(placement, replica_count, domain_limit).or_else(|| {
                         choose(self, placement, domain_limit)
@@ -100,8 +122,8 @@ impl Planner<'_> {
         }
     }
 
-    /// Adds or removes one replica of a shard that does not have `replica_count`. A removal takes a down node's first,
-    /// so that the remaining ones keep a majority.
+    /// Adds or removes one replica of a shard that does not have `replica_count`. A removal takes a down node's first
+    /// and then a degraded node's, so that the remaining ones keep a majority.
     fn choose_resize(
         &self,
         placement: &ShardPlacement,
@@ -109,7 +131,8 @@ impl Planner<'_> {
         domain_limit: usize,
     ) -> Option<(Option<NodeId>, Option<NodeId>)> {
         let voters = &placement.target.voters;
-        if placement.is_moving() || voters.len() == replica_count {
+        let removes_down_node = voters.len() > replica_count && self.liveness.count_down_nodes(voters) > 0;
+        if (placement.is_moving() && !removes_down_node) || voters.len() == replica_count {
             return None;
         }
         if voters.len() < replica_count {
@@ -117,7 +140,8 @@ impl Planner<'_> {
         }
         let source = voters.iter().copied().max_by_key(|&node| {
             let is_misplaced = !self.topology.is_allowed(node, &list_others(voters, node), domain_limit);
-            (self.liveness.down_nodes.contains(&node), is_misplaced, self.replica_loads.get_load(node))
+            let is_degraded = self.liveness.degraded_nodes.contains(&node);
+            (self.liveness.down_nodes.contains(&node), is_degraded, is_misplaced, self.replica_loads.get_load(node))
         });
         Some((source, None))
     }

@@ -165,6 +165,8 @@ pub struct StateExtension3 {
     pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,
     /// The earlier lists of members by which a majority that has missed their change may still renew its key leases.
     pub earlier_member_lists: Vec<Vec<NodeId>>,
+    /// The entries of [`ClusterState::removed_nodes`] that a later removal of the same node has replaced.
+    pub earlier_removed_nodes: BTreeSet<(NodeId, DiskId)>,
 }
 
 impl ClusterState {

@@ -8,12 +8,13 @@ const SMALL_VOTER_COUNT: usize = 3;
 const LARGE_VOTER_COUNT: usize = 5;
 
 /// Returns, in ascending order, five voters if there are that many nodes and else up to three, spread over the failure
-/// domains. Current voters stay where they can. Dead nodes count only if fewer than three others remain, because a
-/// target that names a dead node as a new voter is never reached.
+/// domains. Current voters stay where they can. Dead voters count only if fewer than three others remain. Down learners
+/// never do, because a target that names a down node as a new voter is never reached.
 pub fn plan_metadata_voters(state: &ClusterState, liveness: &Liveness) -> Vec<NodeId> {
-    let mut topology = Topology::new(state, |node| liveness.dead_nodes.contains(&node));
+    let is_down_learner = |node| liveness.down_learners.contains(&node);
+    let mut topology = Topology::new(state, |node| is_down_learner(node) || liveness.dead_nodes.contains(&node));
     if topology.iter_nodes().len() < SMALL_VOTER_COUNT {
-        topology = Topology::new(state, |_| false);
+        topology = Topology::new(state, is_down_learner);
     }
     let node_count = topology.iter_nodes().len();
     let voter_count =

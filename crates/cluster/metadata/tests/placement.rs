@@ -132,7 +132,8 @@ fn down_node_keeps_its_replicas_until_it_is_dead() {
 fn dead_node_loses_its_metadata_vote_even_if_it_is_alone_in_its_zone() {
     let state = create_cluster(4, 3);
     for dead_node in 1..=4 {
-        let liveness = Liveness { down_nodes: [dead_node].into(), dead_nodes: [dead_node].into() };
+        let liveness =
+            Liveness { down_nodes: [dead_node].into(), dead_nodes: [dead_node].into(), ..Liveness::default() };
         assert_eq!(plan_metadata_voters(&state, &liveness), Vec::from_iter((1..=4).filter(|&node| node != dead_node)));
     }
 }
@@ -143,6 +144,21 @@ fn drain_is_refused_without_a_node_for_the_replicas() {
     create_collection(&mut state, None, None).unwrap();
     assert_eq!(apply(&mut state, Command::DrainNode(1)).unwrap_err().code, ErrorCode::InvalidRequest);
     assert_eq!(apply(&mut state, Command::DrainNode(7)).unwrap_err().code, ErrorCode::NotFound);
+}
+
+#[test]
+fn every_removed_disk_of_a_reused_id_is_refused() {
+    let mut state = create_cluster(3, 0);
+    state.version = raftsearch_model::FormatVersion::V3;
+    let create_registration = |disk| Command::RegisterNode { node: 4, address: String::new(), zone: None, disk };
+    for disk in [10, 11] {
+        for command in [create_registration(disk), Command::DrainNode(4), Command::RemoveNode(4)] {
+            assert_eq!(apply(&mut state, command), Ok(Outcome::Done));
+        }
+    }
+    for disk in [10, 11] {
+        assert_eq!(apply(&mut state, create_registration(disk)), Ok(Outcome::NodeRemoved));
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
-use raftsearch_protocol::health::{NodeReport, PROBLEMS_REQUEST, ReplicaHealth, decode_reply, encode_reply};
+use raftsearch_protocol::health::{NodeReport, ReplicaHealth, decode_reply, encode_reply, get_request};
 use raftsearch_protocol::services::HEALTH_SERVICE;
 use raftsearch_transport::Lane;
 
@@ -53,32 +53,43 @@ pub(crate) fn register_service(member: &Arc<Member>) {
 fn create_report(multiraft: &MultiRaft) -> NodeReport {
     let handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
     let replicas = handles.map(|handle| {
-        let is_serving = !has_disputed_results(&handle);
+        let is_serving = !has_disputed_results(&handle) && !handle.is_damaged();
+        // It is read first, so that `is_ready` covers its repair.
+        let configuration = handle.get_configuration();
         let health = ReplicaHealth {
             replica: handle.get_replica_id(),
-            is_ready: is_serving && handle.is_ready() && !handle.is_cold() && handle.get_leader().is_some(),
+            is_ready: is_serving
+                && handle.is_ready()
+                && !handle.is_cold()
+                && handle.get_leader().is_some()
+                && !handle.is_repair_unconfirmed(),
             is_halted: handle.is_halted(),
             led_configuration: (is_serving
                 && handle.is_leader()
                 && handle.has_quorum_contact()
                 && !handle.is_commit_stalled())
-            .then(|| handle.get_configuration()),
+            .then_some(configuration),
         };
         (handle.get_group(), health)
     });
-    NodeReport { is_disk_full: multiraft.get_recovery().get_log().is_disk_full(), replicas: replicas.collect() }
+    let peers = multiraft.get_transport().list_connected_peers().into_iter();
+    NodeReport {
+        is_disk_full: multiraft.get_recovery().get_log().is_disk_full(),
+        replicas: replicas.collect(),
+        live_peers: Some(peers.filter(|&peer| multiraft.is_node_alive(peer)).collect()),
+    }
 }
 
 impl Survey {
     pub async fn collect(member: &Member, is_synced: bool) -> Self {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
         let deadline = member.runtime.now() + REPORT_TIMEOUT;
+        let request = get_request(member.catalog.get_cluster_version());
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
                 return Some((node, (create_report(multiraft), multiraft.get_problems())));
             }
-            let reply =
-                multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, PROBLEMS_REQUEST, deadline).await;
+            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, request, deadline).await;
             Some((node, decode_reply(&reply.ok()?).ok()?))
         });
         let replies = join_all(calls).await.into_iter().flatten();
@@ -92,9 +103,8 @@ impl Survey {
 
     pub fn assess_cluster(&self) -> ClusterHealth {
         let mut reasons = self.list_group_reasons(|group| {
-            let mut replicas = self.reports.values().filter_map(|report| report.replicas.get(&group.id));
             let Some(configuration) = self.find_configuration(group.id) else {
-                return Some(if replicas.any(|replica| replica.is_halted) {
+                return Some(if self.iter_replicas(group.id).any(|replica| replica.is_halted) {
                     HealthCode::Halted
                 } else {
                     HealthCode::NoLeader
@@ -139,12 +149,16 @@ impl Survey {
                 let has_replica = self.reports.get(&node).is_none_or(|report| report.replicas.contains_key(&group.id));
                 return has_replica.then_some(HealthCode::NoLeader);
             };
-            let survives = configuration.has_quorum(|voter| {
+            let is_survivor = |voter: &raftsearch_multiraft::Member| {
                 voter.node != node
                     && !self.is_disk_full(voter.node)
                     && self.is_replica_ready(group.id, voter.node, voter.replica)
                     && !self.problems[&voter.node].stalled_groups.contains(&group.id)
-            });
+            };
+            let survives = self.has_ready_leader(group.id)
+                && configuration.iter_voters().filter(|voter| is_survivor(voter)).any(|candidate| {
+                    configuration.has_quorum(|voter| is_survivor(voter) && self.has_link(candidate.node, voter.node))
+                });
             (!survives && configuration.iter_voters().any(|voter| voter.node == node))
                 .then_some(HealthCode::NeededForMajority)
         });
@@ -154,8 +168,7 @@ impl Survey {
     /// Returns the newest configuration of a leader of `group`. Without current metadata, no answer would be complete,
     /// so the metadata group then counts as leaderless.
     fn find_configuration(&self, group: GroupId) -> Option<&Configuration> {
-        let replicas = self.reports.values().filter_map(|report| report.replicas.get(&group));
-        let configurations = replicas.filter_map(|replica| replica.led_configuration.as_deref());
+        let configurations = self.iter_replicas(group).filter_map(|replica| replica.led_configuration.as_deref());
         configurations
             .max_by_key(|configuration| configuration.index)
             .filter(|_| self.is_synced || group != GroupId::METADATA)
@@ -164,6 +177,20 @@ impl Survey {
     fn is_replica_ready(&self, group: GroupId, node: NodeId, replica: ReplicaId) -> bool {
         let health = self.reports.get(&node).and_then(|report| report.replicas.get(&group));
         health.is_some_and(|health| health.replica == replica && health.is_ready)
+    }
+
+    /// Until the leader is ready, its followers may need the voters of an earlier configuration.
+    fn has_ready_leader(&self, group: GroupId) -> bool {
+        self.iter_replicas(group).any(|replica| replica.is_ready && replica.led_configuration.is_some())
+    }
+
+    fn iter_replicas(&self, group: GroupId) -> impl Iterator<Item = &ReplicaHealth> {
+        self.reports.values().filter_map(move |report| report.replicas.get(&group))
+    }
+
+    /// Returns whether `node`, which has answered, exchanges frames with `peer`.
+    fn has_link(&self, node: NodeId, peer: NodeId) -> bool {
+        node == peer || self.reports[&node].live_peers.as_ref().is_none_or(|peers| peers.contains(&peer))
     }
 
     fn is_disk_full(&self, node: NodeId) -> bool {

@@ -16,6 +16,7 @@ mod member;
 mod metadata_client;
 mod peers;
 mod recovery;
+mod removal_marker;
 mod revocation;
 mod service;
 mod upgrade;
@@ -79,7 +80,9 @@ impl Node {
         };
         let multiraft_config =
             MultiRaftConfig { recovery, tuning: config.tuning.raft.fit_memory(runtime.memory.get_limit_bytes()) };
-        let startup = Startup::open(runtime.clone(), multiraft_config).await?;
+        // A node that has left greets no peer, because another machine may have its id.
+        let is_removed = removal_marker::has_marker(&runtime, &config);
+        let startup = if is_removed { None } else { Some(Startup::open(runtime.clone(), multiraft_config).await?) };
         let lifecycle = Arc::new(Lifecycle {
             runtime: runtime.clone(),
             member: SetOnce::new(),
@@ -120,7 +123,7 @@ impl Node {
 }
 
 impl Lifecycle {
-    async fn run(self: Arc<Self>, startup: Startup, config: NodeConfig) {
+    async fn run(self: Arc<Self>, startup: Option<Startup>, config: NodeConfig) {
         let serve = async {
             let reason = self.serve(startup, config).await;
             self.is_ready.store(false, Ordering::Relaxed);
@@ -139,7 +142,8 @@ impl Lifecycle {
         self.has_shut_down.set(()).expect("a node shuts down once");
     }
 
-    async fn serve(&self, startup: Startup, config: NodeConfig) -> StopReason {
+    async fn serve(&self, startup: Option<Startup>, config: NodeConfig) -> StopReason {
+        let Some(startup) = startup else { return StopReason::Removed };
         let factory = Factory::new(self.runtime.clone(), config.tuning.index.clone());
         let multiraft = match startup.finish(Arc::new(factory)).await {
             Ok(multiraft) => multiraft,

@@ -44,7 +44,10 @@ impl Cluster for Peers {
             return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, times.deadline).await) });
         }
         let lane = match &request {
-            Request::Leader { action: LeaderAction::Propose(entry), .. } if entry.len() > MAX_SMALL_PROPOSAL_BYTES => {
+            Request::Leader { action: LeaderAction::Propose(entry), .. }
+            | Request::Relay { action: LeaderAction::Propose(entry), .. }
+                if entry.len() > MAX_SMALL_PROPOSAL_BYTES =>
+            {
                 Lane::Bulk
             }
             Request::Export(_) | Request::Changes(_) | Request::DeletedVersions { .. } => Lane::Bulk,
@@ -200,6 +203,9 @@ fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
                     }
                     Request::Forward(call) | Request::ForwardAfter(call, _) => {
                         Box::pin(serve_forwarded_search(&member, &call, deadline)).await
+                    }
+                    Request::Relay { leader, group, action } => {
+                        Box::pin(member.coordinator.relay_call(group, leader, action, deadline)).await
                     }
                     Request::FindGrouping(hash) => Response::FindGrouping(member.coordinator.find_page_grouping(hash)),
                     request => member.service.handle_request(request, Origin::Remote, deadline).await,

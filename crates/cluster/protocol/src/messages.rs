@@ -68,6 +68,15 @@ pub enum Request {
     },
     /// Like [`Request::Forward`], if the owner has applied the metadata through this log index. It needs version 3.
     ForwardAfter(Box<ForwardCall>, LogIndex),
+    /// Passes a [`Request::Leader`] on to a node that the caller cannot reach, and has its response. It needs version 3.
+    Relay {
+        /// The recipient.
+        leader: NodeId,
+        /// The Raft group.
+        group: u64,
+        /// What the leader does.
+        action: LeaderAction,
+    },
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.

@@ -65,6 +65,8 @@ pub struct ReplicaHandle {
     /// The applied index from which the replica counts as caught up.
     pub(crate) ready_index: AtomicU64,
     pub(crate) durable_configuration_index: AtomicU64,
+    /// The last configuration that removed a voter which this node could not reach.
+    pub(crate) repair_configuration_index: AtomicU64,
     pub(crate) reported_configuration_index: AtomicU64,
     /// [`Recovery::count_other_disks`] when the replica was last known to have every committed entry.
     pub(crate) confirmed_other_disk_count: AtomicU64,
@@ -110,6 +112,7 @@ impl ReplicaHandle {
             durable_vote: Mutex::default(),
             ready_index: AtomicU64::new(ABSENT),
             durable_configuration_index: AtomicU64::new(0),
+            repair_configuration_index: AtomicU64::new(0),
             reported_configuration_index: AtomicU64::new(0),
             confirmed_other_disk_count: AtomicU64::new(ABSENT),
             has_quorum_contact: AtomicBool::new(false),
@@ -235,6 +238,12 @@ impl ReplicaHandle {
     /// before `configuration`. Only then may the replicas that it removed disappear.
     pub fn is_configuration_durable(&self, configuration: &Configuration) -> bool {
         self.durable_configuration_index.load(Relaxed) >= configuration.index
+    }
+
+    /// Returns whether this replica leads, and its followers may still count a lost voter that it has removed.
+    pub fn is_repair_unconfirmed(&self) -> bool {
+        self.is_leader()
+            && self.durable_configuration_index.load(Relaxed) < self.repair_configuration_index.load(Relaxed)
     }
 
     /// States that the metadata lists the members of the configuration at `index`. Until then, a leader gives no further

@@ -1,5 +1,6 @@
 //! The entry point: starts the driver, and gives access to the replicas.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -164,6 +165,11 @@ impl MultiRaft {
     /// Returns true for this node, and for a connected peer that was heard within the election timeout.
     pub fn is_node_alive(&self, node: NodeId) -> bool {
         node == self.shared.node || self.registry.live_peers.load().contains(&node)
+    }
+
+    /// Returns the live nodes, this one included, that are stopping or have a slow or full disk.
+    pub fn list_degraded_nodes(&self) -> BTreeSet<NodeId> {
+        self.registry.degraded_nodes.lock().clone()
     }
 
     /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without

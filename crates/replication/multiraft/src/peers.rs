@@ -153,6 +153,11 @@ impl Peers {
         self.peers.keys().copied().filter(|&node| self.get_live_peer(node).is_some()).collect()
     }
 
+    /// Returns the live peers that decline leaderships.
+    pub fn iter_degraded_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_live && peer.health.declines_leadership).map(|(&node, _)| node)
+    }
+
     /// Opens this tick's frames, and returns the peers that have just timed out. `clock_tick` is the time in heartbeat
     /// intervals, which includes missed ticks.
     pub fn advance_tick(&mut self, tick: u64, clock_tick: u64) -> Vec<NodeId> {

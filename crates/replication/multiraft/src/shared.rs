@@ -63,6 +63,8 @@ impl Shared {
 pub(crate) struct Registry {
     pub replicas: ArcSwap<HashMap<GroupId, Arc<ReplicaHandle>>>,
     pub live_peers: ArcSwap<HashSet<NodeId>>,
+    /// The live nodes, this one included, that decline leaderships.
+    pub degraded_nodes: Mutex<BTreeSet<NodeId>>,
     pub problems: Mutex<NodeProblems>,
     /// The nodes that the next tick probes.
     pub probed_nodes: Mutex<BTreeSet<NodeId>>,

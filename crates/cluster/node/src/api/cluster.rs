@@ -1,13 +1,20 @@
 //! Lists, assesses and drains nodes.
 
+use std::time::Duration;
+
 use raftsearch_metadata::Command;
 use raftsearch_model::{
-    ClusterHealth, Error, ErrorCode, NodeId, NodeState, NodeStatus, RecoveryReport, RecoveryRequest, Result, StopSafety,
+    ClusterHealth, Error, ErrorCode, HealthCode, NodeId, NodeState, NodeStatus, RecoveryReport, RecoveryRequest,
+    Result, StopSafety,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
 use crate::health::Survey;
+
+/// How long health waits for a leader. A new group, or one that transfers its leadership, has none without any fault.
+const ELECTION_WAIT: Duration = Duration::from_secs(1);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Returns the members of the cluster, with their liveness as this node sees it.
@@ -28,7 +35,15 @@ impl Node {
 
     /// Returns the cluster's status with its reasons.
     pub async fn get_health(&self) -> Result<ClusterHealth> {
-        Ok(self.collect_survey().await?.assess_cluster())
+        let runtime = self.get_runtime();
+        let deadline = runtime.now() + ELECTION_WAIT;
+        loop {
+            let health = self.collect_survey().await?.assess_cluster();
+            if runtime.now() >= deadline || health.reasons.iter().all(|reason| reason.code != HealthCode::NoLeader) {
+                return Ok(health);
+            }
+            runtime.sleep(SURVEY_INTERVAL).await;
+        }
     }
 
     /// Returns whether every group keeps a ready majority if node `id` stops now.

@@ -27,11 +27,13 @@ pub(super) async fn control_cluster(member: &Member) -> Infallible {
             continue;
         };
         let state = member.catalog.get_state();
-        let liveness = observe_liveness(member, &state, &mut down_since);
-        if idle_inputs.as_ref() != Some(&(state.index, liveness.clone())) {
+        let configuration = handle.get_configuration();
+        let liveness = observe_liveness(member, &state, &configuration, &mut down_since);
+        if idle_inputs.as_ref() != Some(&(state.index, configuration.index, liveness.clone())) {
             let move_count = pace.count_moves(member.runtime.now(), member.multiraft.get_last_read_backlog());
-            let commands = plan_commands(member, &state, &liveness, move_count, &handle.get_configuration());
-            idle_inputs = (commands.is_empty() && move_count > 0).then_some((state.index, liveness));
+            let commands = plan_commands(member, &state, &liveness, move_count, &configuration);
+            idle_inputs =
+                (commands.is_empty() && move_count > 0).then_some((state.index, configuration.index, liveness));
             for command in commands {
                 tracing::debug!(?command, "changing the cluster");
                 // A failed proposal is planned again from the state that follows it.
@@ -44,16 +46,25 @@ pub(super) async fn control_cluster(member: &Member) -> Infallible {
     }
 }
 
-fn observe_liveness(member: &Member, state: &ClusterState, down_since: &mut BTreeMap<NodeId, Instant>) -> Liveness {
+fn observe_liveness(
+    member: &Member,
+    state: &ClusterState,
+    configuration: &Configuration,
+    down_since: &mut BTreeMap<NodeId, Instant>,
+) -> Liveness {
     let now = member.runtime.now();
-    let mut liveness = Liveness::default();
+    let mut liveness = Liveness { degraded_nodes: member.multiraft.list_degraded_nodes(), ..Liveness::default() };
     for (&node, record) in &state.nodes {
         if record.is_registered && member.multiraft.is_node_alive(node) {
             down_since.remove(&node);
             continue;
         }
         liveness.down_nodes.insert(node);
-        if now - *down_since.entry(node).or_insert(now) >= member.config.tuning.replacement_delay {
+        if configuration.iter_voters().all(|voter| voter.node != node) {
+            liveness.down_learners.insert(node);
+        }
+        if record.is_draining || now - *down_since.entry(node).or_insert(now) >= member.config.tuning.replacement_delay
+        {
             liveness.dead_nodes.insert(node);
         }
     }

@@ -66,8 +66,11 @@ fn list_recovering_shards<'a>(member: &Member, state: &'a ClusterState) -> Vec<(
     let collections = state.collections.values().filter(|collection| !collection.is_dropping);
     let is_recovering = |&(group, placement): &(GroupId, &ShardPlacement)| {
         let replica = member.multiraft.get_replica(group).and_then(LocalReplica::new);
-        [&placement.current_nodes, &placement.target.voters].iter().all(|nodes| nodes.contains(&member.config.id))
-            && !replica.is_some_and(|replica| replica.is_ready() && replica.is_full_voter())
+        let (nodes, voters) = (&placement.current_nodes, &placement.target.voters);
+        // After a forced recovery, a shard lacks replicas on nodes that its configuration no longer lists.
+        let is_needed =
+            nodes.contains(&member.config.id) || (voters.contains(&member.config.id) && nodes.len() < voters.len());
+        is_needed && !replica.is_some_and(|replica| replica.is_ready() && replica.is_full_voter())
     };
     collections.flat_map(|collection| collection.iter_groups()).filter(is_recovering).collect()
 }

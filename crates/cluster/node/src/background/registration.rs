@@ -27,7 +27,7 @@ pub(super) async fn stay_registered(member: &Member) {
     loop {
         if must_register {
             match register_node(member).await {
-                Some(Outcome::NodeRemoved) => return,
+                Some(Outcome::NodeRemoved) => break,
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
@@ -40,6 +40,9 @@ pub(super) async fn stay_registered(member: &Member) {
         let has_leader =
             member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.get_leader().is_some());
         must_register = !has_leader || !is_registered(member, &state) || state.nodes[&member.config.id].is_draining;
+    }
+    if let Err(error) = crate::removal_marker::write_marker(&member.runtime, &member.config).await {
+        tracing::warn!("cannot record in the data directory that the node has left: {error}");
     }
 }
 

@@ -96,7 +96,9 @@ impl Service {
             }
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
             // The coordinator answers this request.
-            Request::Forward(_) | Request::ForwardAfter(..) | Request::FindGrouping(_) => Ok(Response::Overloaded),
+            Request::Forward(_) | Request::ForwardAfter(..) | Request::FindGrouping(_) | Request::Relay { .. } => {
+                Ok(Response::Overloaded)
+            }
         };
         response.unwrap_or(Response::Dropped)
     }

@@ -196,6 +196,8 @@ impl Driver {
         context.write_allowance_bytes = (space.level == SpaceLevel::Exhausted).then_some(allowance_bytes);
         let is_disk_full = context.writer.get_log().is_disk_full();
         let declines_leadership = is_disk_full || self.maintenance.disk.is_slow() || self.shutdown.is_some();
+        let own_node = declines_leadership.then_some(context.shared.node);
+        *self.registry.degraded_nodes.lock() = context.peers.iter_degraded_peers().chain(own_node).collect();
         let health = NodeHealth { declines_leadership, is_disk_full, delays_bulk_writes };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;

@@ -136,6 +136,13 @@ impl Group {
             leadership.update_followers(&next, self.raft.id, context.tick);
             leadership.configuration_barrier = None;
         }
+        if self
+            .configuration
+            .iter_voters()
+            .any(|voter| !next.is_voter(voter.replica) && !context.peers.is_reachable(voter))
+        {
+            self.handle.repair_configuration_index.store(next.index, Relaxed);
+        }
         self.handle.configuration.store(next.clone());
         self.configuration = next;
         if self.is_removed() {

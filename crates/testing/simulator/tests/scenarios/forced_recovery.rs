@@ -15,7 +15,7 @@ use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-async fn recover_groups(member: &Member, lost_nodes: &[NodeId], accept_data_loss: bool) -> Result<RecoveryReport> {
+pub async fn recover_groups(member: &Member, lost_nodes: &[NodeId], accept_data_loss: bool) -> Result<RecoveryReport> {
     let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, source_node: None };
     member.call(TIMEOUT, |node: Node| async move { node.force_recovery(&request).await }).await.unwrap()
 }
@@ -29,7 +29,7 @@ impl Harness<'_> {
     }
 
     /// Kills `members`, and keeps them stopped during `future`.
-    async fn kill_during<T>(&self, members: [&Member; 2], future: impl Future<Output = T>) -> T {
+    pub async fn kill_during<T>(&self, members: [&Member; 2], future: impl Future<Output = T>) -> T {
         members.iter().for_each(|member| member.host.kill());
         self.cluster.keep_stopped(members[0], self.cluster.keep_stopped(members[1], future)).await
     }

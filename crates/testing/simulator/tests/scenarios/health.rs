@@ -3,11 +3,23 @@
 use std::time::Duration;
 
 use raftsearch_model::{HealthCode, HealthStatus};
+use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
+use raftsearch_simulator::Member;
 
 use crate::harness::*;
 use crate::loading::*;
+use crate::reindex::request_shards;
+
+async fn get_status(member: &Member) -> Option<HealthStatus> {
+    Some(member.call(TIMEOUT, |node| async move { node.get_health().await }).await?.ok()?.status)
+}
+
+async fn is_safe_to_stop(member: &Member) -> bool {
+    let id = member.id;
+    member.call(TIMEOUT, |node| async move { node.get_stop_safety(id).await }).await.unwrap().unwrap().safe_to_stop
+}
 
 impl Harness<'_> {
     /// Waits until every node reports exactly the reasons `expected_codes`.
@@ -69,5 +81,75 @@ fn damaged_replica_is_reported_until_it_is_rebuilt() {
         harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::ReplicaDamaged]).await;
         follower.host.get_disk().set_failing_operation(None);
         harness.wait_for_health(&[]).await;
+    });
+}
+
+#[test]
+fn shard_whose_only_replica_is_damaged_is_red() {
+    run_scenario(0..2, (1, 1), async |harness| {
+        let [owner, ..] = harness.list_roles().await;
+        owner.host.get_disk().set_failing_paths("/groups/1");
+        owner.host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+        harness.cluster.get_multiraft(owner.id).unwrap().get_replica(GroupId(1)).unwrap().report_corruption();
+        assert_eq!(get_status(&owner).await, Some(HealthStatus::Red));
+        owner.host.get_disk().set_failing_operation(None);
+        owner.host.kill();
+    });
+}
+
+/// The followers' slow logs delay their durable knowledge of the repaired configuration.
+#[test]
+fn leader_may_lose_its_disk_as_soon_as_a_repair_is_reported() {
+    for uses_health in [true, false] {
+        run_scenario(0..6, (1, 3), async |harness| {
+            let [leader, follower, replaced] = harness.list_roles().await;
+            harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+            let latency = Duration::from_millis(80);
+            for member in [&follower, &replaced] {
+                member.host.set_pool_latency(Pool::Log, latency..=latency);
+            }
+            replaced.host.kill();
+            replaced.host.get_disk().wipe();
+            while !match uses_health {
+                true => get_status(&leader).await == Some(HealthStatus::Green),
+                false => is_safe_to_stop(&leader).await,
+            } {
+                harness.sleep_millis(1).await;
+            }
+            for member in [&leader, &follower, &replaced] {
+                member.host.cut_power();
+                member.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+            }
+            leader.host.get_disk().wipe();
+            harness.assert_tickets(0..10).await;
+        });
+    }
+}
+
+#[test]
+fn only_node_that_connects_the_others_is_not_safe_to_stop() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, first, second] = harness.list_roles().await;
+        let network = harness.cluster.simulation.get_network();
+        network.block_link(&first.host, &second.host);
+        harness.sleep_millis(2000).await;
+        assert!(!is_safe_to_stop(&leader).await);
+        network.heal();
+        harness.sleep_millis(20_000).await;
+        assert!(is_safe_to_stop(&leader).await);
+    });
+}
+
+#[test]
+fn reindex_without_a_fault_is_never_red() {
+    run_scenario(0..3, (4, 3), async |harness| {
+        let (member, request) = (harness.cluster.get_member(1), request_shards(8));
+        let poll_health = async {
+            while get_status(&member).await != Some(HealthStatus::Red) {
+                harness.sleep_millis(1).await;
+            }
+        };
+        let result = futures::future::select(Box::pin(harness.reindex(&request)), Box::pin(poll_health)).await;
+        assert!(matches!(result, futures::future::Either::Left(_)), "health was red");
     });
 }

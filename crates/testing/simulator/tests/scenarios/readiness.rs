@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use raftsearch_model::{Consistency, HealthCode};
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
+use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::{Cluster, Member};
 
+use crate::forced_recovery::recover_groups;
 use crate::harness::*;
 
 #[test]
@@ -54,7 +56,7 @@ impl Harness<'_> {
         }
     }
 
-    fn list_shard_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
+    pub fn list_shard_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
         let Some(multiraft) = self.cluster.get_multiraft(member.id) else { return Vec::new() };
         let groups = multiraft.list_groups().into_iter().filter(|&group| group != GroupId::METADATA);
         groups.filter_map(|group| multiraft.get_replica(group)).collect()
@@ -84,4 +86,38 @@ fn cold_followers_leave_searches_and_leaderships_to_other_replicas_and_cold_lead
             harness.wait_for_health(&[]).await;
         });
     }
+}
+
+/// The node rejoins the metadata group, but cannot reach the shard's only replica.
+#[test]
+fn emptied_node_is_ready_only_with_its_replicas_after_a_forced_recovery() {
+    let tuning = || Tuning { replacement_delay: Duration::from_secs(600), ..Tuning::create_for_simulation() };
+    run_scenario_on(
+        0..2,
+        |simulation| Cluster::new(simulation, 5, 0, tuning()),
+        (1, 3),
+        async |harness| {
+            let cluster = harness.cluster;
+            let (mut owners, others): (Vec<_>, Vec<_>) =
+                cluster.list_members().into_iter().partition(|member| !harness.list_shard_replicas(member).is_empty());
+            owners.sort_by_key(|member| get_metadata_replica(member).is_leader());
+            let [survivor, emptied, lost] = &owners[..] else { panic!("the shard has 3 replicas") };
+            let recovery = async {
+                [emptied, lost].iter().for_each(|member| member.host.get_disk().wipe());
+                harness.sleep_millis(1500).await;
+                recover_groups(survivor, &[emptied.id, lost.id], true).await.unwrap();
+                harness.sleep_millis(3000).await;
+                while !others.iter().any(|member| get_metadata_replica(member).is_leader()) {
+                    survivor.host.kill();
+                    harness.sleep_millis(5000).await;
+                }
+                cluster.simulation.get_network().block_link(&survivor.host, &emptied.host);
+            };
+            harness.kill_during([emptied, lost], recovery).await;
+            let is_ready = cluster.simulation.wait_until(Duration::from_secs(15), || emptied.is_ready());
+            assert!(!cluster.keep_stopped(lost, is_ready).await);
+            assert!(get_metadata_replica(emptied).is_ready());
+            cluster.simulation.get_network().heal();
+        },
+    );
 }

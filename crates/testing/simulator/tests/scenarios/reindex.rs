@@ -21,7 +21,7 @@ pub fn request_slowly(shard_count: u32) -> ReindexRequest {
 }
 
 impl Harness<'_> {
-    async fn reindex(&self, request: &ReindexRequest) {
+    pub async fn reindex(&self, request: &ReindexRequest) {
         self.begin_reindex(request).await.unwrap();
         self.finish_reindex(request, TIMEOUT).await.unwrap();
     }

@@ -1,0 +1,107 @@
+//! Replacements, drains and changes of the replica count beside nodes that have failed.
+
+use std::time::Duration;
+
+use raftsearch_model::NodeId;
+use raftsearch_node::Tuning;
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::{Exit, Simulation};
+use raftsearch_simulator::{Cluster, Member};
+
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(40);
+
+fn create_cluster(node_count: u64, delay_seconds: u64) -> impl Fn(Simulation) -> Cluster {
+    let replacement_delay = Duration::from_secs(delay_seconds);
+    move |simulation| {
+        let tuning = Tuning { replacement_delay, max_incoming_replicas: 1, ..Tuning::create_for_simulation() };
+        Cluster::new(simulation, node_count, 0, tuning)
+    }
+}
+
+impl Harness<'_> {
+    /// Returns whether a shard that has a leader has a voter on one of `nodes`.
+    fn has_shard_voter(&self, nodes: &[NodeId]) -> bool {
+        let members = self.cluster.list_members();
+        let replicas = members.iter().flat_map(|member| self.list_shard_replicas(member));
+        let mut leaders = replicas.filter(|replica| replica.is_leader());
+        leaders.any(|leader| leader.get_configuration().iter_voters().any(|voter| nodes.contains(&voter.node)))
+    }
+
+    async fn wait_for_exit(&self, member: &Member) {
+        assert!(self.cluster.simulation.wait_until(TIMEOUT, || !member.host.is_running()).await);
+        assert!(matches!(member.host.get_exit(), Some(Exit::Aborted(reason)) if reason.contains("left the cluster")));
+    }
+}
+
+#[test]
+fn shards_without_a_majority_do_not_block_the_replacement_of_other_replicas() {
+    run_scenario_on(0..2, create_cluster(5, 3), (20, 3), async |harness| {
+        let [first, second] = [4, 5].map(|id| harness.cluster.get_member(id));
+        let replacement = async {
+            harness.sleep_millis(2000).await;
+            harness.cluster.simulation.wait_until(TIMEOUT, || !harness.has_shard_voter(&[4, 5])).await
+        };
+        assert!(harness.kill_during([&first, &second], replacement).await);
+    });
+}
+
+#[test]
+fn drain_of_a_down_node_redirects_the_moves_to_it() {
+    run_scenario_on(0..2, create_cluster(3, 600), (8, 3), async |harness| {
+        let (cluster, joined) = (harness.cluster, harness.cluster.join_node());
+        assert!(cluster.simulation.wait_until(TIMEOUT, || !harness.list_shard_replicas(&joined).is_empty()).await);
+        joined.host.kill();
+        let drain = async {
+            cluster.wait_until(TIMEOUT, async || cluster.drain_member(&joined).await).await.unwrap();
+            let metadata = get_metadata_replica(&cluster.get_member(1));
+            cluster.simulation.wait_until(TIMEOUT, || metadata.get_configuration().iter_members().count() == 3).await
+        };
+        assert!(cluster.keep_stopped(&joined, drain).await);
+    });
+}
+
+#[test]
+fn dead_metadata_learner_does_not_block_the_drain_of_a_voter() {
+    run_scenario_on(0..2, create_cluster(4, 3), (1, 1), async |harness| {
+        let (cluster, [drained, dead]) = (harness.cluster, [3, 4].map(|id| harness.cluster.get_member(id)));
+        dead.host.kill();
+        let drain = async {
+            harness.sleep_millis(5000).await;
+            cluster.wait_until(TIMEOUT, async || cluster.drain_member(&drained).await).await.unwrap();
+            harness.wait_for_exit(&drained).await;
+        };
+        cluster.keep_stopped(&dead, drain).await;
+    });
+}
+
+#[test]
+fn lower_replica_count_removes_the_replicas_on_a_hung_disk() {
+    run_scenario(0..2, (6, 3), async |harness| {
+        let [member, hung, _] = harness.list_metadata_roles();
+        hung.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
+        harness.sleep_millis(10_000).await;
+        harness.set_replica_count(2).await.unwrap();
+        harness.sleep_millis(10_000).await;
+        assert!(!harness.has_shard_voter(&[hung.id]));
+        harness.commit(&member, (0..60).map(|id| create_put(id, "open"))).await;
+        hung.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+        hung.host.kill();
+    });
+}
+
+#[test]
+fn drained_node_exits_at_a_restart_without_asking_a_peer() {
+    run_scenario(0..2, (1, 1), async |harness| {
+        let drained = harness.cluster.get_member(3);
+        harness.cluster.drain_member(&drained).await.unwrap();
+        harness.wait_for_exit(&drained).await;
+        harness.sleep_millis(1000).await;
+        harness.cluster.isolate_member(&drained);
+        drained.host.cut_power();
+        drained.start();
+        harness.wait_for_exit(&drained).await;
+        harness.cluster.simulation.get_network().heal();
+    });
+}

@@ -1,0 +1,15 @@
+# One broken link failed the writes through a node
+
+**Found by:** the simulator, and a model that reviewed the code and wrote none of it.
+
+**Symptom.** Every write through a node that reached a majority, but not the leader, failed with `no_quorum`.
+
+**Cause.** A coordinator called leaders only directly.
+
+**Fix.** From cluster version 3 on, a follower that names an unreachable leader is asked to relay the call, with one
+attempt. That covers writes, reads of a document and read indexes.
+
+**Test.** `follower_relays_writes_and_read_indexes_around_a_cut_link`.
+
+**Cost.** Such a write is sent three times. The log is not relayed, so a node without a link to the metadata leader
+still misses changes of the metadata.
