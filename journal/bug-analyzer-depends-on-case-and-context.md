@@ -26,3 +26,7 @@ skips a position between two runs that would seem to overlap.
 ## Cost
 
 `top-10` and `arrived.Please` are identifiers now. An existing collection needs a reindex.
+
+**Independent test.** A model that did not write the fix compared 34 texts in about 85 contexts, as phrases, exclusions, `field:` forms
+and synonyms, between the previous release and analyzer versions 2 and 3. It found [three kinds of lost
+matches](bug-analyzer-version-3-loses-matches.md).

@@ -23,3 +23,6 @@ From cluster version 3, it ends with a hash of the keys. Earlier cursors stay va
 ## Cost
 
 Four bytes per cursor.
+
+**Independent test.** A model that did not write the fix passed a cursor to another key, direction and key count. Cluster version
+3 refused each.

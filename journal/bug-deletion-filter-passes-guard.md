@@ -29,3 +29,6 @@ tests.
 
 Below cluster version 3 a deletion fetches its candidates' metadata. One with a bare year first reads each document that has
 another string than a timestamp under that key.
+
+**Independent test.** A model that did not write the fix compared 15 bounds on 19 values, in searches, `$elemMatch` and dry runs,
+between the previous release and cluster versions 2 and 3. It found only the documented changes.

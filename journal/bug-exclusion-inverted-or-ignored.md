@@ -26,3 +26,6 @@ exclusions on the stored text, and refuses one that has no word.
 ## Cost
 
 A deletion also fetches the documents that it excludes.
+
+**Independent test.** A model that did not write the fix excluded symbols, brackets, prefixes and phone numbers in deletions under
+each analyzer version. Only a word in [an XML attribute](bug-analyzer-version-3-loses-matches.md) did not spare its document.

@@ -32,3 +32,7 @@ occurs, so it ends in its set-up. The scenario instead kills a node at 40 moment
 ## Cost
 
 Up to two searches per negated key instead of one, and one more write.
+
+**Independent test.** A model that did not write the fix checked 48 deletions by text, by negated filter or of a tenant, under
+kills, pauses, reindexes and short timeouts. Each repeat succeeded and left the expected count, no deleted tenant kept synonyms,
+and no 503 had deleted anything.

@@ -25,3 +25,6 @@ The unit tests of `model/src/buckets.rs`.
 ## Cost
 
 None.
+
+**Independent test.** A model that did not write the fix tried 12 spellings of zones, and four intervals with the years 1 and
+9999. It found nothing.

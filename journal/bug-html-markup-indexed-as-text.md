@@ -26,3 +26,7 @@ content as markup, and an unclosed comment as text. Deletions verify by version 
 ## Cost
 
 Searches in an existing collection need a reindex.
+
+**Independent test.** A model that did not write the fix compared 34 texts in about 85 contexts, as phrases, exclusions, `field:` forms
+and synonyms, between the previous release and analyzer versions 2 and 3. It found [three kinds of lost
+matches](bug-analyzer-version-3-loses-matches.md).

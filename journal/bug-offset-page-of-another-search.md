@@ -26,3 +26,6 @@ a request with only an `offset` does not say which hits its sender has. The curs
 ## Cost
 
 A hybrid search encodes its options once more.
+
+**Independent test.** A model that did not write the fix paged on 13 nodes with active time slots, and found that [forwarding
+changed the new key](bug-forwarded-page-has-another-hash.md).

@@ -26,3 +26,7 @@ backups have them.
 ## Cost
 
 One more posting per word with a symbol. Before version 3, `cpp` does not find `C++`.
+
+**Independent test.** A model that did not write the fix compared 34 texts in about 85 contexts, as phrases, exclusions, `field:` forms
+and synonyms, between the previous release and analyzer versions 2 and 3. It found [three kinds of lost
+matches](bug-analyzer-version-3-loses-matches.md).

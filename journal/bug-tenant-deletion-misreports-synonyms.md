@@ -27,3 +27,7 @@ tenant outside the path.
 ## Cost
 
 A tenant deletion cannot succeed without a metadata majority, even for a tenant without synonyms.
+
+**Independent test.** A model that did not write the fix checked 48 deletions by text, by negated filter or of a tenant, under
+kills, pauses, reindexes and short timeouts. Each repeat succeeded and left the expected count, no deleted tenant kept synonyms,
+and no 503 had deleted anything.

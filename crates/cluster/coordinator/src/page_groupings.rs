@@ -90,9 +90,12 @@ pub(crate) fn hash_paged_search(
         if version < FormatVersion::V3 {
             return hash;
         }
+        // A forwarded page has resolved weights and synonyms, and must have the hash of one that is not forwarded.
+        let mut text_options = request.text_options.clone();
+        text_options.field_weights.get_or_insert_with(|| routes.settings.field_weights.clone());
         let options = (
             (&request.filter, &request.language, &request.shared_tenant, &request.hidden_fields),
-            (&request.text_options, request.use_synonyms, request.min_vector_score),
+            (text_options, routes.find_synonyms(request).is_some(), request.min_vector_score),
             (&request.boosts, &request.group_by, request.rank_window, request.fusion, request.fusion_weights),
         );
         xxh3_64_with_seed(&postcard::to_stdvec(&options).expect("a search encodes"), hash)

@@ -21,6 +21,8 @@ const LATER_INLINE_ELEMENTS: &str = "acronym bdi bdo data dfn nobr samp var";
 const LATER_OTHER_ELEMENTS: &str = "audio basefont canvas circle clippath datalist defs dialog dir ellipse embed fieldset \
     frame frameset g hgroup legend line lineargradient marquee math menu noembed noframes object optgroup output param \
     polygon polyline progress meter rect rp rt ruby search slot stop template track use video";
+/// Those of them whose attributes do not make a text HTML, because pasted XML often has their names.
+const XML_ELEMENTS: &str = "data dir line menu object output param search slot stop template track use var";
 /// The length of `&CounterClockwiseContourIntegral;`.
 const MAX_REFERENCE_BYTES: usize = 33;
 
@@ -125,6 +127,7 @@ struct Tag {
     is_inline: bool,
     /// Whether prose has no such tag, as it may have `<b then y=2 and c>`.
     proves_html: bool,
+    is_common_in_xml: bool,
     hides_content: bool,
     /// Whether the tokenizer would read the markup inside the element as text.
     has_fallback_content: bool,
@@ -165,6 +168,7 @@ impl Tag {
             is_element: element.is_some() || is_office_element,
             is_inline: element == Some(true),
             proves_html: matches!(name, b"br" | b"hr" | b"p"),
+            is_common_in_xml: XML_ELEMENTS.split(' ').any(|element| element.as_bytes() == name),
             hides_content: matches!(name, b"script" | b"style"),
             has_fallback_content: version >= 3 && matches!(name, b"noscript" | b"iframe" | b"noembed" | b"noframes"),
             is_link: name == b"a",
@@ -200,7 +204,7 @@ impl Markup {
             }
             CallbackEvent::AttributeValue { .. } => {
                 tag.has_value = true;
-                tag.proves_html |= tag.attribute_count == 1;
+                tag.proves_html |= tag.attribute_count == 1 && !tag.is_common_in_xml;
                 if tag.is_in_link_target {
                     tag.link_target = Some(range);
                 }

@@ -55,8 +55,8 @@ pub(super) struct Word {
     pub range: Range<usize>,
     /// What connects the word with the previous one.
     pub connector: Option<Connector>,
-    /// Whether the word follows a slash, `?` or `=` within its connected words.
-    is_in_url: bool,
+    /// Whether the word follows a slash, `?`, `=` or `@` within its connected words.
+    is_past_local_part: bool,
 }
 
 impl Word {
@@ -67,15 +67,17 @@ impl Word {
         {
             connector = Some(Connector::NumericDot);
         }
-        let follows_url = previous.is_some_and(|previous| previous.is_in_url);
+        let follows_local_part = previous.is_some_and(|previous| previous.is_past_local_part);
         // `sales&service@shop.example` is one address.
-        if version >= 3 && connector.is_some() && !follows_url && text[..range.start].ends_with('&') {
+        if version >= 3 && connector.is_some() && !follows_local_part && text[..range.start].ends_with('&') {
             connector = Some(Connector::Plus);
         }
         Self {
             range,
             connector,
-            is_in_url: connector.is_some_and(|connector| follows_url || connector <= Connector::Slash),
+            is_past_local_part: connector.is_some_and(|connector| {
+                follows_local_part || connector <= Connector::Slash || connector == Connector::At
+            }),
         }
     }
 }

@@ -11,7 +11,7 @@ use super::terms::TokenWriter;
 use crate::folding::is_invisible;
 use crate::normalization::NormalizedText;
 use crate::unicode::{RunKind, is_letter_or_number, is_mark, split_bigrams, split_runs};
-use crate::{SYMBOL_TERM_PREFIX, Token, TokenKind};
+use crate::{CharacterClass, SYMBOL_TERM_PREFIX, Token, TokenKind};
 
 /// A longer sequence of connected words is cut, which bounds the memory and the work per word.
 const MAX_GROUP_WORDS: usize = 128;
@@ -134,8 +134,9 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
 /// Returns the range of `word` with the symbols that belong to it, as in `c++`, `c#`, `.net`, `@sam`, `$5` and `5%`.
 fn add_symbols(text: &str, word: Range<usize>) -> Range<usize> {
     let before = text[..word.start].strip_suffix(['.', '#', '@', '$', '€', '£']);
-    let before = before
-        .filter(|before| before.is_empty() || before.ends_with([' ', '\t', '\n', '\x0c', '\r', '(', '/', ',', '"']));
+    // In `shop.net`, `so...net` and `(sent).Net`, the symbol belongs to the preceding text.
+    let is_attached = |last: char| ".)]".contains(last) || CharacterClass::new(last) == CharacterClass::Alphanumeric;
+    let before = before.filter(|before| !before.ends_with(is_attached));
     let is_number = text[word.clone()].ends_with(|last: char| last.is_ascii_digit());
     let after = text[word.end..].trim_start_matches(|next| "+#".contains(next) || (is_number && "%$€£".contains(next)));
     before.map_or(word.start, str::len)..if after.starts_with(|next: char| next.is_ascii_alphabetic()) {

@@ -5,7 +5,8 @@ use std::ops::Range;
 use raftsearch_analyzer::{CharacterClass, Spelling};
 
 use super::numbers::{
-    Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, list_numbers, starts_extension,
+    MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, is_grouped_number,
+    list_numbers, starts_extension,
 };
 
 /// The most characters on one side of a range that decide.
@@ -34,6 +35,15 @@ impl Side {
         let mut word = gap.split_off(gap.find(is_word_character).unwrap_or(gap.len()));
         let rest = word.split_off(word.find(|next| !is_word_character(next)).unwrap_or(word.len()));
         Self { gap, word, rest }
+    }
+
+    /// Returns whether the side is text of a script without spaces beside a code or a number, as in `订单-ORD48213`.
+    /// An address, a host name or a path may include such text.
+    fn is_unspaced_label(&self, identifier: &str) -> bool {
+        matches!(self.gap.as_str(), "-" | "." | "+")
+            && self.word.starts_with(|next| CharacterClass::new(next) == CharacterClass::Unspaced)
+            && !self.rest.contains('@')
+            && identifier.chars().all(|next| next.is_ascii_alphanumeric() || " ()-".contains(next))
     }
 
     /// Returns whether the side continues an identifier whose nearest character is `edge`, by a rule of both sides.
@@ -87,8 +97,17 @@ impl FieldText {
         let edge = identifier.chars().next().unwrap_or_default();
         let is_path = identifier.contains(['/', '\\']) && identifier.contains(char::is_alphabetic);
         let is_address = identifier.contains('@') && is_word_character(edge);
+        let is_amount = is_digit(edge) && !identifier.ends_with(is_word_character);
         match side.gap.as_str() {
+            // `19,99€` and `.5%`
+            "," if is_amount && side.word.starts_with(is_digit) => true,
+            "." if is_amount && side.word.is_empty() => true,
             _ if side.word.is_empty() => side.continues(edge),
+            _ if side.is_unspaced_label(identifier) => false,
+            // `Tel+49307654321`
+            "+" if is_grouped_number(identifier) && count_digits(identifier) > MIN_NATIONAL_DIGITS => {
+                side.word.contains(is_digit)
+            }
             // `order#48213`
             "" if edge == '#' => false,
             // `No.48213`, and `arrived.ORD-48213`
@@ -118,6 +137,7 @@ impl FieldText {
         };
         match side.gap.as_str() {
             _ if side.word.is_empty() => side.continues(edge),
+            _ if side.is_unspaced_label(identifier) => false,
             "" if !has_letter && PHONE_DIGITS.contains(&count_digits(identifier)) && starts_extension(&side.word) => {
                 false
             }

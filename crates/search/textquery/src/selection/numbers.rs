@@ -8,7 +8,7 @@ use raftsearch_runtime::should_stop;
 pub(super) const PHONE_DIGITS: RangeInclusive<usize> = 7..=15;
 const MIN_DIGITS: usize = *PHONE_DIGITS.start();
 /// The fewest digits of a phone number with its area code.
-const MIN_NATIONAL_DIGITS: usize = 9;
+pub(super) const MIN_NATIONAL_DIGITS: usize = 9;
 /// More digits than the longest account number has.
 const MAX_DIGITS: usize = 34;
 const MAX_GAP_BYTES: usize = 4;
@@ -142,7 +142,9 @@ fn continues_number(text: &str, number: &Number, chunk: &Number) -> bool {
     let written = &text[number.range.clone()];
     if number.digit_count < MIN_DIGITS {
         // Without a prefix, only an area code precedes a long group, unlike a year, a quantity or another id.
-        let max_digit_count = if matches!(number.digit_count, 2 | 3) { MIN_NATIONAL_DIGITS } else { MIN_DIGITS };
+        let last_group_length = written.bytes().rev().take_while(u8::is_ascii_digit).count();
+        let has_area_code = matches!(number.digit_count, 2 | 3) || last_group_length == 3;
+        let max_digit_count = if has_area_code { MIN_NATIONAL_DIGITS } else { MIN_DIGITS };
         let is_id = number.digit_count >= 5 && number.digit_count == written.len();
         return number.has_prefix || (!is_id && chunk.digit_count < max_digit_count && !gap.contains('('));
     }

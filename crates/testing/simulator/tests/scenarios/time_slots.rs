@@ -176,3 +176,26 @@ fn a_forwarded_search_names_only_the_unreachable_shard() {
         harness.cluster.simulation.get_network().heal();
     });
 }
+
+#[test]
+fn a_local_page_reuses_the_grouping_of_a_forwarded_one() {
+    run_scenario_on(0..1, create_cluster(3, 0, SlotMode::Always), (3, 3), async |harness| {
+        harness.load_tickets().await;
+        let member = harness.cluster.get_member(1);
+        for index in 0..20 {
+            let request = SearchRequest {
+                text: Some(format!("ticket {index}")),
+                vector: Some(vec![1.0, 0.0]),
+                exact: false,
+                limit: 2,
+                ..create_search(Consistency::Local)
+            };
+            harness.find_hits(&member, request.clone()).await;
+            // A search with less than 200 ms is never forwarded.
+            let timeout = Duration::from_millis(190);
+            harness.find_hits(&member, SearchRequest { offset: 2, timeout, ..request }).await;
+        }
+        assert!(harness.get_counter(FORWARDED) > 0);
+        assert_eq!(harness.get_counter("raftsearch_search_reused_groupings_total"), 20);
+    });
+}

@@ -127,3 +127,33 @@ fn an_exclusion_spares_its_documents() {
 fn a_word_does_not_select_its_compounds() {
     check_cases(&["german", "swedish"], &json!({}), &[("Test", &["ein Test"], &["Testkonto"])]);
 }
+
+#[test]
+fn a_number_does_not_select_the_end_of_a_longer_one() {
+    let cases: &[Case] = &[
+        ("99€", &["99€", "price,99€", "19€,99€"], &["19,99€", "9,99€", "1.019,99€", "1019,99€"]),
+        ("5%", &["5%", "2%,5%"], &["2,5%", "0,5%", ".5%"]),
+        ("100€", &["100€"], &["1,100€"]),
+        ("5550143", &["in 2024 5550143"], &["1-202 5550143", "1 202 5550143", "1 202 555-0143"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
+
+#[test]
+fn an_adjacent_label_is_no_part_of_an_identifier() {
+    let cases: &[Case] = &[
+        ("+8613800138000", &["电话+8613800138000", "Tel+8613800138000"], &["1+8613800138000", "jo+8613800138000@x.at"]),
+        ("ORD48213", &["订单-ORD48213", "ORD48213-已发货", "ORD48213.谢谢"], &["订单_ORD48213"]),
+        ("jo@x.example", &[], &["山田.jo@x.example", "jo@x.example.中国"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
+
+#[test]
+fn the_attributes_of_xml_elements_are_text() {
+    let cases: &[Case] = &[
+        ("jo@x.at", &["<param name='to' value='jo@x.at'/>"], &[]),
+        ("spam -keep", &["spam"], &["spam <data tag='keep'>"]),
+    ];
+    check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
+}

@@ -118,3 +118,19 @@ fn synonyms_ignore_accents_and_hyphens_but_not_symbols() {
         check_ids(&collection, json!({"operator": "and"}), &cases);
     }
 }
+
+#[test]
+fn an_ampersand_ends_an_address() {
+    let cluster = TestCluster::get_shared();
+    let collection = load_texts(&cluster, "standard", &["jo@a.example&ann@b.example", "sales&ann@b.example"]);
+    check_ids(&collection, json!({"operator": "and"}), &[("jo@a.example", "1"), ("ann@b.example", "1")]);
+}
+
+#[test]
+fn a_synonym_with_a_leading_symbol_matches_after_brackets_and_quotes() {
+    let cluster = TestCluster::get_shared();
+    let texts = ["[.NET]", "“.NET”", "Runtime:.NET", "**.NET**", "使用.NET", "shop.net", "so...net"];
+    let collection = load_texts(&cluster, "standard", &texts);
+    collection.put("/synonyms", json!({"rules": [{"terms": ["dotnet", ".net"]}]})).expect_success();
+    check_ids(&collection, json!({}), &[("dotnet", "1 2 3 4 5")]);
+}
