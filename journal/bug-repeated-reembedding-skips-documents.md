@@ -14,3 +14,5 @@ writes none. A conflict with a higher version than the source has now raises `Ve
 **Test.** `test_failed_copy_into_an_emptied_target_can_start_again` and `test_copy_from_another_source_is_reported`.
 
 **Cost.** A first copy reads the source twice, and the target keeps 8 more bytes per document for 7 days. Not timed.
+
+A first version reset the source versions before it saved a cursor, so a failure in that pass left none to resume from.

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from conftest import REPOSITORY, LocalCluster
@@ -134,6 +135,14 @@ def test_failed_copy_into_an_emptied_target_can_start_again(client: Client, name
         reembed_documents(source, target, lambda _: next(pages), page_size=1)
     reembed_documents(source, target, lambda documents: [[3]] * len(documents))
     assert [found and found.vector for found in target.get_many(range(10))] == [[3]] * 10
+
+    cursors: list[str] = []
+    target.delete_by_query(filter={})
+    failure = mock.patch.object(target, "_write_copies", side_effect=ConnectionError)
+    with failure, pytest.raises(ConnectionError):
+        reembed_documents(source, target, lambda _: [], save_cursor=cursors.append)
+    reembed_documents(source, target, lambda documents: [[4]] * len(documents), cursor=cursors[-1])
+    assert target.count() == 10
 
 
 def test_copy_from_another_source_is_reported(client: Client, name: str) -> None:

@@ -95,9 +95,15 @@ def reembed_documents(
             target._import_deleted_versions(page["versions"])
             state.deleted_versions, has_more = page["cursor"], page["has_more"]
 
-    # After the first write, another call cannot know that the target was empty. So the source versions of earlier
+    # A feed from the beginning has no deletion of a document that an interrupted call wrote from its own first page.
+    # So a position is saved before the first write, and a resumed call also applies the changes since then.
+    missed_pages = read_pages(state.start) if state.start else iter(())
+    if cursor is None and save_cursor:
+        state.start = source.read_changes("now", tenant=tenant).cursor
+        save_cursor(str(state))
+    # After the first put, another call cannot know that the target was empty. So the source versions of earlier
     # copies are reset before it.
-    if not cursor and state.target_empty_at:
+    if not state.changes and state.target_empty_at:
         for page in read_pages(None):
             write_copies(
                 [
@@ -105,13 +111,6 @@ def reembed_documents(
                     for change in page.changes
                 ]
             )
-
-    # A feed from the beginning has no deletion of a document that an interrupted call wrote from its own first page.
-    # So a position is saved before the first write, and a resumed call also applies the changes since then.
-    missed_pages = read_pages(state.start) if state.start else iter(())
-    if cursor is None and save_cursor:
-        state.start = source.read_changes("now", tenant=tenant).cursor
-        save_cursor(str(state))
     for page in read_pages(state.changes or None):
         apply_page(page)
         for missed_page in missed_pages:
