@@ -214,3 +214,51 @@ def test_key_is_sent_only_over_https(page: Page, cluster: LocalCluster) -> None:
     expect(page.locator("#zones button.up")).to_have_count(3)
     page.unroute_all(behavior="ignoreErrors")
     assert sent_keys == {("https", "Bearer secret")}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="Next is disabled at a total that counts only the first windows")
+def test_fused_pages_continue_past_the_rank_window(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    client.open_collection(name).write_bulk(
+        BulkLine(id=str(index), text="parcel" if index else "refund", vector=[60, index]) for index in range(70)
+    )
+    open_console(page, name, "/console#search")
+    submit_search(page, text="refund", vector="[1, 0]")
+    fused = page.locator("#rankings section", has_text="Fused")
+    for start in (11, 21, 31, 41):
+        fused.get_by_role("button", name="Next").click()
+        fused.locator(f"ol[start='{start}']").wait_for()
+    assert fused.get_by_role("button", name="Next").is_enabled()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only an edit of the collection or tenant clears the hits")
+@pytest.mark.parametrize("change", ["key", "drop"])
+def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    client.open_collection(name).write_bulk([BulkLine(id="1", text="refund")])
+    open_console(page, name, "/console#search")
+    submit_search(page, text="refund")
+    page.locator("#rankings li").wait_for()
+    if change == "key":
+        # The field is hidden on a cluster without credentials.
+        page.get_by_label("API key").evaluate("input => input.value = 'another'")
+        for event in ("input", "change"):
+            page.get_by_label("API key").dispatch_event(event)
+    else:
+        client.drop_collection(name)
+    expect(page.locator("#rankings li")).to_have_count(0, timeout=5000)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the selection of a node outlasts the node")
+def test_map_is_not_dimmed_after_the_selected_node_leaves(page: Page) -> None:
+    nodes = [{"id": id, "zone": "a", "state": "up"} for id in (1, 2)]
+    shard = {"shard": 0, "leader": 1, "replicas": [{"node": 1, "state": "ready", "applied_index": 7}]}
+    page.route("**/v1/cluster", lambda route: route.fulfill(json={"nodes": nodes}))
+    page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": ["tickets"]}))
+    page.route("**/shards", lambda route: route.fulfill(json={"shards": [shard]}))
+    page.goto("/console")
+    page.locator("#zones button").nth(1).dispatch_event("click")
+    page.locator("#shards .dimmed").wait_for()
+    nodes.pop()
+    page.locator("#zones button").nth(1).wait_for(state="detached")
+    expect(page.locator("#shards .dimmed")).to_have_count(0, timeout=3000)

@@ -51,7 +51,8 @@ def run_command(*arguments, binary=BINARY, prefix=(), environment=None, timeout=
 
 def run_checked_command(*arguments, **options):
     result = run_command(*arguments, **options)
-    assert result.returncode == 0, f"{result.stdout}{result.stderr}"
+    if result.returncode != 0:
+        raise subprocess.SubprocessError(f"exit status {result.returncode}: {result.stdout}{result.stderr}")
     return result
 
 

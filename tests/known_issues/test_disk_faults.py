@@ -1,0 +1,134 @@
+"""Open bugs of failing, damaged and full disks."""
+
+import contextlib
+import functools
+import os
+import random
+import shutil
+import signal
+
+import pytest
+
+from support.cluster import Cluster
+from support.disks import MemoryVolume, find_files_containing, flip_byte, inject_fault
+from support.requests import encode_lines
+from support.system import poll_until, wait_until
+
+
+def fill_volume(volume):
+    with open(volume.path / "filler", "ab", buffering=0) as file:
+        with contextlib.suppress(OSError):
+            os.posix_fallocate(file.fileno(), file.tell(), shutil.disk_usage(volume.path).free)
+        with contextlib.suppress(OSError):
+            while True:
+                file.write(bytes(1 << 20))
+
+
+def damage_marker(cluster, node, marker):
+    """Flip one byte of `marker` in each file of `node` that has it."""
+    directory = cluster.get_data_directory(node)
+    for name in wait_until(lambda: find_files_containing(directory, marker), 0):
+        flip_byte(directory / name, (directory / name).read_bytes().index(marker.encode()))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the log's end is saved only after 250 ms of idleness")
+def test_one_node_detects_damage_to_the_batch_just_before_a_crash():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": "acknowledged"}])
+        cluster.stop_node(1)
+        damage_marker(cluster, 1, "acknowledged")
+        cluster.start_node(1)
+        poll_until(lambda: cluster.get_exit_codes() or cluster.send(1, "GET", "/ready").status == 200, 20)
+        assert cluster.send(1, "GET", f"{collection}/documents/1").status != 404
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a file gets parity only when it is next rewritten")
+def test_segment_from_before_a_change_to_one_replica_is_repaired():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": "Stored Text"}, {"id": "2"}])
+        cluster.write_bulk(collection, [{"op": "delete", "id": "2"}])
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
+        cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
+
+        def list_storing_nodes():
+            return [node for node in cluster.nodes if find_files_containing(cluster.get_data_directory(node), "Stored")]
+
+        (node,) = wait_until(lambda: len(nodes := list_storing_nodes()) == 1 and nodes)
+        cluster.stop_node(node, signal.SIGTERM)
+        damage_marker(cluster, node, "Stored Text")
+        cluster.start_node(node)
+        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", node), 10), cluster.get_health()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a WAL batch above the reserve cannot be withdrawn")
+def test_delete_succeeds_behind_a_large_write_on_a_disk_that_just_filled():
+    volume = MemoryVolume(256)
+    with Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "old"}])
+        body = encode_lines({"id": id, "text": "refund".ljust(500_000)} for id in range(16))
+        fill_volume(volume)
+        cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=1000", body)
+        assert cluster.send(1, "DELETE", f"{collection}/documents/old").status == 200
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a vote needs space in the WAL")
+def test_shard_elects_a_leader_while_every_disk_is_full():
+    with Cluster(volumes={node: MemoryVolume(256) for node in (1, 2, 3)}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+
+        def is_deletion_blocked(line_count):
+            for volume in cluster.volumes.values():
+                fill_volume(volume)
+            body = encode_lines({"op": "delete", "id": f"{index:0200}"} for index in range(line_count))
+            response = cluster.send(leader, "POST", f"{collection}/bulk?timeout_ms=1000", body)
+            return response.status != 200 or response.body["errors"]
+
+        for line_count in (2000, 100, 1):
+            poll_until(functools.partial(is_deletion_blocked, line_count), 8)
+        cluster.stop_node(leader)
+        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", leader % 3 + 1), 8)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the WAL treats EIO from opening a segment as fatal")
+def test_node_survives_an_error_while_the_wal_opens_a_segment():
+    with Cluster(1) as cluster:
+        path = f"{cluster.create_collection()}/documents/1?timeout_ms=2000"
+        with inject_fault(cluster, [1], "openat"):
+            for _ in range(100):
+                if cluster.send(1, "PUT", path, {"text": "refund".ljust(1_000_000)}).status != 200:
+                    break
+        assert not poll_until(cluster.get_exit_codes, 2), cluster.read_log(1)[-300:]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a stalled apply or sync moves a leadership")
+def test_idle_shard_serves_documents_while_the_reads_of_its_leader_hang():
+    generator = random.Random(1)
+    with Cluster(arguments=("--cores", "2", "--max-cache-mib", "2")) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": generator.randbytes(500).hex()} for id in range(8000)])
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+
+        def read_documents():
+            ids = generator.sample(range(8000), 30)
+            return all(cluster.read_json(f"{collection}/documents/{id}", leader % 3 + 1) for id in ids)
+
+        with inject_fault(cluster, [leader], "pread64", "delay_enter=15s"):
+            assert poll_until(read_documents, 8)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a candidate times out before the slow vote arrives")
+def test_election_with_a_slow_voter_ends_within_five_syncs():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        slow_node, healthy_node = (node for node in cluster.nodes if node != leader)
+        with inject_fault(cluster, [slow_node], "fdatasync", "delay_enter=3s"):
+            cluster.stop_node(leader)
+            assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", healthy_node), 15)

@@ -1,0 +1,83 @@
+"""Open bugs of clusters below version 3, and of data and API keys from such clusters."""
+
+import pytest
+
+from support.cluster import Cluster
+from support.system import BINARY, get_release_binary, run_checked_command, wait_until
+
+HELD_AT_VERSION_2 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}
+IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
+WIDE_INTEGER = 89014103211118510720
+
+
+def upgrade_cluster(cluster, version=3, binary=BINARY):
+    cluster.replace_binary(1, binary)
+    wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
+
+
+def restore_collection(cluster, collection, location):
+    cluster.send_checked(1, "DELETE", collection)
+    run_checked_command("restore", location, "--url", cluster.get_url())
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="release 0.1.0 stored the integer as a float")
+def test_deletion_spares_a_wide_integer_of_the_first_release():
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "metadata": {"iccid": WIDE_INTEGER}}])
+        upgrade_cluster(cluster)
+        cluster.send(1, "POST", f"{collection}/delete_by_query", {"filter": {"iccid": {"$nin": [WIDE_INTEGER]}}})
+        assert list(cluster.scroll_documents(collection)) == ["1"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the releases parse the body into different fingerprints")
+def test_keyed_retry_of_a_wide_integer_returns_the_first_result_after_an_upgrade():
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        request = (1, "PUT", f"{cluster.create_collection()}/documents/1", {"metadata": {"iccid": WIDE_INTEGER}})
+        expected = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
+        upgrade_cluster(cluster)
+        assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the second release did not record the version of a key's filter")
+def test_api_key_gains_no_document_through_two_upgrades():
+    with Cluster(1, binary=get_release_binary(1), use_tls=True) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "visible", "metadata": {"owner": None}}, {"id": "hidden"}])
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"owner": None}})
+        request = (1, "POST", f"{collection}/count", {})
+        expected = cluster.send_checked(*request, api_key=key["secret"])["count"]
+        upgrade_cluster(cluster, 2, get_release_binary(2))
+        upgrade_cluster(cluster)
+        assert cluster.send_checked(*request, api_key=key["secret"])["count"] == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no request ids")
+def test_delayed_attempt_of_a_tenant_deletion_spares_later_writes_at_version_2():
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection = cluster.create_collection(multi_tenant=True)
+        cluster.send_checked(1, "DELETE", f"{collection}/tenants/acme", headers=IDEMPOTENCY_HEADERS)
+        cluster.write_bulk(collection, [{"id": "1", "tenant": "acme"}])
+        cluster.send_checked(1, "DELETE", f"{collection}/tenants/acme", headers=IDEMPOTENCY_HEADERS)
+        assert list(cluster.scroll_documents(collection, tenant="acme")) == ["1"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="version 2 cannot export the external versions of deletions")
+def test_restore_keeps_the_external_version_of_a_deletion_at_version_2(tmp_path):
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection = cluster.create_collection()
+        cluster.send_checked(1, "DELETE", f"{collection}/documents/1?external_version=20")
+        run_checked_command("backup", tmp_path, "--url", cluster.get_url())
+        restore_collection(cluster, collection, tmp_path)
+        assert cluster.send(1, "PUT", f"{collection}/documents/1?external_version=19", {}).code == "version_conflict"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="at version 2, each restore begins at the first index of one epoch")
+def test_two_restores_share_no_version_at_version_2(tmp_path):
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection, versions = cluster.create_collection(), []
+        run_checked_command("backup", tmp_path, "--url", cluster.get_url())
+        for _ in range(2):
+            restore_collection(cluster, collection, tmp_path)
+            versions.append({cluster.write_bulk(collection, [{"id": "1"}])[0]["version"] for _ in range(20)})
+        assert not versions[0] & versions[1]

@@ -1,0 +1,74 @@
+"""Open bugs of `import`, `export` and `backup`."""
+
+import json
+
+import pytest
+
+from support.cluster import Cluster
+from support.proxy import Proxy, ProxyResponse
+from support.requests import encode_lines
+from support.system import run_checked_command, run_command
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the file is valid CSV, and the check for stray quotes is a heuristic")
+def test_stray_quotes_in_two_columns_join_no_rows(tmp_path):
+    (tmp_path / "rows.csv").write_text('id,text\nalpha,"broken screen\nbe,refund\ngammas,monitor 27"\npi,parcel\n')
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        result = run_command("import", "tickets", tmp_path / "rows.csv", "--url", cluster.get_url())
+        assert len(cluster.scroll_documents(collection)) == (4 if result.returncode == 0 else 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a batch and its halves have different idempotency keys")
+def test_resumed_import_appends_once_after_a_proxy_raises_its_size_limit(tmp_path):
+    (tmp_path / "rows").write_bytes(encode_lines({"op": "patch", "id": id, "append": id} for id in ("first", "second")))
+
+    def forward_first_half(request, forward):
+        if b"second" in request.body:
+            return ProxyResponse(413) if b"first" in request.body else None
+        return forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), forward_first_half) as proxy:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": "subject"} for id in ("first", "second")])
+        command = ("import", "tickets", "rows", "--url", proxy.url, "--checkpoint=checkpoint", "--retry-timeout=0")
+        run_command(*command, cwd=tmp_path)
+        proxy.handle = lambda request, forward: forward(request)
+        run_checked_command(*command, cwd=tmp_path)
+        assert cluster.scroll_documents(collection)["first"]["text"] == "subject\nfirst"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="without the feed and the aliases, nothing identifies the collection")
+def test_export_that_may_not_list_aliases_stays_in_its_collection_at_version_1():
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}) as cluster:
+        for name in ("old", "new"):
+            collection = cluster.create_collection(name, multi_tenant=False)
+            cluster.write_bulk(collection, [{"id": str(index), "text": name} for index in range(60)])
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
+
+        def move_alias(request, forward):
+            if request.path.startswith("/v1/aliases"):
+                return ProxyResponse(403, b'{"error": {"code": "forbidden", "message": "needs the action monitor"}}')
+            response = forward(request)
+            if request.path.endswith("/scroll"):
+                cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+            return response
+
+        with Proxy(cluster.get_port(1), move_alias) as proxy:
+            result = run_command("export", "current", "--url", proxy.url)
+        assert "new" not in {json.loads(line)["text"] for line in result.stdout.splitlines()}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the restore's own location records that it is unfinished")
+def test_backup_to_another_location_reports_an_unfinished_restore(tmp_path):
+    def refuse_bulk(request, forward):
+        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_bulk) as proxy:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        run_checked_command("backup", tmp_path / "first", "--url", cluster.get_url())
+        cluster.send_checked(1, "DELETE", collection)
+        run_command("restore", tmp_path / "first", "--url", proxy.url)
+        cluster.send_checked(1, "GET", collection)
+        assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
