@@ -1,13 +1,13 @@
 //! Tenants that are large enough for lists.
 
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use rand::Rng;
 use rand_distr::StandardNormal;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::distributions::{ALL_DISTRIBUTIONS, Distribution, Generator};
-use crate::fixture::{ALL_METRICS, Fixture, Request, Row, write_section};
+use crate::fixture::{ALL_METRICS, Fixture, Request, Row, write_versioned_section};
 
 const QUERY_COUNT: usize = 60;
 
@@ -272,7 +272,11 @@ fn a_search_for_many_of_few_rows_scans_their_codes() {
 fn stored_lists_are_the_same_on_every_cpu() {
     for instruction_set in InstructionSet::iterate_supported() {
         let space = VectorSpace::new(40, Metric::Cosine).with_instruction_set(instruction_set);
-        let hash = xxh3_64(&write_section(space, &generate_mixed_rows(), 4099));
-        assert_eq!(hash, 9108609201663511341, "{instruction_set}: a change of these bytes needs a new format version");
+        // The footer holds the version.
+        for (version, expected) in [(FormatVersion::V2, 9108609201663511341), (FormatVersion::V3, 1002039105116624522)]
+        {
+            let hash = xxh3_64(&write_versioned_section(space, version, &generate_mixed_rows(), 4099));
+            assert_eq!(hash, expected, "{instruction_set}: a change of these bytes needs a new format version");
+        }
     }
 }
