@@ -16,3 +16,6 @@ at the same time, and then needed the slow disk for the report. It now shrinks a
 **Test.** `drain_keeps_the_receiver_of_a_move_that_was_cut_off_from_the_metadata`.
 
 **Cost.** A move takes up to two report intervals of 100 ms longer, and waits while the metadata group has no majority. The replacement of a disk does not.
+
+**Independent test.** A model that did not write the fix drained a node with only replicas under writes, and killed a receiver 0.2 s later.
+Three short runs, two with nodes of b27c869, finished and lost no write. It cut no link.

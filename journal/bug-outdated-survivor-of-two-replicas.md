@@ -15,3 +15,6 @@ checks the history, requires that a forced recovery plans no further group, runs
 
 **Cost.** If one node of a pair loses its disk, and the other restarts before the repair has begun, the group stops until a forced
 recovery, which invalidates its tokens. The controls of the two reproductions with a rollback in place restart both nodes, so they now stop too.
+
+**Independent test.** A model that did not write the fix checked only the ordinary repair: it emptied two nodes in turn under writes, once
+with a node of b27c869. The pairs repaired themselves and lost no write.

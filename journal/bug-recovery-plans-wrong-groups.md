@@ -10,3 +10,6 @@
 
 **Unchanged.** A removed replica is still kept if it has the newest remaining log: the alternative loses more, and the report states its
 commit index. A node that was declared lost and returns with a shard's only replica acknowledges writes until it reaches the recovered replica.
+
+**Independent test.** A model that did not write the fix recovered three nodes from one survivor, joined a new node and drained the lost
+one, once with a node of b27c869. Health became green, and no write was lost. It did not repeat the three triggers above.

@@ -17,3 +17,6 @@ Storing the watermark before each acknowledgement would also close the gap, but 
 
 **Cost and limit.** A voter that runs but grants nothing, for example on a hung disk, delays such an election by 3 s. It then counts as
 unreachable, as does one that dies between its handshake and the election. An ordinary failover waits for nobody more.
+
+**Independent test.** A model that did not write the fix killed all three nodes under writes, and restarted one on an old file copy beside
+a lagging one. No acknowledged write was lost in three short runs, with zero, one and two nodes of b27c869.

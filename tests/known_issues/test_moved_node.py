@@ -1,0 +1,37 @@
+"""A node whose data directory is copied to a machine with another address."""
+
+import signal
+
+import pytest
+
+from support.cluster import Cluster
+from support.disks import copy_directory
+from support.system import poll_until, wait_until
+
+SEED_NODE, MOVED_NODE = 4, 5
+REMOVED_SEED_FAILURE = pytest.mark.xfail(
+    raises=AssertionError, reason="a copy whose --join names only a removed node dials no member"
+)
+
+
+@pytest.mark.parametrize("configured_seed", [1, pytest.param(SEED_NODE, marks=REMOVED_SEED_FAILURE)])
+def test_current_copy_starts_at_another_address(configured_seed):
+    with Cluster() as cluster:
+        cluster.join_node(SEED_NODE)
+        cluster.wait_until_ready()
+        cluster.join_node(MOVED_NODE, SEED_NODE)
+        cluster.wait_until_ready()
+        wait_until(lambda: cluster.send(1, "DELETE", f"/v1/cluster/nodes/{SEED_NODE}").status == 200)
+        cluster.processes[SEED_NODE].wait(60)
+        # The moved node saves the removal in its identity files in the background.
+        directory, seed_address = cluster.get_data_directory(MOVED_NODE), cluster.get_peer_address(SEED_NODE).encode()
+        wait_until(lambda: any(seed_address not in path.read_bytes() for path in directory.glob("identity*")))
+        cluster.stop_node(MOVED_NODE, signal.SIGTERM)
+
+        copy_directory(directory, cluster.directory / "copy")
+        cluster.erase_directory(MOVED_NODE)
+        (cluster.directory / "copy").rename(directory)
+        cluster.get_peer_port = lambda node: cluster.get_port(node) + (3 if node == MOVED_NODE else 1)
+        cluster.join_node(MOVED_NODE, configured_seed)
+
+        assert poll_until(lambda: cluster.send(MOVED_NODE, "GET", "/ready").status == 200, 20)
