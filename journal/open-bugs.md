@@ -1,7 +1,7 @@
 # Open bugs without a file of their own
 
 The README lists all [known issues](../README.md#known-issues). A gap that a fix left is described in that fix's `bug-*.md`.
-**No fix was tried** for the bugs below. Each was found by a model that wrote none of the code, and its cause comes from reading the code.
+**No fix was tried** for the bugs below. Models found them all, and the causes come from reading the code.
 
 | Bug | Found by a model that | Cause | Test in `tests/known_issues` |
 |---|---|---|---|
@@ -12,6 +12,25 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | Interleaved appends are costly, and the limits test's CPU bound was raised for them | Reviewed the tests' history | Edits coalesce only within one entry. That test also cannot see resident memory | The same |
 | Scores reveal hidden documents; a filtered feed has no deletions | Reviewed the manual's caveats | Statistics cover the tenant, and a deletion has no metadata | `test_hidden_documents.py` |
 | A keyed retry applies again after an alias moves | The same | Idempotency keys belong to one collection's shards | `test_repeated_writes.py` |
+| Racing appends leave one vector; `--no-overwrite` restores a deleted document | The same | Neither has a precondition that detects it | `test_repeated_writes.py`, `test_file_transfers.py` |
 | Long strings sort by a prefix | The same | Only 1,023 bytes are compared | `test_result_order.py` |
-| An I/O error aborts the node when the WAL opens a segment | Tested storage faults | The WAL treats it as fatal | `test_disk_faults.py` |
+| An I/O error aborts the node when the WAL opens a segment | Fixed other storage faults | The WAL treats it as fatal | `test_disk_faults.py` |
 | The console's pages, hits and selection are wrong or outdated | Used it in Chromium | It trusts a hybrid total, and clears its state on too few events | `python/tests/test_console.py` |
+
+## Without a test
+
+| Bug | Found by a model that | Why it has none |
+|---|---|---|
+| Stalls and failed requests after a sudden start or in a drain | Ran the [benchmarks](moves-under-load.md) | It did not reproduce at a test's size: 32 clients began at once during a drain from six nodes, and all 3,141 searches succeeded |
+| A search pins more blocks than the memory limit | Stressed the limits | It reproduces, but took 43 s and 1.1 GB of documents |
+| Feed pages exceed the memory limit; a large scroll page or a busy compute pool delays responses | The same | Only other triggers of these bugs have tests |
+| The console loses some clicks, names no cause without a majority, throws on a key outside Latin-1, and shows a `curl` line without credentials | Used it in Chromium | No test was written |
+| `recover` keeps a removed replica; a start loads all entries after failed checkpoints; disputed segments and metadata keep serving | Read the code or the simulator's results | No trigger for real processes was written |
+| The cache runs out of mappings with `vm.overcommit_memory=2` | Read the code | The setting affects the whole machine |
+| A block-level clone replaces its original; an export of only `shared_tenants` follows a moved alias | Fixed related bugs | Only the sole founder's clone, and the export at version 1, have tests |
+| A keyed write applies again after a proxy has held it for 15 minutes | The same | The key has expired, which is a [stated limit](../docs/guarantees.md#limits) |
+| Vectors and versions reveal hidden changes; a mass deletion expires other tenants' cursors; a damaged log record discards an only replica; searches fail across a broken link while both followers are cold | Reviewed the manual's caveats | They were not tried on real processes |
+
+That review also named caveats that nobody has examined as bugs: a session drops its tokens when an alias moves; an identifier's
+document is not first in about 1% of searches with another document's text; milliseconds before 1973 are read as seconds; and a
+switch, drop, purge or upgrade waits for a lost majority or a dead member.

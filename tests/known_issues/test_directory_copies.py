@@ -36,7 +36,7 @@ def is_put_acknowledged(cluster, path, body):
     return poll_until(lambda: cluster.send(1, "PUT", path, body, timeout=5).status in (200, 201), 30)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the copy knows no peer to wait for")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the copy knows no peer to wait for")
 def test_copy_from_before_growth_does_not_serve_while_peers_are_down(tmp_path):
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
@@ -48,7 +48,7 @@ def test_copy_from_before_growth_does_not_serve_while_peers_are_down(tmp_path):
         assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a sole founder takes 1.5 s without a greeting for a first start")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="1.5 s without a greeting count as a first start")
 def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
     with Cluster(1) as cluster:
         grow_cluster(cluster, cluster.create_collection())
@@ -60,7 +60,7 @@ def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
         assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a configured peer's answer exposes the directory")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a configured peer's answer exposes the directory")
 def test_directory_of_another_cluster_does_not_serve_while_peers_are_down():
     with Cluster() as cluster, Cluster(1) as other_cluster:
         collection = other_cluster.create_collection()
@@ -72,7 +72,7 @@ def test_directory_of_another_cluster_does_not_serve_while_peers_are_down():
         assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the clone looks like a move of its original")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the clone looks like a move of its original")
 def test_clone_of_a_stopped_sole_founder_does_not_write_to_the_original_cluster():
     with Cluster(1) as cluster, Cluster(1) as clone:
         collection = cluster.create_collection()

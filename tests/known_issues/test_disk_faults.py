@@ -6,13 +6,14 @@ import os
 import random
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cluster import Cluster
 from support.disks import MemoryVolume, find_files_containing, flip_byte, inject_fault
 from support.requests import encode_lines
-from support.system import poll_until, wait_until
+from support.system import poll_until, run_command, wait_until
 
 
 def fill_volume(volume):
@@ -88,10 +89,14 @@ def test_shard_elects_a_leader_while_every_disk_is_full():
             response = cluster.send(leader, "POST", f"{collection}/bulk?timeout_ms=1000", body)
             return response.status != 200 or response.body["errors"]
 
+        request = (1, "GET", f"{collection}/documents/1?timeout_ms=1000")
         for line_count in (2000, 100, 1):
             poll_until(functools.partial(is_deletion_blocked, line_count), 8)
-        cluster.stop_node(leader)
-        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", leader % 3 + 1), 8)
+            cluster.stop_all_nodes()
+            for node, volume in cluster.volumes.items():
+                fill_volume(volume)
+                cluster.start_node(node)
+            assert poll_until(lambda: cluster.send(*request).status == 200, 10), cluster.send(*request)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="the WAL treats EIO from opening a segment as fatal")
@@ -132,3 +137,34 @@ def test_election_with_a_slow_voter_ends_within_five_syncs():
         with inject_fault(cluster, [slow_node], "fdatasync", "delay_enter=3s"):
             cluster.stop_node(leader)
             assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", healthy_node), 15)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a majority frees a shard's quarantined files")
+def test_quarantine_leaves_space_to_rebuild_one_of_two_replicas():
+    volume = MemoryVolume(1024)
+    with Cluster(2, volumes={2: volume}) as cluster:
+        collection = cluster.create_collection(shards=12)
+        for start in range(0, 1000, 50):
+            lines = [{"id": id, "text": "refund".ljust(100_000)} for id in range(start, start + 50)]
+            cluster.write_bulk(collection, lines)
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
+        cluster.stop_node(2, signal.SIGTERM)
+        volume.resize(shutil.disk_usage(volume.path).used + (10 << 20))
+        for path in cluster.get_data_directory(2).glob("data/wal/*.wal"):
+            flip_byte(path, 530)
+        cluster.start_node(2)
+        wait_until(lambda: list(cluster.get_data_directory(2).glob("quarantine-*")))
+        assert poll_until(lambda: cluster.send(2, "GET", "/ready").status == 200, 15), cluster.get_health()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the copier's log has the cause")
+def test_reindex_that_a_full_disk_cancels_names_the_cause():
+    volume = MemoryVolume(256)
+    with ThreadPoolExecutor() as pool, Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": "refund"} for id in range(3000)])
+        arguments = ("tickets", "--shards=2", "--max-documents-per-second=100", "--url", cluster.get_url())
+        future = pool.submit(run_command, "reindex", *arguments)
+        wait_until(lambda: cluster.read_json(collection).get("reindex"))
+        fill_volume(volume)
+        assert "disk" in future.result().stderr

@@ -3,7 +3,8 @@
 import pytest
 
 from support.cluster import Cluster
-from support.system import BINARY, get_release_binary, run_checked_command, wait_until
+from support.network import PartitionableCluster, list_cut_links
+from support.system import BINARY, get_release_binary, poll_until, run_checked_command, wait_until
 
 HELD_AT_VERSION_2 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
@@ -81,3 +82,23 @@ def test_two_restores_share_no_version_at_version_2(tmp_path):
             restore_collection(cluster, collection, tmp_path)
             versions.append({cluster.write_bulk(collection, [{"id": "1"}])[0]["version"] for _ in range(20)})
         assert not versions[0] & versions[1]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="version 2 keeps no earlier member lists")
+def test_majority_that_missed_two_joins_refuses_a_revoked_key_at_version_2():
+    with PartitionableCluster(use_tls=True, environment=HELD_AT_VERSION_2) as cluster:
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["monitor"]})
+        for node in (4, 5, 6, 7):
+            cluster.join_node(node)
+        cluster.wait_until_ready()
+
+        def get_status(node):
+            return cluster.send(node, "GET", "/metrics", api_key=key["secret"]).status
+
+        wait_until(lambda: all(get_status(node) == 200 for node in cluster.nodes))
+        cluster.set_link_faults(list_cut_links([4, 5, 6, 7], [1, 2, 3, 8, 9]))
+        for node in (8, 9):
+            cluster.join_node(node)
+        wait_until(lambda: get_status(8) == get_status(9) == 200)
+        wait_until(lambda: cluster.send(1, "DELETE", f"/v1/keys/{key['id']}").status in (200, 404))
+        assert poll_until(lambda: get_status(7) != 200, 8)

@@ -72,3 +72,15 @@ def test_backup_to_another_location_reports_an_unfinished_restore(tmp_path):
         run_command("restore", tmp_path / "first", "--url", proxy.url)
         cluster.send_checked(1, "GET", collection)
         assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="`--no-overwrite` checks only that the document is absent")
+def test_repeated_backfill_does_not_restore_a_deleted_document(tmp_path):
+    (tmp_path / "rows").write_bytes(encode_lines([{"id": "1", "text": "refund"}]))
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        command = ("import", "tickets", tmp_path / "rows", "--url", cluster.get_url(), "--no-overwrite")
+        run_checked_command(*command)
+        cluster.send_checked(1, "DELETE", f"{collection}/documents/1")
+        run_checked_command(*command)
+        assert cluster.scroll_documents(collection) == {}

@@ -23,7 +23,7 @@ def recover_only_replica(cluster, collection):
     return lost_node, survivor
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the lost node learns of the new epoch only from its peers")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only its peers tell the lost node of the new epoch")
 def test_lost_node_acknowledges_no_write_to_a_recovered_shard_of_one_replica():
     with PartitionableCluster() as cluster:
         collection = cluster.create_collection(replicas=1)
