@@ -195,11 +195,14 @@ impl ClusterState {
 
     fn set_alias(&mut self, alias: String, id: Option<CollectionId>, base_index: LogIndex, index: LogIndex) -> Outcome {
         let target = self.collections.values().find(|collection| Some(collection.id) == id && !collection.is_dropping);
-        if base_index < self.last_alias_index
+        if base_index < self.extension_3.alias_indexes.get_index(&alias, self.last_alias_index)
             || self.collections.contains_key(&alias)
             || target.is_some() != id.is_some()
         {
             return Outcome::Outdated;
+        }
+        if self.version >= FormatVersion::V3 {
+            self.extension_3.alias_indexes.record_change(&alias, index, self.last_alias_index);
         }
         match target {
             Some(collection) => self.aliases.insert(alias, collection.name.clone()),

@@ -11,6 +11,7 @@
 //! - A target's nodes are distinct. Their number is the collection's replica count, or approaches it after a change.
 
 mod apply;
+mod change_indexes;
 mod checkpoint;
 mod command;
 mod creation;

@@ -159,8 +159,10 @@ pub struct StateExtension3 {
     pub read_feeds: BTreeSet<CollectionId>,
     /// The results of the latest client requests.
     pub requests: crate::RequestRecords,
-    /// By a hash of the tenant, the log index of the last change of synonyms. It is empty before the first one.
-    pub synonym_indexes: Arc<Vec<LogIndex>>,
+    /// When the synonyms of each tenant last changed.
+    pub synonym_indexes: crate::change_indexes::ChangeIndexes,
+    /// When each alias last changed.
+    pub alias_indexes: crate::change_indexes::ChangeIndexes,
     /// By the key's id, each [`raftsearch_model::Grant::earlier_version`].
     pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,
     /// The earlier lists of members by which a majority that has missed their change may still renew its key leases.

@@ -4,13 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::limits::{MAX_CLUSTER_SYNONYM_BYTES, check_limit};
-use raftsearch_model::{CollectionId, DocumentKey, FormatVersion, LogIndex, Result, SynonymSet, TenantSynonyms};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, Result, SynonymSet, TenantSynonyms};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterState, Outcome};
-
-/// The length of [`crate::StateExtension3::synonym_indexes`].
-const TENANT_BUCKET_COUNT: usize = 1024;
 
 /// All synonyms of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,8 +53,7 @@ impl ClusterState {
         let SynonymChange { collection: id, tenant, set, base_index } = change;
         let store = &mut self.extension.synonyms;
         let collection = self.collections.values().find(|collection| collection.id == id && !collection.is_dropping);
-        let bucket = (DocumentKey::hash_parts(&tenant, "") % TENANT_BUCKET_COUNT as u64) as usize;
-        let last_index = self.extension_3.synonym_indexes.get(bucket).copied().unwrap_or(store.last_index);
+        let last_index = self.extension_3.synonym_indexes.get_index(&tenant, store.last_index);
         let Some(collection) = collection.filter(|_| base_index >= last_index) else {
             return Ok(Outcome::Outdated);
         };
@@ -65,9 +61,7 @@ impl ClusterState {
         let byte_count = store.byte_count - old_bytes + count_bytes(&tenant, &set);
         check_limit("the byte size of the cluster's synonyms", byte_count, MAX_CLUSTER_SYNONYM_BYTES)?;
         if self.version >= FormatVersion::V3 {
-            let indexes = Arc::make_mut(&mut self.extension_3.synonym_indexes);
-            indexes.resize(TENANT_BUCKET_COUNT, store.last_index);
-            indexes[bucket] = index;
+            self.extension_3.synonym_indexes.record_change(&tenant, index, store.last_index);
         }
         (store.byte_count, store.last_index) = (byte_count, index);
         let tenants = Arc::make_mut(store.collections.entry(collection.name.clone()).or_default());
@@ -97,6 +91,8 @@ mod tests {
         {
             let change = SynonymChange { collection: 1, tenant: tenant.into(), set: Arc::default(), base_index: 1 };
             assert_eq!(state.set_synonyms(change, index), Ok(expected));
+            let alias_change = Command::SetAlias { alias: tenant.into(), collection: Some(1), base_index: 1 };
+            assert_eq!(state.apply_command(index, alias_change), Ok(expected));
             state = ClusterState::decode(&state.encode()).unwrap();
         }
     }
