@@ -14,18 +14,24 @@ impl Filter {
     /// Replaces each relative time, month and year with timestamps, as of `unix_time_ms`. A second call changes nothing.
     /// Fails for a bound that is meant as a time but is not one, which would otherwise match no timestamp.
     pub fn resolve_times(&mut self, unix_time_ms: u64) -> Result<()> {
+        self.resolve_versioned_times(unix_time_ms, FormatVersion::LATEST)
+    }
+
+    fn resolve_versioned_times(&mut self, unix_time_ms: u64, version: FormatVersion) -> Result<()> {
         match self {
-            Self::Or(filters) if filters.len() == 2 && is_expanded_period(filters) => {}
+            Self::Or(filters) if filters.len() == 2 && is_expanded_period(filters, version) => {}
             Self::And(filters) | Self::Or(filters) => {
-                filters.iter_mut().try_for_each(|filter| filter.resolve_times(unix_time_ms))?;
+                filters.iter_mut().try_for_each(|filter| filter.resolve_versioned_times(unix_time_ms, version))?;
             }
-            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.resolve_times(unix_time_ms)?,
-            Self::Condition { key, predicate } => match expand_period(key, predicate) {
+            Self::Not(filter) | Self::ElementMatch { filter, .. } => {
+                filter.resolve_versioned_times(unix_time_ms, version)?
+            }
+            Self::Condition { key, predicate } => match expand_period(key, predicate, version) {
                 Some(alternatives) => *self = Self::Or(alternatives.into()),
-                None => resolve_predicate(key, predicate, unix_time_ms)?,
+                None => resolve_predicate(key, predicate, unix_time_ms, version)?,
             },
             Self::Id(_) | Self::Versioned(FormatVersion::V1, _) => {}
-            Self::Versioned(_, filter) => filter.resolve_times(unix_time_ms)?,
+            Self::Versioned(version, filter) => filter.resolve_versioned_times(unix_time_ms, *version)?,
         }
         Ok(())
     }
@@ -68,16 +74,19 @@ fn get_bound(predicate: &mut Predicate) -> Option<(&mut String, bool)> {
 /// If the bound of `predicate` is a month or a year, returns its condition on timestamps and that on other strings,
 /// because a stored month or year is a string. Before format version 3 a month compares bytewise, so the string must
 /// also begin like one.
-fn expand_period(key: &str, predicate: &Predicate) -> Option<[Filter; 2]> {
+fn expand_period(key: &str, predicate: &Predicate, version: FormatVersion) -> Option<[Filter; 2]> {
     let mut on_timestamps = (!matches!(predicate, Predicate::In(_))).then(|| predicate.clone())?;
     let (bound, uses_period_end) = get_bound(&mut on_timestamps)?;
-    let period = Period::parse(bound)?;
+    let period = Period::parse(bound).filter(|_| version >= FormatVersion::V3 || has_year_prefix(bound, version))?;
     *bound = format_bound(period.get_instants(), uses_period_end)?;
     let create_condition = |predicate| Filter::Condition { key: key.to_owned(), predicate };
     let mut on_strings = vec![create_condition(predicate.clone())];
     if period.is_usual_month() {
         on_strings.push(Filter::Or(
-            USUAL_YEAR_PREFIXES.map(|prefix| create_condition(Predicate::Prefix(prefix.into()))).into(),
+            get_year_prefixes(version)
+                .iter()
+                .map(|&prefix| create_condition(Predicate::Prefix(prefix.into())))
+                .collect(),
         ));
     }
     Some([create_condition(on_timestamps), Filter::And(on_strings)])
@@ -97,16 +106,24 @@ pub(crate) fn resolve_time(field: &str, text: &mut String, unix_time_ms: u64) ->
     })
 }
 
-fn is_expanded_period(filters: &[Filter]) -> bool {
+fn get_year_prefixes(version: FormatVersion) -> &'static [&'static str] {
+    if version >= FormatVersion::V3 { &USUAL_YEAR_PREFIXES } else { &["19", "20"] }
+}
+
+fn has_year_prefix(text: &str, version: FormatVersion) -> bool {
+    get_year_prefixes(version).iter().any(|prefix| text.starts_with(prefix))
+}
+
+fn is_expanded_period(filters: &[Filter], version: FormatVersion) -> bool {
     matches!(&filters[1], Filter::And(on_strings) if matches!(on_strings.first(),
-        Some(Filter::Condition { key, predicate }) if expand_period(key, predicate).is_some_and(|expanded| expanded == filters)))
+        Some(Filter::Condition { key, predicate }) if expand_period(key, predicate, version).is_some_and(|expanded| expanded == filters)))
 }
 
 fn format_bound(period: RangeInclusive<OffsetDateTime>, uses_period_end: bool) -> Option<String> {
     if uses_period_end { period.end() } else { period.start() }.format(&Rfc3339).ok()
 }
 
-fn resolve_predicate(key: &str, predicate: &mut Predicate, unix_time_ms: u64) -> Result<()> {
+fn resolve_predicate(key: &str, predicate: &mut Predicate, unix_time_ms: u64, version: FormatVersion) -> Result<()> {
     let create_error = |operand: &str, reason: &str| {
         Error::invalid_request(format!("in `filter`, `{key:.64}` has the operand \"{operand:.64}\", which {reason}"))
     };
@@ -121,7 +138,7 @@ fn resolve_predicate(key: &str, predicate: &mut Predicate, unix_time_ms: u64) ->
     let Some((bound, uses_period_end)) = get_bound(predicate) else { return Ok(()) };
     let period = if is_relative_time(bound) {
         resolve_period(bound, unix_time_ms)
-    } else if resembles_timestamp(bound) && Timestamp::parse(bound).is_none() {
+    } else if resembles_timestamp(bound, version) && Timestamp::parse(bound).is_none() {
         return Err(create_error(bound, "is not a valid timestamp such as 2024-03-15 or 2024-03-15T10:00:00Z"));
     } else {
         return Ok(());
@@ -140,9 +157,12 @@ fn resolve_period(text: &str, unix_time_ms: u64) -> Option<RangeInclusive<Offset
 }
 
 /// Returns whether `text` is numbers like those of a month or a date, alone or before `T` or a space.
-fn resembles_timestamp(text: &str) -> bool {
+fn resembles_timestamp(text: &str, version: FormatVersion) -> bool {
     let numbers: Vec<_> = text.split(['T', ' ']).next().unwrap_or_default().splitn(3, ['-', '/']).collect();
-    let has_date_lengths =
-        matches!(numbers.iter().map(|number| number.len()).collect::<Vec<_>>()[..], [4, 1 | 2] | [4, 1 | 2, 1 | 2]);
-    has_usual_year(text) && has_date_lengths && numbers.concat().bytes().all(|byte| byte.is_ascii_digit())
+    let has_date_lengths = match numbers.iter().map(|number| number.len()).collect::<Vec<_>>()[..] {
+        [4, 1 | 2] => version >= FormatVersion::V3,
+        [4, 1 | 2, 1 | 2] => true,
+        _ => false,
+    };
+    has_year_prefix(text, version) && has_date_lengths && numbers.concat().bytes().all(|byte| byte.is_ascii_digit())
 }

@@ -167,6 +167,12 @@ pub struct WriteOptions {
     pub idempotency_key: Option<String>,
 }
 
+impl WriteOptions {
+    /// In each shard, a bulk request's idempotency key that starts with this is private to the tenant of the shard's
+    /// last line. No HTTP header can contain it.
+    pub const TENANT_SCOPE_PREFIX: char = '\n';
+}
+
 impl Default for WriteOptions {
     fn default() -> Self {
         Self { timeout: Duration::from_secs(5), idempotency_key: None }

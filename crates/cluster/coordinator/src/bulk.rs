@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Change, Content, Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{
+    Change, Content, Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteOptions, WriteResult,
+};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
     Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes, create_placeholder,
@@ -123,6 +125,15 @@ fn count_fitting_operations(operations: &[&Operation], dimensions: u32) -> usize
     last_index.map_or(operations.len(), |index| index + 1)
 }
 
+/// Returns the idempotency key that a shard stores. A retry of only the lines that failed has the same `last_line`.
+fn create_shard_key(key: &str, last_line: &Operation) -> String {
+    let tenant = &last_line.key.tenant;
+    match key.starts_with(WriteOptions::TENANT_SCOPE_PREFIX) {
+        true => format!("{}:{tenant}{key}", tenant.len()),
+        false => key.to_owned(),
+    }
+}
+
 impl BulkWrite<'_> {
     /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::check_meaning`] refuses may differ
     /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
@@ -187,7 +198,7 @@ impl BulkWrite<'_> {
                     0 => IdempotencyScope::FirstPart { fingerprint: get_fingerprint() },
                     _ => IdempotencyScope::LaterPart { fingerprint: get_fingerprint(), offset: offset as u64 },
                 };
-                Idempotency { key: key.to_owned(), scope }
+                Idempotency { key: create_shard_key(key, operations[total_count - 1]), scope }
             });
             let _permit = if self.is_throttled {
                 let latest_start = self.draw_latest_start(offset, end, total_count);

@@ -1,11 +1,9 @@
 //! Decides what a caller may do.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, Grant, Operation, Result, SearchRequest,
-    WriteOptions,
+    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
 };
 use raftsearch_node::Node;
 
@@ -150,21 +148,14 @@ impl Caller {
         Ok(ChangesRequest { filter: self.get_filter(), ..request })
     }
 
-    /// Makes the idempotency key of a tenant's bulk request private to the tenants of its authorized `operations`,
-    /// because it spans a whole shard. Releases before version 3 make it private to the API key, so their keys keep that.
-    pub fn isolate_bulk_options(
-        &self,
-        mut options: WriteOptions,
-        operations: &[Operation],
-        node: &Node,
-    ) -> WriteOptions {
+    /// Makes the idempotency key of a tenant's bulk request private to a tenant, because it spans a whole shard.
+    /// Releases before version 3 make it private to the API key, so their keys keep that.
+    pub fn isolate_bulk_options(&self, mut options: WriteOptions, node: &Node) -> WriteOptions {
         if let (Self::Key(key), Some(_), Some(text)) = (self, self.get_tenants(), &mut options.idempotency_key) {
-            let tenants = BTreeSet::from_iter(operations.iter().map(|operation| operation.key.tenant.as_str()));
-            let scope = match node.is_version_3_key(&key.id) {
-                true => tenants.iter().map(|tenant| format!("{}:{tenant}", tenant.len())).collect(),
-                false => key.id.clone(),
+            *text = match node.is_version_3_key(key) {
+                true => format!("{}{text}", WriteOptions::TENANT_SCOPE_PREFIX),
+                false => format!("{}\n{text}", key.id),
             };
-            *text = format!("{scope}\n{text}");
         }
         options
     }

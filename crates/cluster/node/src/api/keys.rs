@@ -54,11 +54,11 @@ impl Node {
         Ok(find_locally())
     }
 
-    /// Returns whether the key `id` exists, and was created at cluster version 3 or later.
-    pub fn is_version_3_key(&self, id: &str) -> bool {
+    /// Returns whether `key`, which may just have been revoked, was created at cluster version 3 or later.
+    pub fn is_version_3_key(&self, key: &ApiKey) -> bool {
         self.0.member.get().map(|member| member.catalog.get_state()).is_some_and(|state| {
             state.version >= FormatVersion::V3
-                && state.api_keys.get(id).is_some_and(|key| key.grant.earlier_version.is_none())
+                && state.api_keys.get(&key.id).map_or(key, Arc::as_ref).grant.earlier_version.is_none()
         })
     }
 

@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
 use raftsearch_model::{Action, Result, SearchRequest, SearchResponse};
 
 use super::collections::CollectionPath;
+use crate::authentication::authenticate_header;
 use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
 use crate::extract::PathParameters;
 use crate::response::ApiError;
-use crate::state::ServerState;
+use crate::state::{ServerState, SharedState};
 
 /// The server's state, for a caller who may change the whole cluster.
 pub(super) struct ClusterAdmin(pub Arc<ServerState>);
@@ -57,6 +61,17 @@ impl FromRequest<Arc<ServerState>> for ReadCall {
         let body = RequestBody::from_request(Request::from_parts(parts, body), state).await?;
         Ok(Self { state: state.clone(), caller, collection, body })
     }
+}
+
+/// Authenticates a `GET` again before it reveals a result, which may be from after the revocation of its key.
+pub(super) async fn confirm_reader(state: SharedState, request: Request, next: Next) -> Result<Response, ApiError> {
+    let is_read = request.method().is_safe() && request.uri().path().starts_with("/v1/");
+    let headers = is_read.then(|| request.headers().clone());
+    let response = next.run(request).await;
+    if let (Some(headers), StatusCode::OK | StatusCode::NOT_FOUND) = (headers, response.status()) {
+        authenticate_header(&headers, &state).await?;
+    }
+    Ok(response)
 }
 
 impl ReadCall {

@@ -217,7 +217,6 @@ pub(super) async fn get_document(
     let not_found =
         Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
     let result = state.node.get_document(&collection, key, timeout).await;
-    caller.confirm_key(&state.node).await?;
     match result.map(|mut document| restrict_document(&mut document).then_some(document)) {
         Ok(Some(document)) => state.bodies.reserve_response(json::encode_document(&document)),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
@@ -265,7 +264,7 @@ pub(super) async fn write_bulk(
     };
     // The operations reuse the memory of the lines.
     let operations: Vec<_> = lines.into_iter().filter_map(take_operation).collect();
-    let options = caller.isolate_bulk_options(options, &operations, &state.node);
+    let options = caller.isolate_bulk_options(options, &state.node);
     state.suspension.check_write()?;
     let outcomes = state.node.write_bulk(&collection, operations, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {

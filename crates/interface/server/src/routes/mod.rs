@@ -96,6 +96,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
 pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     Router::from(declare_routes())
         .route_layer(from_fn_with_state(state.clone(), idempotency::mark_recorded_response))
+        .route_layer(from_fn_with_state(state.clone(), access::confirm_reader))
         .route_layer(map_request_with_state(state.clone(), contract::check_request))
         .merge(console::create_console_router())
         .fallback(refuse_path)

@@ -1,0 +1,64 @@
+"""API keys across upgrades, retries and revocations."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from support.cluster import Cluster
+from support.requests import encode_lines
+from support.system import get_release_binary, wait_until
+
+
+def test_key_keeps_the_month_and_year_bounds_of_version_2():
+    with Cluster(1, binary=get_release_binary(2), use_tls=True) as cluster:
+        collection = cluster.create_collection()
+        values = ["1850-01", "2024-10", "2024-25", "9999-12", "21 Main St", "2024-03-15", "2150-01-01"]
+        cluster.write_bulk(collection, [{"id": value, "metadata": {"k": value}} for value in values])
+        bounds = ["2024-03", "2024", "2100", "9999-12", "2024-25", "2100-02-31"]
+        filters = [{"k": {operator: bound}} for operator in ("$gte", "$lt") for bound in bounds]
+        keys = [cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": it}) for it in filters]
+
+        def read_pages():
+            return [cluster.send(1, "POST", f"{collection}/scroll", {}, api_key=key["secret"]).body for key in keys]
+
+        expected = [page["documents"] for page in read_pages()]
+        cluster.replace_binary(1)
+        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 3)
+        assert [page.get("documents") for page in read_pages()] == expected
+
+
+def test_retry_of_the_last_bulk_lines_of_several_tenants_does_not_apply_again():
+    with Cluster(1, use_tls=True) as cluster:
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["write"], "tenants": ["a", "b"]})
+        options = {"api_key": key["secret"], "headers": {"Idempotency-Key": "batch"}}
+        lines = [{"id": "1", "tenant": tenant, "text": "first"} for tenant in ("a", "b")]
+        for shard_count, expected_status in [(8, 200), (1, 409)]:
+            collection = cluster.create_collection(f"tickets{shard_count}", shards=shard_count, multi_tenant=True)
+            document = f"{collection}/documents/1?tenant=b"
+            cluster.send_checked(1, "POST", f"{collection}/bulk", encode_lines(lines), **options)
+            cluster.send_checked(1, "PUT", document, {"text": "later"})
+            retry = cluster.send(1, "POST", f"{collection}/bulk", encode_lines(lines[1:]), **options)
+            assert (retry.status, cluster.read_json(document)["text"]) == (expected_status, "later")
+
+
+def test_open_reads_return_nothing_after_the_revocation():
+    with Cluster(use_tls=True) as cluster, ThreadPoolExecutor(3) as pool:
+        collection = cluster.create_collection(multi_tenant=True)
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["backup", "monitor"]})
+        cluster.wait_until_green()
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        reader, follower = set(cluster.nodes) - {leader}
+        cluster.send_checked(reader, "GET", collection, api_key=key["secret"])
+        for node in (leader, follower):
+            cluster.signal_node(node, signal.SIGSTOP)
+        paths = [f"{collection}/shards/0/export", f"{collection}/tenants?timeout_ms=60000", collection]
+        reads = [pool.submit(cluster.send, reader, "GET", path, api_key=key["secret"]) for path in paths]
+        time.sleep(0.25)  # The reader must have authenticated the reads, but not yet have detected the failures.
+        cluster.signal_node(reader, signal.SIGSTOP)
+        for node in (leader, follower):
+            cluster.signal_node(node, signal.SIGCONT)
+        wait_until(lambda: cluster.send(leader, "DELETE", f"/v1/keys/{key['id']}").status in (200, 404))
+        cluster.write_bulk(collection, [{"id": "1", "tenant": "later"}], leader)
+        cluster.signal_node(reader, signal.SIGCONT)
+        for response in (read.result() for read in reads):
+            assert not (response.body.get("document_count") or response.body.get("tenants")), response
