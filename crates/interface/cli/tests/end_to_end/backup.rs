@@ -184,7 +184,7 @@ fn s3_backup_is_found_under_a_literal_prefix_and_under_the_encoded_prefix_of_ver
     let server = Resource { url: std::env::var("AWS_ENDPOINT").unwrap() };
     for prefix_in_url in ["copi%C3%A9", "copi%25C3%25A9"] {
         let s3_path = generate_s3_path();
-        for path in list_files(directory.path()).iter().flat_map(|subdirectory| list_files(subdirectory)) {
+        for path in ["manifests", "objects"].iter().flat_map(|name| list_files(&directory.path().join(name))) {
             let name = path.strip_prefix(&directory).unwrap().display();
             let url_path = format!("/{s3_path}/{prefix_in_url}/{name}");
             server.send_raw(reqwest::Method::PUT, &url_path, fs::read(&path).unwrap()).expect_success();
