@@ -15,3 +15,7 @@
 metadata.
 
 **Cost.** `GET C` fails without a metadata majority. Below cluster version 3, text searches of a tenant with synonyms do not share frames in time slots.
+
+**Independent test.** A model that did not write the fix created, wrote to, described and dropped collections with changing `dimensions` through
+random nodes, for 170 s each on 3 and 5 nodes that were killed, paused and cut off, and got no outdated answer. The checker of searches is stricter
+than before; those of reads and the feed now also accept `no_quorum` with any message.

@@ -14,3 +14,6 @@ would apply twice. So the retry still applies again when such a key is replaced,
 **Test.** `bulk_retry_applies_once_across_an_upgrade_and_a_renewed_key`.
 
 **Cost.** None that was measured.
+
+**Independent test.** A model that did not write the fix retried a part of a request for two tenants, and found [a
+regression](bug-partial-bulk-retry-applies-twice.md), whose fix changed the prefix.

@@ -23,3 +23,7 @@ The shards' own idempotency keys were rejected for this: they expire after minut
 
 **Cost.** The clients' mass deletions need a metadata majority, one read of it per page and one entry. Below cluster version 3, a lost attempt
 ends as `outcome_unknown`. An attempt that is delayed past 65,536 later requests still applies, and so does a raw request without a key.
+
+**Independent test.** A model that did not write the fix retried keyed drops and mass deletions after timeouts from 30 ms, for 170 s each on 3 and 5
+nodes that were killed, paused and cut off, and repeated finished ones after a reindex, a drop and a new creation. No later document was deleted. It
+used HTTP requests, not the clients.

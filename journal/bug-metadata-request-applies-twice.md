@@ -25,3 +25,7 @@ outdates it, and is itself outdated by it. At version 2, an empty change of the 
 
 **Cost.** Up to 2 MiB of metadata state, which each request copies. Below version 3, a failover during concurrent changes can give
 `outcome_unknown` where it gave 200.
+
+**Independent test.** A model that did not write the fix changed aliases, synonyms, keys and collections and began reindexes for 170 s each on 3 and 5
+nodes that were killed, paused and cut off, and checked each change with a read. None applied twice. It found that [a retried creation describes a
+later state](bug-retried-creation-describes-later-state.md). It did not try cluster version 2.

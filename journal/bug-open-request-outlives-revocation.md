@@ -21,3 +21,6 @@ A write of documents that was accepted before the revocation may still commit af
 **Test.** `open_request_ends_with_the_revocation_of_its_key`.
 
 **Cost.** With credentials, one more SHA-256 of the secret for each body, and up to two more lookups of the key. It was not measured.
+
+**Independent test.** A model that did not write the fix kept nine kinds of read open on a paused node during a revocation. The read of a document got
+a 401, but [an export returned a later document](bug-open-export-outlives-revocation.md).

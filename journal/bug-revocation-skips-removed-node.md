@@ -13,3 +13,6 @@ started assumes that for every earlier removal, but cannot see a disk that was r
 **Test.** `revocation_waits_for_the_lease_of_a_node_that_was_just_removed`.
 
 **Cost.** Such a revocation takes 5.5 s.
+
+**Independent test.** A model that did not write the fix cut off and removed a node, and revoked a key through a node that it had killed and restarted
+since. The revocation took 5.5 s, and the removed node then refused the key.

@@ -26,3 +26,6 @@ Making the applied index durable was rejected: it does not cover a disk that is 
 
 **Cost.** While the metadata group has no majority, stored keys work only where most nodes have kept running or have recovered from
 those. Nodes of earlier releases confirm revocations, but do not vote. A vote is 2 bytes longer.
+
+**Independent test.** A model that did not write the fix revoked 1,176 keys for 170 s each on 3 and 5 nodes that were killed, paused and cut off, and
+kept sending the latest revoked keys to random nodes. None was accepted. That load had no empty disks or joins.

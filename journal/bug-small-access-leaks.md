@@ -10,3 +10,6 @@
 | `admin-key.next` got 401 while its directory was unreadable | `Path::exists` takes every error for an absent file | It is absent only if the lookup succeeds beside `admin-key` | `admin_key_rotates_without_a_restart_or_a_refused_request` |
 
 **Cost.** The console suggests no collection to a tenant's key that has no `collections`.
+
+**Independent test.** A model that did not write the fix read the change and the callers that list collections, and reran the four original cases,
+which pass. It tried no other inputs.

@@ -20,3 +20,6 @@ begins between the last check and the start of the deadline.
 limit has no test.
 
 **Cost.** One clock reading for each poll of a connection, and two for each write. A node is unavailable for 1 s more after such a suspension.
+
+**Independent test.** A model that did not write the fix suspended one of three nodes with the default timeout for over 2 minutes, with puts on 100
+open and 3,500 queued connections. None was applied. It did not try the clients' limit.

@@ -13,3 +13,6 @@ proposal that ended as `outcome_unknown` could then undo the tenant's next chang
 **Test.** `change_is_outdated_only_by_its_own_tenant`.
 
 **Cost.** 8 KiB of metadata state.
+
+**Independent test.** A model that did not write the fix ran 16 clients on each of three nodes for 12 s. The nodes finished 4,695, 4,209 and 4,237
+changes, and none failed. [Aliases still starved](bug-alias-changes-starve.md).

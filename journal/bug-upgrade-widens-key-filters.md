@@ -16,3 +16,6 @@ It cannot help a key that the second release has already upgraded from version 1
 **Test.** `upgrade_does_not_change_the_documents_of_a_key`.
 
 **Cost.** 18 bytes of metadata for each key from before the upgrade.
+
+**Independent test.** A model that did not write the fix compared scrolls and reads under up to 68 filters before and after an upgrade, and after
+rewriting the documents. Keys of version 1 kept their documents. [Those of version 2 did not](bug-upgrade-widens-key-month-bounds.md).
