@@ -27,7 +27,7 @@ These breakages ran on the seeds from 0 on:
 | Any replica of a pair counts as the survivor | 27 | `StaleRead` |
 | The last WAL batch is synced without being written again | 406, alone of 600 | `progress` |
 
-The checks found three bugs: [an unknown outcome](bug-refused-write-ends-as-unknown.md), [a 400](bug-refusal-by-outdated-version.md) and
+The checks found four bugs: [failing checkpoints](bug-checkpoint-fails-forever.md), [an unknown outcome](bug-refused-write-ends-as-unknown.md), [a 400](bug-refusal-by-outdated-version.md) and
 [a refused line](bug-evaluated-line-reported-as-refused.md).
 
 **Corrections of the harness.** The checker did not know that version 1 now refuses patches of named fields. The simulator kept tokens across a forced

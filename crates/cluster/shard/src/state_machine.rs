@@ -614,7 +614,13 @@ impl StateMachine for ShardStateMachine {
             index: None,
         };
         Box::pin(self.runtime.run_blocking(Pool::Disk, move || {
-            let raftsearch_index::Checkpoint { manifest: index_manifest, mut files } = index_job.run()?;
+            let raftsearch_index::Checkpoint { manifest: index_manifest, mut files } =
+                index_job.run().map_err(|error| match error {
+                    raftsearch_index::IndexError::Corruption(cause) => {
+                        std::io::Error::new(std::io::ErrorKind::InvalidData, cause).into()
+                    }
+                    error => error,
+                })?;
             manifest.index = Some(index_manifest);
             Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref), has_parity)?;
             files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));

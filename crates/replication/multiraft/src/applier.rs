@@ -275,7 +275,7 @@ impl Applier {
         self.shared.runtime.run_blocking(Pool::Disk, job).await
     }
 
-    /// Fails if a checkpoint misses a file, which no retry would bring back.
+    /// Fails if a checkpoint finds a file missing or corrupt, which no retry would change.
     async fn wait_for_work(&mut self, pressure: Pressure) -> anyhow::Result<()> {
         self.pressure_start =
             (pressure != Pressure::Normal).then(|| self.pressure_start.unwrap_or_else(|| self.shared.runtime.now()));
@@ -299,7 +299,8 @@ impl Applier {
             () = pressure_poll => return Ok(()),
         };
         self.checkpoint_job = None;
-        if result.as_ref().is_err_and(|error| has_io_error(error, io::ErrorKind::NotFound)) {
+        let damage_kinds = [io::ErrorKind::NotFound, io::ErrorKind::InvalidData];
+        if result.as_ref().is_err_and(|error| damage_kinds.iter().any(|&kind| has_io_error(error, kind))) {
             return result.map(drop);
         }
         let checkpoint = result

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use raftsearch_blockfile::locate_parts;
+use raftsearch_simulation::DiskOperation;
 use raftsearch_simulator::Member;
 
 use crate::harness::{Harness, create_put, run_scenario};
@@ -101,4 +102,18 @@ fn only_replica_repairs_its_files_when_it_is_moved() {
             harness.assert_tickets(0..20).await;
         });
     }
+}
+
+#[test]
+fn checkpoints_resume_after_reads_of_new_segments_have_failed() {
+    run_scenario(0..4, (1, 3), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        follower.host.get_disk().set_failing_paths("/groups");
+        follower.host.get_disk().set_failing_operation(Some(DiskOperation::Read));
+        harness.commit(&leader, (0..6).map(|id| create_put(id, "open"))).await;
+        harness.cluster.purge_collection(&leader).await.ok();
+        follower.host.get_disk().set_failing_operation(None);
+        let purge = async || harness.cluster.purge_collection(&leader).await;
+        harness.cluster.wait_until(Duration::from_secs(40), purge).await.unwrap();
+    });
 }
