@@ -22,6 +22,7 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | Bug | Found by a model that | Why it has none |
 |---|---|---|
 | Stalls and failed requests after a sudden start or in a drain | Ran the [benchmarks](moves-under-load.md) | It did not reproduce at a test's size: 32 clients began at once during a drain from six nodes, and all 3,141 searches succeeded |
+| On an overloaded machine, joining nodes' handshakes time out again and again | Wrote these tests | It took 70 nodes with TLS on 4 cores. One join had not ended after 60 s; the cause was not examined |
 | A search pins more blocks than the memory limit | Stressed the limits | It reproduces, but took 43 s and 1.1 GB of documents |
 | Feed pages exceed the memory limit; a large scroll page or a busy compute pool delays responses | The same | Only other triggers of these bugs have tests |
 | The console loses some clicks, names no cause without a majority, throws on a key outside Latin-1, and shows a `curl` line without credentials | Used it in Chromium | No test was written |

@@ -90,7 +90,7 @@ def test_majority_that_missed_two_joins_refuses_a_revoked_key_at_version_2():
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["monitor"]})
         for node in (4, 5, 6, 7):
             cluster.join_node(node)
-        cluster.wait_until_ready()
+            cluster.wait_until_ready([node])
 
         def get_status(node):
             return cluster.send(node, "GET", "/metrics", api_key=key["secret"]).status
