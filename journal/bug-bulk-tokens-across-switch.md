@@ -9,3 +9,6 @@
 **Fix.** They are merged by shard, recovery epoch and generation.
 
 **Test.** `bulk_response_keeps_the_tokens_of_each_generation_and_epoch`. **Cost.** None.
+
+**Independent test.** A model that did not write the fix counted documents with the tokens of each bulk response, and repeated keyed
+requests, through reindexes with faults. No token was refused and no result differed.

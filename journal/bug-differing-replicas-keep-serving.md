@@ -17,3 +17,6 @@ report, and `diverged_replica_of_the_metadata_is_rebuilt`.
 **Cost.** Such a shard is unavailable. Each node hashes the metadata at most once per second, after a change.
 
 **Limits.** Detection takes a second or two, and up to 9 s after a restart. Disputed metadata keeps serving, because repairs need it.
+
+**Independent test.** A model that did not write the fix ran upgrades and reindexes of two replicas under load and faults, and saw no false
+dispute. It provoked no real one.

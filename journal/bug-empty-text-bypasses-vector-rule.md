@@ -9,3 +9,6 @@
 **Fix.** `Operation::check_meaning` refuses it on the coordinator, at every cluster version and without changing a fingerprint.
 
 **Test.** `an_empty_text_does_not_let_a_vector_change_without_if_version`. **Cost.** None.
+
+**Independent test.** A model that did not write the fix sent such bulk lines for documents with and without text or vector, in mixed
+clusters of both releases and after the upgrade. None changed a vector.

@@ -20,3 +20,7 @@ expiry. It keeps the bound on memory and the refusal.
 **Cost**, not measured. A versioned write of a deleted document reads a file of 32 KiB, and a feed reader one for each 32 KiB of
 older deletions. A put or delete without a version reads the old metadata. Documents that a mass deletion removed cannot be loaded
 again with the same external versions for 7 days.
+
+**Independent test.** A model that did not write the fix checked versioned and unversioned writes against a model through upgrades,
+rollbacks, reindexes, kills and partitions, and restored an incremental backup with a base of version 2. No late put applied. It found that
+[repeated deletions stalled a shard](bug-repeated-deletions-stall-shard.md).

@@ -15,3 +15,6 @@ that write. Separately, a position beyond the read index counted as caught up.
 **Cost.** One read index for each repeated call.
 
 **Limit.** Once the restored log has grown past the cursor, nothing tells the histories apart, because a position has no term or hash.
+
+**Independent test.** A model that did not write the fix kept a copy from the feed through six runs with kills, pauses, partitions and
+reindexes. It equalled the acknowledged writes at the end of each.

@@ -12,3 +12,6 @@ read, so the small pages of a switch still commit together.
 **Test.** `test_reindex_of_many_shards_holds_few_pages`.
 
 **Cost.** A node with 256 MiB copies one full page at a time.
+
+**Independent test.** A model that did not write the fix reindexed 256 shards of small documents under writes with 256 MiB per node. The
+shared budget did not keep the switch from finishing.

@@ -12,3 +12,6 @@ nodes and for later growth, a copier cancels the reindex after 3 s of `disk_full
 **Tests.** `a_reindex_that_does_not_fit_is_cancelled_or_refused`, `test_replica_count_without_memory_is_refused`.
 
 **Cost.** A disk that fills for another reason also cancels a reindex.
+
+**Independent test.** A model that did not write the fix requested a reindex on full disks after upgrades from both releases, and got a 507
+that names the cause.

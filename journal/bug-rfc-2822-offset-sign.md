@@ -23,3 +23,6 @@ Segments of version 3 store the right instant. Those of version 2 are built as b
 ## Cost
 
 The upgrade to version 3 rewrites every segment.
+
+**Independent test.** A model that did not write the fix compared filters on each replica through both upgrades, and found that [such a
+time did not equal itself](bug-time-differs-from-itself-in-upgrade.md).

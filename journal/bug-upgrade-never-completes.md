@@ -12,3 +12,6 @@ would have delayed the upgrade to version 3 by 15 minutes. The two earlier relea
 matches both. The documents are equal, and the segments differ until they are merged.
 
 **Tests.** `tests/test_upgrade.py`, `retired_shards_do_not_delay_the_end_of_an_upgrade`. **Cost.** None.
+
+**Independent test.** A model that did not write the fix upgraded from both releases with two and three replicas, under repeated patches,
+with a hold, a rollback and faults. All four upgrades completed with every document.

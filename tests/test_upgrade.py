@@ -1,5 +1,7 @@
 """Rolling upgrades from each earlier release."""
 
+from pathlib import Path
+
 import pytest
 
 from support.cluster import Cluster
@@ -67,3 +69,48 @@ def test_keyed_patch_of_named_fields_has_one_result_through_both_releases():
             cluster.replace_binary(node)
         wait_until_upgraded(cluster)
         assert send_keyed(1, "refused").require_success() == send_keyed(2, "refused").body
+
+
+def test_repeated_reindex_request_sets_the_rate_after_the_upgrade():
+    with Cluster(1, binary=get_release_binary(2)) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": str(index), "text": "open"} for index in range(3000)])
+        request = {"analyzer": "english"}
+        cluster.send_checked(1, "POST", f"{collection}/reindex", {**request, "max_documents_per_second": 1})
+        cluster.replace_binary(1)
+        wait_until_upgraded(cluster)
+        assert cluster.send(1, "POST", f"{collection}/reindex", {"analyzer": "standard"}).code == "already_exists"
+        assert cluster.send(1, "POST", f"{collection}/reindex", request).status == 200
+        wait_until(lambda: cluster.read_json(collection).get("analyzer") == "english")
+
+
+def test_repeated_deletions_do_not_read_a_file_of_versions_for_each_line():
+    with Cluster(1, binary=get_release_binary(2)) as cluster:
+        collection = cluster.create_collection()
+        lines = [{"op": "delete", "id": str(index), "external_version": 5} for index in range(20_000)]
+        cluster.write_bulk(collection, lines)
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        cluster.replace_binary(1)
+        wait_until_upgraded(cluster)
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+
+        def count_read_bytes():
+            return int(Path(f"/proc/{cluster.processes[1].pid}/io").read_text().split()[1])
+
+        initial_bytes = count_read_bytes()
+        items = cluster.send_checked(1, "POST", f"{collection}/bulk?timeout_ms=50000", encode_lines(lines[::10]))[
+            "items"
+        ]
+        assert {item["error"]["code"] for item in items} == {"version_conflict"}
+        assert count_read_bytes() - initial_bytes < 50 << 20
+
+
+def test_time_with_a_small_negative_offset_equals_itself_in_a_segment_of_version_2():
+    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version=2")) as cluster:
+        collection = cluster.create_collection()
+        metadata = {"date": "Mon, 01 Jan 2024 10:00:00 -0030"}
+        cluster.write_bulk(collection, [{"id": str(index), "metadata": metadata} for index in range(20_000)])
+        cluster.write_bulk(collection, [{"op": "delete", "id": "0"}])
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        request = {"filter": metadata, "timeout_ms": 20_000}
+        assert cluster.send_checked(1, "POST", f"{collection}/count", request)["count"] == 19_999

@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use raftsearch_model::{DocumentKey, ExportedVersion, FormatVersion, LogIndex};
+use raftsearch_model::{Change, DocumentKey, ExportedVersion, FormatVersion, LogIndex, Operation};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -125,6 +125,16 @@ impl DeletedVersions {
         let mut table = KeyTable::load(runtime, directory, retention, manifest)?;
         table.recent.advance_front(front_offset);
         Ok(Self(table))
+    }
+
+    /// Reads the records that `operations` may look up. See [`KeyTable::prefetch_records`].
+    pub(crate) fn prefetch_versions(&mut self, operations: &[Operation]) -> anyhow::Result<()> {
+        self.0.prefetch_records(operations.iter().flat_map(|Operation { key, change, .. }| {
+            let compute_key = |origin| DeletedVersion::new(key, 0, 0, origin).get_table_key();
+            let copy_key = matches!(change, Change::Copied { .. })
+                .then(|| compute_key(Some(VersionOrigin::Copy { document_version: 0 })));
+            copy_key.into_iter().chain([compute_key(None)])
+        }))
     }
 
     pub(crate) fn find_version(&self, key: &DocumentKey) -> anyhow::Result<Option<u64>> {

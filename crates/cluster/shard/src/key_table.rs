@@ -3,7 +3,7 @@
 //! Once a chunk is durable, only 8 bytes of each of its keys stay in memory. A retry reads the chunk again, and so does a
 //! new key with a probability of the key count divided by 2^40. Which keys are in memory is not replicated state.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -41,6 +41,8 @@ pub(crate) struct KeyTable {
     index: Vec<u64>,
     /// The entries of `index` whose chunk has expired.
     expired_count: usize,
+    /// The encoded record of each key of [`KeyTable::prefetch_records`] that has one in a file.
+    prefetched_records: BTreeMap<ScopedKey, Vec<u8>>,
 }
 
 fn get_tag(key: &ScopedKey) -> u64 {
@@ -65,6 +67,7 @@ impl KeyTable {
             first_chunk_number: 0,
             index: Vec::new(),
             expired_count: 0,
+            prefetched_records: BTreeMap::new(),
         };
         for name in file_names {
             table.add_stored_chunk(&Chunk::load(runtime, directory, retention.file_prefix, name)?);
@@ -123,18 +126,52 @@ impl KeyTable {
         if let Some(record) = self.recent.find_record(key) {
             return Ok(Some(convert(record)));
         }
-        let tag = get_tag(key);
-        let entries = self.index[self.find_first_entry(tag)..].iter().take_while(|&entry| entry & !CHUNK_MASK == tag);
-        let offsets =
-            BTreeSet::from_iter(entries.map(|entry| entry.wrapping_sub(self.first_chunk_number) & CHUNK_MASK));
-        for stored in offsets.into_iter().rev().filter_map(|offset| self.stored_chunks.get(offset as usize)) {
-            let chunk = self.load_chunk(stored)?;
+        if let Some(bytes) = self.prefetched_records.get(key) {
+            return Ok(Some(convert(postcard::from_bytes(bytes)?)));
+        }
+        for offset in BTreeSet::from_iter(self.find_chunk_offsets(key)).into_iter().rev() {
+            let chunk = self.load_chunk(&self.stored_chunks[offset])?;
             let is_match = |record: &Record<'_>| record.key == *key && !self.recent.has_expired(record.time_ms);
             if let Some(record) = iterate_chunk(chunk.get_records()).filter(is_match).last() {
                 return Ok(Some(convert(record)));
             }
         }
         Ok(None)
+    }
+
+    /// Reads the stored records of `keys` for [`KeyTable::find_record`], with one read of each file. Call
+    /// [`KeyTable::clear_prefetched_records`] before the time advances or records are released.
+    pub fn prefetch_records(&mut self, keys: impl Iterator<Item = ScopedKey>) -> anyhow::Result<()> {
+        let mut keys_by_chunk = BTreeMap::<usize, BTreeSet<ScopedKey>>::new();
+        for key in keys {
+            for offset in self.find_chunk_offsets(&key) {
+                keys_by_chunk.entry(offset).or_default().insert(key);
+            }
+        }
+        let mut records = BTreeMap::new();
+        for (offset, keys) in keys_by_chunk {
+            for record in iterate_chunk(self.load_chunk(&self.stored_chunks[offset])?.get_records()) {
+                if keys.contains(&record.key) && !self.recent.has_expired(record.time_ms) {
+                    records.insert(record.key, postcard::to_stdvec(&record)?);
+                }
+            }
+        }
+        self.prefetched_records = records;
+        Ok(())
+    }
+
+    pub fn clear_prefetched_records(&mut self) {
+        self.prefetched_records.clear();
+    }
+
+    /// Returns the offsets in `stored_chunks` of the chunks that may have `key`.
+    fn find_chunk_offsets(&self, key: &ScopedKey) -> impl Iterator<Item = usize> {
+        let tag = get_tag(key);
+        self.index[self.find_first_entry(tag)..]
+            .iter()
+            .take_while(move |&entry| entry & !CHUNK_MASK == tag)
+            .map(|entry| (entry.wrapping_sub(self.first_chunk_number) & CHUNK_MASK) as usize)
+            .filter(|&offset| offset < self.stored_chunks.len())
     }
 
     /// Passes the records whose [`Record::get_log_index`] is above `after` to `visit`, in order, while it returns true.
@@ -239,10 +276,12 @@ mod tests {
             if minute % 12 == 11 {
                 table = KeyTable::load(&runtime, directory, Retention::default(), table.create_manifest()).unwrap();
             }
+            table.prefetch_records((minute..6000).step_by(2 * 97).map(create_key)).unwrap();
             for key in (minute..6000).step_by(97).map(create_key) {
                 let expected = reference.find_record(&key).map(|record| record.output);
                 assert_eq!(table.find_output(&key, Some(7)).unwrap().as_deref(), expected, "minute {minute}");
             }
+            table.clear_prefetched_records();
             assert_eq!(table.create_manifest().chunk_files, reference.create_manifest().chunk_files);
             if minute == 30 {
                 let key = create_key(20 * KEYS_PER_MINUTE);

@@ -88,6 +88,9 @@ impl<'a> EntryWriter<'a> {
 
     /// Applies a prefix of `operations`, which is not empty unless they are.
     pub(crate) fn apply_operations(mut self, operations: Vec<Operation>, dimensions: u32) -> Result<AppliedOperations> {
+        if operations.len() > MAX_ATOMIC_OPERATIONS {
+            self.deleted_versions.lock().prefetch_versions(&operations)?;
+        }
         let mut outcomes = Vec::with_capacity(operations.len());
         for operation in operations {
             if self.work_bytes >= MAX_ENTRY_WORK_BYTES && self.entry.version > FormatVersion::V1 {
@@ -96,6 +99,7 @@ impl<'a> EntryWriter<'a> {
             self.work_bytes += count_work_bytes(&operation, dimensions);
             outcomes.push(self.apply_operation(operation)?);
         }
+        self.deleted_versions.lock().0.clear_prefetched_records();
         for (key, draft) in self.drafts {
             *self.content_hash = draft.store(self.index, &key, self.log_index, *self.content_hash)?;
         }

@@ -173,7 +173,8 @@ fn compile_equality(column: ColumnKey, operands: &[Scalar]) -> Node {
     let other_operands = operands.iter().filter(|operand| {
         let timestamp = operand.as_str().and_then(Timestamp::parse);
         periods.extend(timestamp.map(Timestamp::get_period));
-        timestamp.is_none()
+        // Where a segment of version 2 stores another instant, the string itself still matches.
+        timestamp.is_none_or(|timestamp| timestamp.get_stored_instant(FormatVersion::V2) != timestamp.get_instant())
     });
     let condition = Node::Condition { column, values: ValueSet::from_points(other_operands.map(encode_scalar)) };
     let instants = (!periods.is_empty()).then(|| Node::from_instants(column, ValueSet::from_periods(periods)));

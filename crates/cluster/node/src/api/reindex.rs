@@ -34,7 +34,10 @@ impl Node {
                 resolve_reindex_settings(&source.settings, &request, Analyzer::select_version(state.version));
             let running = state.extension.reindexes.get(&source.name);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
-                Some((_, expected)) if *expected != settings => {
+                // The cluster version, and with it the latest analyzer version, may have risen since the reindex began.
+                Some((_, expected))
+                    if *expected != resolve_reindex_settings(&source.settings, &request, expected.analyzer_version) =>
+                {
                     let CollectionSettings { shards, analyzer, .. } = expected;
                     let message = format!(
                         "collection \"{name}\" is being reindexed to `shards` {shards} and `analyzer` \"{analyzer}\"; \
