@@ -12,3 +12,5 @@ through its own metadata index, which cannot affect an attempt that it has not s
 **Test.** `a_link_that_breaks_at_any_step_of_the_switch_blocks_no_write_through_the_third_node`.
 
 **Cost.** A few redundant entries in a slow switch.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

@@ -10,3 +10,5 @@
 `resolve_tokens` keeps the token of the earliest epoch.
 
 **Test.** `the_token_of_a_lost_write_stays_invalid_beside_later_tokens_and_after_a_reindex`. **Cost.** None.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

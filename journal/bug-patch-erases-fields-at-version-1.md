@@ -17,3 +17,5 @@ that every release calls invalid, unless the request is too large for a vector i
 **Tests.** `a_patch_of_named_fields_is_refused_at_version_1_and_its_bulk_request_keeps_its_results`, `tests/test_upgrade.py`.
 
 **Cost.** Until the version rises, upgraded nodes refuse such a patch even if it names every field.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

@@ -13,3 +13,5 @@ metadata, the controller first reads from the source, and repeats the switch (ve
 `a_switch_that_a_forced_recovery_of_the_metadata_has_lost_is_repeated`.
 
 **Limit.** Metadata from before the start of the reindex does not know the new shards. The collection must then be dropped and restored.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

@@ -15,3 +15,5 @@ health names the hidden shard.
 
 **Cost.** One round of read indexes within the pause of the writes. A majority that is lost after that round is lost as it would be
 after the switch.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

@@ -13,3 +13,5 @@ shard does not know, which is the common case, still needs only one replica.
 **Test.** `a_retired_shard_of_a_dropped_collection_acknowledges_no_write`.
 
 **Cost.** The retry of a write from before the switch needs a majority of the old shard.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

@@ -12,3 +12,5 @@ external version reads does not count.
 **Test.** `an_entry_of_32_lines_counts_each_patched_document_once`.
 
 **Cost.** An entry of patches may take up to three times as long. A cluster at version 2 keeps the old count.
+
+**Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.
