@@ -38,8 +38,9 @@ impl Collection {
         self.call(Method::POST, "mget", body, DEFAULT_SCAN_TIMEOUT, json::decode_multi_get_response).await
     }
 
-    /// Counts the documents of `selection`.
-    pub async fn count(&self, selection: SearchRequest) -> Result<u64> {
+    /// Counts the documents of `selection`. It needs every shard even with `allow_partial`, since a count cannot name one.
+    pub async fn count(&self, mut selection: SearchRequest) -> Result<u64> {
+        selection.allow_partial = false;
         let decode_count = |body: &[u8]| Ok(json::decode::<CountJson>(body)?.count);
         self.post_selection("count", selection, DEFAULT_SCAN_TIMEOUT, &[], decode_count).await
     }

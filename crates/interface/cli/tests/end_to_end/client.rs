@@ -73,4 +73,9 @@ async fn client_exposes_the_shards_that_a_search_did_not_reach() {
     assert!(error.code == ErrorCode::ShardsUnreachable && error.unreachable_shards.contains(&lost_shard), "{error:?}");
     let partial = collection.search(SearchRequest { allow_partial: true, ..search }).await.unwrap();
     assert!(partial.unreachable_shards.contains(&lost_shard), "{partial:?}");
+    let count = collection.count(SearchRequest { allow_partial: true, ..SearchRequest::default() }).await;
+    assert!(
+        matches!(&count, Err(ClientError::Api(error)) if error.unreachable_shards.contains(&lost_shard)),
+        "{count:?}"
+    );
 }
