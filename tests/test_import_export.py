@@ -183,6 +183,23 @@ def test_export_stays_in_its_collection(cluster, change):
     assert (result.returncode, texts) == ((1, [change] * 50) if change == "alias" else (0, [change] * 60))
 
 
+@pytest.mark.parametrize("does_alias_move", [False, True])
+def test_empty_tenant_list_is_of_the_exported_collection(cluster, does_alias_move):
+    for name in ("old", "new"):
+        cluster.create_collection(name, multi_tenant=True)
+    cluster.write_bulk("/v1/collections/old", [{"id": "1", "tenant": "acme"}])
+    cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old" if does_alias_move else "new"})
+
+    def move_alias(request, forward):
+        response = forward(request)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+        return response
+
+    with Proxy(cluster.get_port(1), move_alias) as proxy:
+        result = run_command("export", "current", "--url", proxy.url)
+    assert (result.returncode, "the alias moved" in result.stderr) == (does_alias_move, does_alias_move)
+
+
 def test_export_orders_tenants_and_repeats_none(cluster, importer):
     cluster.write_bulk(importer.path, [{"id": "1", "tenant": tenant} for tenant in "ab"])
     options = [f"--tenant={tenant}" for tenant in "bab"]

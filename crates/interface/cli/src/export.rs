@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use futures::future::join_all;
@@ -28,6 +28,8 @@ const MIN_PAGE_BYTES: usize = 1 << 20;
 const TARGET_PAGE_BYTES: usize = 16 << 20;
 /// Pages shrink to take this long, so that they stay within [`PAGE_TIMEOUT`] on a slow link.
 const TARGET_PAGE_DURATION: Duration = Duration::from_secs(10);
+const COLLECTION_CHANGED: &str =
+    "the alias moved, or the collection was replaced or recovered by force, during the export";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,8 +63,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (name, tokens) = arguments.connection.send_first_request(RETRY_TIMEOUT, pin).await?;
     let client = arguments.connection.create_client(RETRY_TIMEOUT)?;
     let tenants = list_tenants(&client, &name, arguments.tenants).await?;
+    let collection = client.open_collection(&name);
+    if tenants.is_empty() && !tokens.is_empty() {
+        // No page will check that the list is of the pinned collection.
+        ensure!(!collection.resolve_tokens(&tokens).await?.is_empty(), COLLECTION_CHANGED);
+    }
     let export = Export {
-        collection: client.open_collection(&name),
+        collection,
         selection: SearchRequest {
             filter,
             tokens,
@@ -187,7 +194,7 @@ impl Export {
             match self.collection.scroll(selection.clone(), limit, cursor).await {
                 Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && limit > 1 => limit = limit.div_ceil(8),
                 Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => {
-                    bail!("the alias moved, or the collection was replaced or recovered by force, during the export")
+                    bail!(COLLECTION_CHANGED)
                 }
                 page => break page?,
             }

@@ -51,8 +51,11 @@ impl Candidate {
         })
     }
 
+    /// Counts the cells that are not blank, and a data frame's unnamed index column before several of them.
     fn count_names(&self) -> usize {
-        self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
+        let count = self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
+        let has_index_column = count > 1 && count + 1 == self.cells.len() && self.cells[0].trim_ascii().is_empty();
+        count + usize::from(has_index_column)
     }
 
     fn follows_blank_line(&self, prefix: &[u8]) -> bool {

@@ -225,7 +225,7 @@ trait Handler {
 struct Probe<'a> {
     mapping: &'a Mapping,
     is_row: bool,
-    /// The paths of arrays, each with whether its first element has a content column, and an id column.
+    /// The paths of arrays, each with whether any of its objects has a content column, and an id column.
     candidates: Vec<((bool, bool), String)>,
 }
 
@@ -239,12 +239,21 @@ impl Handler for Probe<'_> {
         let Some(first_element) = elements.next_element::<Box<RawValue>>()? else { return Ok(()) };
         let mut parents = self.mapping.iter_content_columns().filter_map(|column| column.rsplit_once('.'));
         self.is_row |= parents.any(|(parent, _)| is_same_name(parent, path));
-        if let Ok(mut object) = Object::parse(first_element.get()) {
-            let has_content = self.mapping.iter_content_columns().any(|column| object.contains(column));
-            let has_id = self.mapping.get_id_column().is_some_and(|column| object.contains(column));
+        let (mut has_content, mut has_id, candidate_count) = (false, false, self.candidates.len());
+        let mut next_element = Some(first_element);
+        while let Some(element) = next_element {
+            let Ok(mut object) = Object::parse(element.get()) else { return IgnoredAny.visit_seq(elements).map(drop) };
+            has_content |= self.mapping.iter_content_columns().any(|column| object.contains(column));
+            has_id |= self.mapping.get_id_column().is_some_and(|column| object.contains(column));
+            // The candidate is recorded before the next read, which fails in an array that exceeds the size of a row.
+            self.candidates.truncate(candidate_count);
             self.candidates.extend((has_content || has_id).then(|| ((has_content, has_id), path.to_owned())));
+            if has_content && has_id {
+                return IgnoredAny.visit_seq(elements).map(drop);
+            }
+            next_element = elements.next_element()?;
         }
-        IgnoredAny.visit_seq(elements).map(drop)
+        Ok(())
     }
 }
 

@@ -61,8 +61,12 @@ impl Table {
             }
         }
         let mut ambiguities = Vec::new();
+        let has_operations = names.iter().any(|name| name == "op");
         for (column, profile) in table.columns.iter_mut().zip(&profiles) {
             match profile.as_ref().map(|profile| profile.infer_type(&column.name, dialect.delimiter == b';')) {
+                Some(Ok(ColumnType::Json)) => column.column_type = ColumnType::Json,
+                // Appended text keeps its spelling, even if it looks like a date or a number.
+                _ if has_operations && column.name == "append" => {}
                 Some(Ok(column_type)) => column.column_type = column_type,
                 Some(Err(error)) => ambiguities.push(error.to_string()),
                 None => {}

@@ -28,6 +28,33 @@ fn data_row_is_never_the_header() {
 }
 
 #[test]
+fn unnamed_index_column_does_not_make_a_row_the_header() {
+    let rows = "0,1,text,hello\n1,2,text,world\n2,3,image,logo\n";
+    expect_refusal(&format!(",id,type,body\n{rows}"), "", "pass --text-column");
+    expect_refusal(&format!(",number,type,body\n{rows}"), "", "may be line 1 or line 2");
+    let texts = select_values(format!(",Tickets,,\n,id,type,body\n{rows}"), &["--text-column=body"], "/text");
+    assert_eq!(texts, json!(["hello", "world", "logo"]));
+}
+
+#[test]
+fn appended_cell_keeps_its_spelling() {
+    for cell in ["15.03.2024", "42", "4.10", "TRUE"] {
+        assert_eq!(select_values(format!("op,id,text,append\npatch,1,,{cell}\n"), &[], "/append"), json!([cell]));
+    }
+    let table = "op,id,text,append\npatch,1,,{\"body\":\"a\"}\n";
+    assert_eq!(select_values(table, &[], "/append"), json!([{"body": "a"}]));
+}
+
+#[test]
+fn first_element_does_not_decide_the_array_of_rows() {
+    let tickets = json!([{"id": 1}, {"id": 2, "text": "a"}]);
+    let file = json!({"tickets": tickets, "comments": [{"id": 9, "text": "b"}]});
+    expect_refusal(&file.to_string(), "", "pass --rows-key");
+    let file = json!({"tickets": tickets, "users": [{"id": 8}, {"id": 9}], "tags": ["a", "b"]});
+    assert_eq!(select_values(file.to_string(), &[], "/id"), json!(["1", "2"]));
+}
+
+#[test]
 fn quoted_line_breaks_change_neither_header_nor_terminator() {
     for terminator in ["\r", "\n", "\r\n"] {
         let table = ["Tickets", "Priority,\"Due\nDate\",id,text,Notes", "high,x,1,\"a\nb\",", "low,x,2,c,", ""];

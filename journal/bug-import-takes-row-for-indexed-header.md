@@ -1,0 +1,16 @@
+# `import` took a row for the header of a data frame's CSV file
+
+**Found by:** a model that tested the fixes of the clients and commands, and wrote none of them.
+
+**Symptom.** Below the header `,id,type,body`, a row with the cell `text` became the header when `--text-column` was
+missing. The rows up to it were dropped, the others got generated ids, and the exit status was 0.
+
+**Cause.** The index column has no name, so every row had more filled cells than the header, which then passed for a
+title.
+
+**Fix.** A blank first cell before two or more names, and no other blank cell, counts as a name. A header with other
+unnamed columns can still pass for a title.
+
+**Test.** `unnamed_index_column_does_not_make_a_row_the_header`.
+
+**Cost.** A title of that shape directly above a header of its width is refused.
