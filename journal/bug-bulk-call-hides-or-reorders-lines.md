@@ -18,3 +18,6 @@ client's call is one request, and has neither mistake.
 
 **Cost.** Each line's id and tenant are encoded twice. A program that caught `UnavailableError` in the middle of a call
 must catch the new error.
+
+**Independent test.** A model that did not write the fix read it and repeated the two original reproductions, which
+passed. It tried no other fault between the requests of one call.

@@ -14,3 +14,7 @@ of `str` stands for its characters. A string is refused as a list of ids or text
 `test_string_is_no_list_of_ids` in `python/tests/`; `no_path_holds_a_value_that_a_proxy_would_normalize` for Rust.
 
 **Cost.** Writes of such ids are bulk requests of one line.
+
+**Independent test.** A model that did not write the fix wrote, read and deleted ids and tenants with spaces, `;`, `/`,
+`+` and `&` on this and both earlier releases, and enumerations through LangChain. None addressed another document, but
+[such tenants cannot be deleted through earlier releases](bug-tenant-deletion-needs-new-route.md).

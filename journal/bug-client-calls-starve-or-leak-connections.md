@@ -16,3 +16,7 @@ Shielding requests from cancellation was rejected: a cancelled mass deletion wou
 **Test.** The tests of waiting threads, queued calls and cancelled calls in `python/tests/test_pools.py`.
 
 **Cost.** A new asynchronous connection also creates an httpx client; not measured.
+
+**Independent test.** A model that did not write the fix made 3,200 reads over TLS from 40 tasks, with random timeouts
+of up to 150 ms. No response went to another call. Afterward 60 descriptors were open, and 13 after a garbage
+collection.

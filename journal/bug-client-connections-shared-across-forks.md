@@ -13,3 +13,7 @@
 `python/tests/test_pools.py`.
 
 **Cost.** One `getpid` per attempt; not measured.
+
+**Independent test.** A model that did not write the fix ran about 13,600 appends from two forked processes with three
+threads each and a new event loop for every third call, while nodes were killed and paused and reindexes were requested.
+Each acknowledged one applied once and in order, and no search had another tenant's hit.

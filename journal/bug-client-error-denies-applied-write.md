@@ -17,3 +17,8 @@ a TLS error is a lost response.
 `test_incomplete_body_is_a_refusal_that_clients_retry`.
 
 **Cost.** An incomplete body has the status 429 instead of 400.
+
+**Independent test.** A model that did not write the fix dropped the first request, and the first response, of
+creations, drops, aliases, synonyms and mass deletions. All succeeded on this release, and none was reported as refused
+on the earlier ones. It found that [a write is denied after its alias
+moves](bug-retry-after-alias-move-denies-write.md).

@@ -18,3 +18,6 @@ Python's is.
 `test_duration_is_refused` in `python/tests/`.
 
 **Cost.** LangChain's searches return no partial results.
+
+**Independent test.** A model that did not write the fix repeated the three original reproductions, which passed, and
+found [the partial count in the Rust client](bug-rust-count-omits-shards.md).

@@ -17,3 +17,7 @@ Not fixed: a key that may not list aliases, at cluster version 1 or when it expo
 **Test.** The last three tests of `tests/test_import_export.py`.
 
 **Cost.** One more request. It counts as a read of the feed, so a purge in the next minute waits up to 10 s.
+
+**Independent test.** A model that did not write the fix ran 39 exports of 30,000 documents while nodes were killed and
+reindexes were requested, and others after a restore and on both earlier releases. All were complete. It found [an empty
+export after an alias moves](bug-export-empty-after-alias-moves.md). A link whose target does not exist is now refused.

@@ -19,3 +19,6 @@ limit.
 
 **Cost.** `--no-overwrite` reads the file twice, keeps 32 bytes per row during the first pass, and writes nothing of a
 file that cannot be read to its end.
+
+**Independent test.** A model that did not write the fix tried patches and external versions in CSV and JSON, and a
+round trip through `export`. It found that [appended text was converted](bug-import-converts-appended-text.md).

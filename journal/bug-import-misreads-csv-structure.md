@@ -20,3 +20,6 @@ with a comma are no ids.
 **Cost.** A title with as many filled cells as the header, directly above it, may be refused. A real id or tenant `NA`
 needs `--type`.
 Of 1,500 random valid files whose texts are full of tabs and quotes, 4 now need `--trust-quotes`; none did before.
+
+**Independent test.** A model that did not write the fix compared files with titles, mixed terminators and quoted lines
+with the previous release. It found [a row taken for a data frame's header](bug-import-takes-row-for-indexed-header.md).

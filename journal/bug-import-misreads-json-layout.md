@@ -13,3 +13,6 @@ before a complete line means JSON Lines. Each comment has its own key.
 **Test.** `first_json_value_does_not_decide_the_layout`, `each_comment_has_its_own_text_key`.
 
 **Cost.** A file of several wrapper pages is read once more.
+
+**Independent test.** A model that did not write the fix tried wrappers with empty pages, truncated ends and several
+arrays. It found that [the first element selected the array](bug-import-selects-array-by-first-element.md).

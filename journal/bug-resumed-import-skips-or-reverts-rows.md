@@ -16,3 +16,7 @@ unfinished batch with appends, and after 10 minutes those rows are rejected inst
 
 **Cost.** `--checkpoint` reads the file once more. Earlier releases' checkpoints are refused.
 Nodes of format version 1 have no `resolve_tokens`, so in a mixed cluster an import resumes only through upgraded nodes.
+
+**Independent test.** A model that did not write the fix imported 90,000 puts and appends in 66 runs, killing the
+command while nodes were killed and paused and reindexes were requested. Each row applied once and in order. [Appends
+repeat if a proxy's limit changes](bug-resumed-import-repeats-append-after-limit-changes.md).
