@@ -16,3 +16,6 @@ The reservation alone kept the memtables at 343 MiB, but the peak was still 1,83
 **Test.** `test_documents_of_distinct_compounds_stay_within_the_memory_limit`.
 
 **Cost.** In these languages and in `multilingual` collections, fewer batches above 1.6 MiB are applied at once.
+
+**Independent test.** A model that did not write the fix sent seven documents of 4 MiB to a node of 2 GiB: Dutch compounds in one shard,
+CJK text, identifiers and ligatures. No node aborted, and the highest peak was 954 MiB.

@@ -21,3 +21,7 @@ snapshot's files is repeated after its last rename.
 `identity_survives_a_failed_sync_and_a_power_loss_during_the_next_save`, and `tests/test_output_durability.py`.
 
 **Cost.** A start writes one batch again, and syncs three directories for each replica that has ever received a snapshot.
+
+**Independent test.** A model that did not write the fix failed the syncs of a one-node cluster under load with strace, restarted it and
+later cut its power. No acknowledged write was lost. That fault does not leave unwritten pages clean, so it only read the code for that
+case.

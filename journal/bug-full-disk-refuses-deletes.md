@@ -22,3 +22,6 @@ bulk request, but one full disk already refuses that. It now goes on with single
 and it passed on 25 seeds.
 
 **Cost.** A node reaches its 64 MiB of reserve with 16 MiB of data instead of 512 MiB.
+
+**Independent test.** A model that did not write the fix let single writes fill a follower's disk. Deletes worked, and the cluster was
+green after most documents were deleted and purged. It did not test full memtables.

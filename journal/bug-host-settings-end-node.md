@@ -10,3 +10,6 @@ Kubernetes manifest requested 8 GiB without a limit, so the node budgeted all me
 **Test.** `tests/test_signals.py`.
 
 **Cost.** A node in a terminal outlives that terminal.
+
+**Independent test.** A model that did not write the fix closed a node's terminal. The node kept serving, and exited with 0 after SIGTERM.
+It ran no pod.

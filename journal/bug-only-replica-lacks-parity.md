@@ -14,3 +14,6 @@ Files from before the change get parity when they are next rewritten, or by a re
 **Tests.** `a_damaged_block_of_the_file_is_repaired` and `files_have_parity_after_a_change_to_one_replica`.
 
 **Cost.** 0.8% and at most two blocks for each such file.
+
+**Independent test.** A model that did not write the fix changed the replica count between 1, 2 and 3 under load. No replica was reported
+as diverged, and no write was lost. It damaged no file after such a change.

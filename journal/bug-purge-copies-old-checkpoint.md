@@ -20,3 +20,7 @@ replica that was opened after the first round, and fails if a replica is replace
 `purge_waits_for_the_rewrites_of_a_node_that_restarts_between_its_rounds`, in the simulator's scenarios.
 
 **Cost.** None known: the same checkpoints are written, earlier.
+
+**Independent test.** A model that did not write the fix purged under puts, patches and deletes, with kills, power losses and disk errors,
+and searched the data files after each of 39 purges that returned 200. It found no deleted or replaced text. A further test found no id,
+tenant or field name.

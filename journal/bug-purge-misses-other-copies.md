@@ -25,3 +25,7 @@ The simulator and `verify` therefore delete the quarantines first, as an operato
 
 **Cost.** A purge fails while any node cannot reach the metadata leader or has a quarantine, even one that is older than the
 collection. A move of one of the collection's shards starts its transfer again.
+
+**Independent test.** A model that did not write the fix purged during reindexes, changes of the replica count, and failing removals and
+directory listings. No copy remained, but a purge [waited for a closed replica](bug-purge-waits-for-closed-replica.md). It did not try
+quarantines.

@@ -15,3 +15,6 @@ It waits 2 s for lagging followers, and then compacts their entries.
 `a_full_follower_of_another_group_does_not_block_a_purge`.
 
 **Cost.** A follower that lags by more than 2 s during a purge catches up from a snapshot.
+
+**Independent test.** A model that did not write the fix filled a follower's disk with one collection. Another collection's purge took
+under 3 s, but [that of the same collection timed out](bug-full-follower-blocks-purge.md).

@@ -15,3 +15,7 @@ never removes files that a transfer relies on. A replica that was outvoted, or g
 **Test.** `shard_resumes_after_reads_have_failed_on_all_of_its_replicas`, with one and three replicas.
 
 **Cost.** An only replica with lasting damage reads its checkpoint up to that damage every 8 s.
+
+**Independent test.** A model that did not write the fix failed all reads on one to three nodes under load. Every shard resumed, and no
+search showed a deleted document while an only replica reopened. Read errors [during a start](bug-read-errors-at-start-quarantine-data.md)
+still stopped a cluster.

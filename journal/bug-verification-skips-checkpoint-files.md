@@ -18,3 +18,7 @@ Verification first drops the file from the page cache. A checkpoint that misses 
 `verification_reads_the_disk_instead_of_the_page_cache`.
 
 **Cost.** Digests, the scrub and the verification of received files read the disk.
+
+**Independent test.** A model that did not write the fix flipped bytes in the segment, state and chunk files of an only replica, each
+followed by a digest and a restart. All were repaired, until [the last byte of a chunk](bug-chunk-trailer-stops-only-replica.md) ended the
+test.

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
-use raftsearch_blockfile::{BlockFileWriter, BlockReader, Corruption};
+use raftsearch_blockfile::{BLOCK_BYTES, BlockFileWriter, BlockReader, Corruption};
 use raftsearch_index::IndexError;
-use raftsearch_runtime::Runtime;
-use xxhash_rust::xxh3::xxh3_128;
+use raftsearch_runtime::{File, Runtime};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 const SECTION_NAME: &str = "records";
 
@@ -35,7 +35,9 @@ impl Chunk {
     ) -> anyhow::Result<Self> {
         let path = directory.join(&file_name);
         let file = runtime.disk.open_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let chunk = Self::new(file_prefix, BlockReader::open(&file_name, file)?.read_section(SECTION_NAME)?);
+        let reader = BlockReader::open(&file_name, file)
+            .or_else(|error| BlockReader::open(&file_name, repair_file(runtime, &path).ok_or(error)?))?;
+        let chunk = Self::new(file_prefix, reader.read_section(SECTION_NAME)?);
         anyhow::ensure!(chunk.file_name == file_name, "{file_name} has the content of {}", chunk.file_name);
         Ok(Self { is_durable: AtomicBool::new(true), ..chunk })
     }
@@ -90,6 +92,37 @@ impl Chunk {
         new_chunks.iter().for_each(|chunk| chunk.is_durable.store(true, Ordering::Release));
         Ok(())
     }
+}
+
+/// Verifies every byte of one of a checkpoint's files, and repairs what its redundancy allows.
+pub fn verify_file(runtime: &Runtime, path: &Path) -> raftsearch_index::Result<()> {
+    raftsearch_index::verify_file(runtime, path).or_else(|error| {
+        repair_file(runtime, path).ok_or(error)?;
+        raftsearch_index::verify_file(runtime, path)
+    })
+}
+
+/// Rewrites and returns the file at `path` if it is a chunk with parity and intact records. Parity does not cover the
+/// last block, which has the length of the records, so the hash in the file's name decides where they end.
+fn repair_file(runtime: &Runtime, path: &Path) -> Option<Box<dyn File>> {
+    let hash = u128::from_str_radix(path.file_name()?.to_str()?.rsplit_once('-')?.1, 16).ok()?;
+    let file = runtime.disk.open_file(path).ok()?;
+    // Only in a file with parity does a whole block follow those of the records.
+    let mut bytes = vec![0; (file.get_length().ok()? as usize / BLOCK_BYTES).checked_sub(1)? * BLOCK_BYTES];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    let mut hasher = Xxh3::new();
+    let last_offset = bytes.iter().position(|&byte| {
+        hasher.update(&[byte]);
+        hasher.digest128() == hash
+    })?;
+    // Intact bytes keep their values, so an interrupted write adds no damage.
+    let mut writer = BlockFileWriter::new(file).with_parity(true);
+    writer.write_section(SECTION_NAME, &bytes[..=last_offset]).ok()?;
+    let (file, _) = writer.finish().ok()?;
+    file.sync().ok()?;
+    metrics::counter!("raftsearch_parity_repairs_total").increment(1);
+    tracing::warn!(path = %path.display(), "repaired a file from its own records");
+    Some(file)
 }
 
 /// Turns a failure of [`Chunk::load`] into damage, unless a file that exists could not be opened.

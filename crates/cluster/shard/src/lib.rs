@@ -29,6 +29,7 @@ mod reindex;
 mod running_hash;
 mod state_machine;
 
+pub use chunk::verify_file;
 pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,
 };
@@ -37,6 +38,5 @@ pub use entry_class::{classify_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};
-pub use raftsearch_index::verify_file;
 pub use reindex::{Fence, Import, RetiredAnswer};
 pub use state_machine::{MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes};

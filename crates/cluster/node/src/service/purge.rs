@@ -48,21 +48,28 @@ impl Service {
             let mut handles = Vec::new();
             for (shard, &index) in (0..).zip(indexes) {
                 let group = GroupId(first_group + u64::from(shard));
-                awaited = format!("the purge entry of shard {shard}");
-                let Some(replica) = self.wait_for_purge_entry(group, index).await? else { continue };
-                let handle = Arc::downgrade(&replica.handle);
-                // A replica that was opened after the first round repeats the rewrites.
-                let is_rewritten = is_final
-                    && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
-                awaited = format!("shard {shard} to rewrite its segments and remove the old files");
-                while !is_rewritten && replica.reader.get_view().has_lingering_files() {
-                    self.evict_older_views((first_group, shard), &replica.reader.get_view());
-                    self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                'replica: loop {
+                    awaited = format!("the purge entry of shard {shard}");
+                    let Some(replica) = self.wait_for_purge_entry(group, index).await? else { break };
+                    let handle = Arc::downgrade(&replica.handle);
+                    // A replica that was opened after the first round repeats the rewrites.
+                    let is_rewritten = is_final
+                        && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
+                    awaited = format!("shard {shard} to rewrite its segments and remove the old files");
+                    while !is_rewritten && replica.reader.get_view().has_lingering_files() {
+                        self.evict_older_views((first_group, shard), &replica.reader.get_view());
+                        self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                        // A removed or replaced replica never finishes its rewrites.
+                        if replica.handle.is_closed() {
+                            continue 'replica;
+                        }
+                    }
+                    if !is_final {
+                        self.rewritten_replicas.lock().insert(group, handle);
+                    }
+                    handles.push(replica.handle);
+                    break;
                 }
-                if !is_final {
-                    self.rewritten_replicas.lock().insert(group, handle);
-                }
-                handles.push(replica.handle);
             }
             // Every view that a later combined index is built from follows the purge entries.
             let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());

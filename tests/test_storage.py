@@ -1,0 +1,51 @@
+"""Purges beside membership changes, and damage to the files of an only replica."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cluster import Cluster
+from support.disks import find_files_containing, flip_byte
+from support.system import wait_until
+
+
+def test_purge_succeeds_if_replicas_are_removed_during_their_rewrites():
+    generator = random.Random(1)
+    with ThreadPoolExecutor(1) as pool, Cluster() as cluster:
+        collection = cluster.create_collection()
+        lines = [{"id": str(index), "text": generator.randbytes(2000).hex(" ", 4)} for index in range(1000)]
+        cluster.write_bulk(collection, [{"id": "deleted", "text": "zqsecret"}, *lines])
+        version = cluster.send_checked(1, "DELETE", f"{collection}/documents/deleted")["version"]
+        purge = pool.submit(cluster.send, 1, "POST", f"{collection}/purge", timeout=70)
+        wait_until(
+            lambda: all(
+                replica["applied_index"] > version for replica in cluster.list_shards(collection)[0]["replicas"]
+            )
+        )
+        cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
+        # A removal during the final round fails the purge at once, and the caller repeats it.
+        if "was replaced" in purge.result().error.get("message", ""):
+            cluster.send_checked(1, "POST", f"{collection}/purge")
+        else:
+            assert purge.result().status == 200
+        assert not any(find_files_containing(cluster.get_data_directory(node), "zqsecret") for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_only_replica_repairs_the_last_block_of_its_chunk_files(is_restarted):
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        lines = [{"op": "delete", "id": f"document-{index}", "external_version": 2} for index in range(4000)]
+        cluster.write_bulk(collection, lines)
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        path = next(cluster.get_data_directory(1).glob("data/groups/*/versions-*"))
+        content = path.read_bytes()
+        flip_byte(path, len(content) - 1)
+        if is_restarted:
+            cluster.restart_node(1)
+        else:
+            cluster.send_checked(1, "GET", f"{collection}/shards?digest=true")
+        assert path.read_bytes() == content
+        assert cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total") == 0
+        cluster.write_bulk(collection, [{"id": "1", "text": "refund"}])
