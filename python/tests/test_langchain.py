@@ -2,6 +2,7 @@
 
 from collections.abc import Generator
 
+import numpy
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_core.vectorstores import VectorStore
@@ -71,3 +72,9 @@ async def test_relevance_scores_need_no_settings(client: Client, name: str, monk
     monkeypatch.delattr(Client, "get_collection")
     assert [score for _, score in store.similarity_search_with_relevance_scores("refund")] == expected
     assert [score for _, score in await store.asimilarity_search_with_relevance_scores("refund")] == expected
+
+
+@pytest.mark.parametrize("ids", [[0], [0, 1]])
+def test_ids_may_be_an_array(client: Client, name: str, ids: list[int]) -> None:
+    store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=4))
+    assert store.add_texts(["refund"] * len(ids), ids=numpy.array(ids)) == list(map(str, ids))

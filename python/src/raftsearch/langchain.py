@@ -85,6 +85,7 @@ class RaftsearchVectorStore(VectorStore):
         check_list("texts", texts)
         check_list("ids", ids)
         tenant, texts = self._select_tenant(**kwargs), list(texts)
+        ids = [] if ids is None else list(ids)  # The truth value of an array is that of its element.
         stored_ids = [
             format_identifier("id", uuid.uuid4() if id is None or id == "" else id) for id in ids or [None] * len(texts)
         ]
