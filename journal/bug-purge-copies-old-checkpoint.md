@@ -22,5 +22,5 @@ replica that was opened after the first round, and fails if a replica is replace
 **Cost.** None known: the same checkpoints are written, earlier.
 
 **Independent test.** A model that did not write the fix purged under puts, patches and deletes, with kills, power losses and disk errors,
-and searched the data files after each of 39 purges that returned 200. It found no deleted or replaced text. A further test found no id,
+and searched the data files after each of 40 purges that returned 200. It found no deleted or replaced text. A further test found no id,
 tenant or field name.

@@ -1,13 +1,14 @@
-"""Purges beside membership changes, and damage to the files of an only replica."""
+"""Purges beside membership changes, damaged files and read errors."""
 
 import random
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cluster import Cluster
 from support.disks import find_files_containing, flip_byte
-from support.system import wait_until
+from support.system import require_programs, require_root, wait_until
 
 
 def test_purge_succeeds_if_replicas_are_removed_during_their_rewrites():
@@ -49,3 +50,22 @@ def test_only_replica_repairs_the_last_block_of_its_chunk_files(is_restarted):
         assert path.read_bytes() == content
         assert cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total") == 0
         cluster.write_bulk(collection, [{"id": "1", "text": "refund"}])
+
+
+@pytest.mark.parametrize("failing_reads", ["5..7", "5+"])
+def test_read_errors_that_begin_during_the_replay_quarantine_nothing(failing_reads):
+    require_root()
+    require_programs("strace")
+    with Cluster() as cluster:
+        cluster.stop_node(1, signal.SIGTERM)
+        directory, trace = cluster.get_data_directory(1), cluster.directory / "trace"
+        # The first two reads are those of the identity files.
+        options = ["-e", "trace=pread64", "-e", f"inject=pread64:error=EIO:when={failing_reads}"]
+        options += [f"-P{path}" for path in (*directory.glob("identity*"), *directory.glob("data/wal/*.wal"))]
+        cluster.prefixes[1] = ["strace", "-D", "-f", "-y", "-o", trace, *options]
+        cluster.start_node(1)
+        wait_until(lambda: cluster.get_exit_codes() or cluster.send(1, "GET", "/ready", timeout=5).status == 200)
+        wait_until(lambda: any(".wal" in line and "INJECTED" in line for line in trace.read_text().splitlines()))
+        cluster.prefixes[1] = []
+        cluster.restart_node(1, signal.SIGKILL)
+        assert not list(directory.glob("quarantine-*"))

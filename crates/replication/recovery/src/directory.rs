@@ -84,6 +84,7 @@ pub(crate) fn open_directory(
         None => create_identity(runtime, config, &mut files, is_greeted)?,
     };
     let data_path = config.data_directory.join(DATA_NAME);
+    let mut is_first_replay = true;
     let (wal, mut identity) = loop {
         if identity.is_rejected {
             quarantine_data(runtime, &config.data_directory, &identity)?;
@@ -105,6 +106,12 @@ pub(crate) fn open_directory(
                 None => break replay_result.map(|()| (wal, replayed_identity))?,
                 Some(damage) => damage,
             },
+            // A transient failure of the whole disk either still lasts, or has ended before the second replay.
+            Err(WalError::Corruption { .. }) if is_first_replay => {
+                is_first_replay = false;
+                files.check_readability()?;
+                continue;
+            }
             Err(error @ WalError::Corruption { .. }) => error.to_string(),
             Err(error) => return Err(error.into()),
         };

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
 use raftsearch_model::FormatVersion;
-use raftsearch_runtime::{File, FileIdentity, Runtime};
+use raftsearch_runtime::{CacheAdvice, File, FileIdentity, Runtime};
 
 use crate::RecoveryError;
 use crate::identity::Identity;
@@ -79,6 +79,15 @@ impl IdentityFiles {
             _ => {}
         }
         Ok((files, newest))
+    }
+
+    /// Fails if the disk can read neither file now.
+    pub fn check_readability(&self) -> io::Result<()> {
+        let read_first_byte = |file: &dyn File| {
+            file.advise_cache(CacheAdvice::Release, 0..MAX_FILE_BYTES);
+            file.read_exact_at(&mut [0], 0)
+        };
+        read_first_byte(&*self.files[0]).or_else(|_| read_first_byte(&*self.files[1]))
     }
 
     /// Makes `identity` durable. A failed sync aborts the process.
