@@ -24,6 +24,10 @@ pub(crate) fn plan_next_configuration(
     cluster: &impl ClusterView,
 ) -> Option<Configuration> {
     let has_its_disk = |member: &Member| cluster.get_disk(member.node).is_none_or(|disk| disk == member.disk);
+    let create_next = || Configuration { target: target.clone(), ..current.clone() };
+    let has_lost_voter = !current.voters.iter().all(has_its_disk);
+    let repair_target = has_lost_voter.then(|| plan_repair_target(current, target, cluster)).flatten();
+    let target = repair_target.as_ref().unwrap_or(target);
     let is_expected = |member: &Member| {
         (target.voters.contains(&member.node) || target.learners.contains(&member.node)) && has_its_disk(member)
     };
@@ -32,7 +36,6 @@ pub(crate) fn plan_next_configuration(
         let replicas = current.iter_members().filter(|member| member.node == node && has_its_disk(member));
         replicas.max_by_key(|member| member.replica)
     };
-    let create_next = || Configuration { target: target.clone(), ..current.clone() };
 
     if current.is_joint() {
         let mut next = create_next();
@@ -75,6 +78,16 @@ pub(crate) fn plan_next_configuration(
     next.learners.retain(|learner| !voters.contains(learner));
     next.outgoing_voters = std::mem::replace(&mut next.voters, voters);
     next.has_quorum(|voter| cluster.is_caught_up(voter)).then_some(next)
+}
+
+/// Returns a target that keeps the votes on the nodes of `current`, if `target` has a new voter that is down. The
+/// replacement of a lost disk must not wait for that node.
+fn plan_repair_target(current: &Configuration, target: &Target, cluster: &impl ClusterView) -> Option<Target> {
+    let voters: Vec<NodeId> = current.voters.iter().map(|voter| voter.node).collect();
+    let is_blocked = target.voters.iter().any(|&node| !voters.contains(&node) && cluster.get_disk(node).is_none());
+    let other_nodes = target.voters.iter().chain(&target.learners).copied().filter(|node| !voters.contains(node));
+    let learners = other_nodes.collect();
+    is_blocked.then_some(Target { voters, learners, ..*target })
 }
 
 /// Returns whether `current` equals `target` without a need to plan. It allocates nothing, because it runs every tick.

@@ -63,6 +63,32 @@ fn drain_of_a_down_node_redirects_the_moves_to_it() {
 }
 
 #[test]
+fn moves_to_a_down_node_do_not_block_the_repair_of_a_replaced_disk() {
+    for replica_count in [2, 3] {
+        run_scenario_on(0..2, create_cluster(3, 600), (8, replica_count), async |harness| {
+            let (cluster, joined) = (harness.cluster, harness.cluster.join_node());
+            // The slow log keeps the first move from finishing before the kill.
+            joined.host.set_pool_latency(Pool::Log, Duration::from_millis(80)..=Duration::from_millis(80));
+            assert!(cluster.simulation.wait_until(TIMEOUT, || !harness.list_shard_replicas(&joined).is_empty()).await);
+            joined.host.kill();
+            joined.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+            let replacements = async {
+                for id in 1..=3 {
+                    let emptied = cluster.get_member(id);
+                    emptied.host.kill();
+                    emptied.host.get_disk().wipe();
+                    harness.sleep_millis(10_000).await;
+                    assert!(emptied.is_ready(), "node {id} is not ready with {replica_count} replicas");
+                    let ids = (id as usize - 1) * 40..id as usize * 40;
+                    harness.commit(&emptied, ids.map(|id| create_put(id, "open"))).await;
+                }
+            };
+            cluster.keep_stopped(&joined, replacements).await;
+        });
+    }
+}
+
+#[test]
 fn dead_metadata_learner_does_not_block_the_drain_of_a_voter() {
     run_scenario_on(0..2, create_cluster(4, 3), (1, 1), async |harness| {
         let (cluster, [drained, dead]) = (harness.cluster, [3, 4].map(|id| harness.cluster.get_member(id)));
