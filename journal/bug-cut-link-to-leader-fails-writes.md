@@ -13,3 +13,7 @@ attempt. That covers writes, reads of a document and read indexes.
 
 **Cost.** Such a write is sent three times. The log is not relayed, so a node without a link to the metadata leader
 still misses changes of the metadata.
+
+**Independent test.** A model that did not write the fix cut links in one and both directions, on three and five nodes.
+Writes, reads and searches with tokens succeeded, and no append was lost, repeated or applied after a refusal. [Two
+cases still fail](bug-relay-misses-metadata-and-large-packets.md).

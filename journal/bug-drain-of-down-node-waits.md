@@ -11,3 +11,6 @@
 **Test.** `drain_of_a_down_node_redirects_the_moves_to_it`.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix drained down nodes under further faults, with and without their
+return, and before a forced recovery of shards with one and two replicas. Each of these drains finished.

@@ -14,3 +14,8 @@ greeting a peer. For a node that was down during its drain, the metadata keeps e
 
 **Cost.** A few bytes of metadata for each repeated removal of an id. A node that was down during its drain still needs
 a peer to learn of it.
+
+**Independent test.** A model that did not write the fix restarted nodes that were drained while down: three founders at
+once, and a node whose id had been reused. Each exited with status 0, the last one only when its id was free. A node of
+the previous release keeps running if the cluster version has risen meanwhile. A drained sole founder on an empty
+directory founded a new cluster, which the manual now says.

@@ -14,3 +14,7 @@ removal is committed. `safe_to_stop` needs a ready leader.
 **Test.** `leader_may_lose_its_disk_as_soon_as_a_repair_is_reported`.
 
 **Cost.** Green comes about two ticks later. No voter of a shard with a cold leader is safe to stop.
+
+**Independent test.** A model that did not write the fix ran random joins, drains, disk replacements and changes of the
+replica count, each with a kill, pause or cut link, and began each step at green health. No majority was lost, and none
+of 43,489 acknowledged appends. The run had too few disk replacements to show a rate of 1 in 100.

@@ -14,3 +14,7 @@ shard with too few replicas whose target lists it.
 snapshot instead of the link, also passed without the fix.
 
 **Cost.** An emptied node waits for the end of a move that takes its replica away.
+
+**Independent test.** A model that did not write the fix replaced disks during moves, but not after a forced recovery.
+The node stayed unready while [a move waited for a down node](bug-move-to-down-node-blocks-disk-repair.md), as in the
+previous release.

@@ -14,3 +14,7 @@ the removal of a surplus replica on a down node.
 
 **Cost.** The metadata cannot tell a learner from a voter, so a node can receive more than 8 replicas at once of shards
 that keep a replica on a down node.
+
+**Independent test.** A model that did not write the fix ran random joins, drains, disk replacements and changes of the
+replica count, each with a kill, pause or cut link. All moves finished. It found that [a move to a down node blocked a
+repair](bug-move-to-down-node-blocks-disk-repair.md).
