@@ -11,3 +11,4 @@
 **Test.** `a_deletion_whose_path_a_client_has_resolved_deletes_nothing`, now also without any header.
 
 **Cost.** A program that sends such a `DELETE` itself must add the header.
+The set-up of one earlier tester's case, `alias-restore` in `ordinary_input`, is such a program. It passes once it sends the header.
