@@ -17,3 +17,7 @@ still misses changes of the metadata.
 **Independent test.** A model that did not write the fix cut links in one and both directions, on three and five nodes.
 Writes, reads and searches with tokens succeeded, and no append was lost, repeated or applied after a refusal. [Two
 cases still fail](bug-relay-misses-metadata-and-large-packets.md).
+
+Another such model cut a node's link to the leader, in one and both directions, with and without a replica on that node.
+Writes, reads, searches, scrolls, feeds, exports and mass deletions succeeded. It found that [health is red there](bug-red-health-behind-cut-link.md), and that
+[a link which drops only large packets](bug-leader-loses-large-proposals.md) is not bypassed. A node that restarted behind the cut link served, but `/ready` answered 503 for all 50 s.

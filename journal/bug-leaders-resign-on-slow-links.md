@@ -14,4 +14,5 @@
 **Cause,** from the log and the code. `resign_if_commit_is_stalled` in `multiraft/src/group/stalls.rs` allows 1.75 s plus 1 s per megabyte, whether or not
 bytes are arriving. The coordinator then sends the write to the next leader, which has the same limit.
 
-**Test.** `test_large_write_commits_over_slow_links` in `tests/known_issues/test_link_faults.py`. No fix was tried.
+**Test.** `test_large_write_commits_over_slow_links` in `tests/known_issues/test_link_faults.py`. It failed four of four runs, and passed four of four with b27c869.
+It takes 57 s, because smaller writes fail only at times: 0.8 MB at 4 Mbit/s committed in two of three further runs. No fix was tried.

@@ -18,3 +18,6 @@ recovery, which invalidates its tokens. The controls of the two reproductions wi
 
 **Independent test.** A model that did not write the fix checked only the ordinary repair: it emptied two nodes in turn under writes, once
 with a node of b27c869. The pairs repaired themselves and lost no write.
+
+Another such model emptied one node of a pair eight times within 4 s, and then each node once more. It also ran two minutes of random faults with two replicas and
+4,886 acknowledged appends. Every group recovered, and no write was lost.

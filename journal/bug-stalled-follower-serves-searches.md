@@ -13,3 +13,6 @@ An unreached commit index counts as work for `apply_stalled`, and so for `safe_t
 **Test.** `follower_that_receives_no_entries_leaves_default_searches_to_the_others`.
 
 **Cost.** While all followers are that far behind, the leader serves all of the shard's default searches. They fail after 3 s without any leader.
+
+**Independent test.** A model that did not write the fix froze a follower's disk, cut its link to the leader, and froze both followers, with a few small writes each time.
+No default search failed. Behind the cut link, they missed new documents for about 3 s.

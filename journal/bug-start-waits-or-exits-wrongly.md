@@ -11,3 +11,6 @@
 
 **Cost and limit.** Such an exit, or a start whose unknown configured addresses are silent, takes up to 1.5 s longer. The wrong directory
 goes unnoticed while no configured address answers.
+
+**Independent test.** A model that did not write the fix swapped the addresses of two nodes. Joined nodes reconnected, and so did founders with the new addresses in
+`--initial-cluster`. With the old ones there, they kept dialing those. It did not try the other three rows.

@@ -58,8 +58,8 @@ def limit_peer_egress(cluster, rate):
 def test_large_write_commits_over_slow_links():
     require_programs("tc")
     with PartitionableCluster() as cluster:
-        path = f"{cluster.create_collection()}/documents/1?timeout_ms=25000"
+        path = f"{cluster.create_collection()}/documents/1?timeout_ms=55000"
         cluster.wait_until_green()
-        limit_peer_egress(cluster, "4mbit")
-        response = cluster.send(1, "PUT", path, {"text": random.Random(1).randbytes(400_000).hex(" ", 16)})
+        limit_peer_egress(cluster, "8mbit")
+        response = cluster.send(1, "PUT", path, {"text": random.Random(1).randbytes(1_600_000).hex(" ", 16)})
         assert response.status == 200, response
