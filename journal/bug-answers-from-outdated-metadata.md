@@ -18,4 +18,4 @@ metadata.
 
 **Independent test.** A model that did not write the fix created, wrote to, described and dropped collections with changing `dimensions` through
 random nodes, for 170 s each on 3 and 5 nodes that were killed, paused and cut off, and got no outdated answer. The checker of searches is stricter
-than before; those of reads and the feed now also accept `no_quorum` with any message.
+than before; those of reads and the feed accepted `no_quorum` with any message, and have since been limited to one about the metadata.

@@ -37,3 +37,8 @@ recovery, and quarantines across the purge that ends an upgrade.
 slow or full disks or the smallest limit still accept that refusal of a leader. A check that no undamaged node quarantines its data did not catch the WAL breakage in 600 seeds, and was dropped.
 
 **Still accepted.** Any 410 of the feed in a run with purges, and any error of an export or `mget` outside the availability check.
+
+**Independent review.** A model that wrote none of the checkers' changes read them, and found three that were weaker than before. The oracle
+accepted a 400 for the retry of an applied patch of named fields (`a_retry_of_an_applied_field_patch_is_not_refused`), and the simulator
+no longer searched a re-created collection for its predecessor's document. Both are strict again. Still open: after a two-replica group has
+stopped, the simulator discards the workload's error, and skips its final checks of upgrades, purges and power loss.

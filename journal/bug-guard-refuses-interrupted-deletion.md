@@ -36,3 +36,6 @@ Up to two searches per negated key instead of one, and one more write.
 **Independent test.** A model that did not write the fix checked 48 deletions by text, by negated filter or of a tenant, under
 kills, pauses, reindexes and short timeouts. Each repeat succeeded and left the expected count, no deleted tenant kept synonyms,
 and no 503 had deleted anything.
+
+The finder's script no longer gets through its set-up. A model that did not write the fix removed that dependency, and then saw the bug
+with `b27c869` and not with the fix. It read the tests above and found them as strict.

@@ -432,3 +432,13 @@ fn many_undecided_events_are_a_violation() {
     assert_eq!((verdict.violations, verdict.undecided_events.len()), (vec![], 1));
     (0..4).fold(history, add_wrong_search).assert_rejected(ViolationKind::TooManyUndecided);
 }
+
+#[test]
+fn a_retry_of_an_applied_field_patch_is_not_refused() {
+    let text = Some(Text::Fields(vec![("subject".to_owned(), "refund".to_owned())]));
+    let patch = create_operation("a", Change::Patch(Content { text, ..create_content(2) }));
+    let history = Builder::new().send(Some("key"), vec![(patch.clone(), succeed(2, Updated))]).end_upgrade();
+    history
+        .send(Some("key"), vec![(patch, fail(ErrorCode::InvalidRequest))])
+        .assert_rejected(ViolationKind::Idempotency);
+}

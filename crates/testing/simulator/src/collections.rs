@@ -30,13 +30,15 @@ pub(crate) struct CollectionChurn<'a> {
     cycle_count: u32,
     /// A token of an earlier collection.
     old_token: Option<Token>,
+    /// The text of the write that returned `old_token`. No later collection may have it.
+    old_word: String,
 }
 
 impl<'a> CollectionChurn<'a> {
     pub fn new(cluster: &'a Cluster, main_request: &CollectionRequest) -> Self {
         let request =
             CollectionRequest { shards: Some(2), replicas: main_request.replicas, ..CollectionRequest::new(1) };
-        Self { cluster, request, cycle_count: 0, old_token: None }
+        Self { cluster, request, cycle_count: 0, old_token: None, old_word: String::new() }
     }
 
     /// Creates a collection with an alias and an API key, uses them and removes them.
@@ -60,8 +62,11 @@ impl<'a> CollectionChurn<'a> {
         if let Some(token) = self.old_token {
             self.check_search(&name, vec![token], |result| result.is_err()).await;
         }
-        let token = self.check_write(&name, |result| result != Err(ErrorCode::CollectionNotFound)).await;
-        self.old_token = token.or(self.old_token);
+        let token =
+            self.check_write(&name, &self.format_word(), |result| result != Err(ErrorCode::CollectionNotFound)).await;
+        if token.is_some() {
+            (self.old_token, self.old_word) = (token, self.format_word());
+        }
         if are_results_recorded {
             self.run_alias_and_key_cycle().await?;
         }
@@ -69,7 +74,7 @@ impl<'a> CollectionChurn<'a> {
         self.repeat_until_done(&name, |node, name| async move { node.drop_collection(&name).await }).await?;
         if is_creation_settled {
             self.check_search(&name, Vec::new(), |result| result.is_err()).await;
-            self.check_write(&name, |result| result.is_err()).await;
+            self.check_write(&name, "dropped", |result| result.is_err()).await;
         }
         Ok(())
     }
@@ -143,13 +148,13 @@ impl<'a> CollectionChurn<'a> {
 
     /// Returns a word that no delayed write of an earlier cycle has.
     fn format_word(&self) -> String {
-        self.cycle_count.to_string()
+        format!("word{}", self.cycle_count)
     }
 
     /// Searches through every node, and checks the hit count or the error.
     async fn check_search(&self, name: &str, tokens: Vec<Token>, is_expected: fn(Result<usize, ErrorCode>) -> bool) {
-        let request =
-            SearchRequest { text: Some(self.format_word()), tokens, timeout: REQUEST_TIMEOUT, ..Default::default() };
+        let text = Some(format!("{} {}", self.format_word(), self.old_word));
+        let request = SearchRequest { text, tokens, timeout: REQUEST_TIMEOUT, ..Default::default() };
         for member in self.cluster.list_members() {
             let (sent_name, sent) = (name.to_owned(), request.clone());
             let call = |node: Node| async move { node.search(&sent_name, sent).await };
@@ -163,8 +168,13 @@ impl<'a> CollectionChurn<'a> {
     }
 
     /// Writes through one node, checks the result and returns the token.
-    async fn check_write(&self, name: &str, is_expected: fn(Result<(), ErrorCode>) -> bool) -> Option<Token> {
-        let content = Content { text: Some(Text::Plain(self.format_word())), ..Content::default() };
+    async fn check_write(
+        &self,
+        name: &str,
+        word: &str,
+        is_expected: fn(Result<(), ErrorCode>) -> bool,
+    ) -> Option<Token> {
+        let content = Content { text: Some(Text::Plain(word.to_owned())), ..Content::default() };
         let operation = Operation { key: DocumentKey::new("", "1"), change: Change::Put(content), if_version: None };
         let (sent_name, options) = (name.to_owned(), WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: None });
         let member = self.cluster.choose_member();

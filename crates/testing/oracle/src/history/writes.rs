@@ -75,6 +75,14 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
         _ => None,
     };
     let early_keys: BTreeSet<_> = history.events.iter().filter_map(get_early_key).collect();
+    let mut applied_patches = BTreeMap::<_, Vec<_>>::new();
+    for Event { end, call, .. } in &history.events {
+        if let Call::Write { operations, is_bulk, idempotency_key: Some(key), result: Some(Ok(results)) } = call {
+            let patches =
+                operations.iter().zip(results).filter(|(line, result)| result.is_ok() && is_field_patch(line));
+            applied_patches.entry((key, is_bulk)).or_default().extend(patches.map(|(patch, _)| (patch, end)));
+        }
+    }
     for (event, Event { start, end, call }) in history.events.iter().enumerate() {
         let Call::Write { operations, is_bulk, idempotency_key, result } = call else { continue };
         let mut lines_by_shard = BTreeMap::<ShardId, Vec<usize>>::new();
@@ -87,8 +95,13 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
                 (Outcome::Unknown, None)
             });
             let operations: Vec<_> = lines.iter().map(|&line| &operations[line]).collect();
+            let was_applied =
+                idempotency_key.as_ref().and_then(|key| applied_patches.get(&(key, is_bulk))).is_some_and(|patches| {
+                    patches.iter().any(|&(patch, patch_end)| patch_end < start && operations.contains(&patch))
+                });
             // A refusal by version 1 is recorded only with other lines, so a later retry may repeat it or be evaluated.
             if (*start < history.upgrade_end || idempotency_key.as_ref().is_some_and(|key| early_keys.contains(key)))
+                && !was_applied
                 && operations.iter().copied().all(is_field_patch)
                 && outcome == Outcome::Evaluated(vec![Err(ErrorCode::InvalidRequest); lines.len()])
             {
