@@ -42,3 +42,7 @@ slow or full disks or the smallest limit still accept that refusal of a leader. 
 accepted a 400 for the retry of an applied patch of named fields (`a_retry_of_an_applied_field_patch_is_not_refused`), and the simulator
 no longer searched a re-created collection for its predecessor's document. Both are strict again. Still open: after a two-replica group has
 stopped, the simulator discards the workload's error, and skips its final checks of upgrades, purges and power loss.
+
+**A false alarm.** Seed 9300090 aside, which showed [a real bug](bug-checkpoint-fails-forever.md), one of 4,100 new seeds failed: with `--reindex`,
+seed 9800230 found write 80 after a purge. The bytes were `"write":080` in a parity block, at the offset of the live `"write":180`. The scan now
+accepts only JSON numbers; no second model has checked that change. Parity could still turn one valid number into another.

@@ -10,7 +10,8 @@ use crate::workload::Workload;
 
 /// Returns each value of the metadata field `write` in `text`.
 fn iterate_write_numbers(text: &str) -> impl Iterator<Item = u64> {
-    text.split("\"write\":").skip(1).filter_map(|rest| rest.split_once('}')?.0.parse().ok())
+    // A parity block can turn a live 180 into 080, which is no JSON number.
+    text.split("\"write\":").skip(1).filter_map(|rest| serde_json::from_str(rest.split_once('}')?.0).ok())
 }
 
 impl Workload<'_> {
