@@ -1,4 +1,4 @@
-# A deletion's text is read as HTML (open)
+# A deletion's text is read as HTML
 
 **Found by** a model that tested the fixes of deletions and searches, and wrote none of them.
 
@@ -6,7 +6,10 @@
 
 **Cause.** The text passes through the analyzer, which drops scripts and tags.
 
-**Fix.** None. No index has the dropped words, and a refusal would also stop deletions by a pasted HTML message. `dry_run` shows
-the selection.
+**Fix.** Each tag, comment, script or style sheet that the analyzer omits from the text must occur in the document, in its source
+or as visible text. The index still supplies the candidates by the other words. A refusal was rejected, because it would also stop
+deletions by a pasted HTML message; only `"operator": "or"` refuses markup, as it does identifiers.
 
-**Test.** An expected failure in `tests/known_issues/test_deletion_text.py`.
+**Test.** `a_document_must_have_the_markup_of_the_text` in `features/deletion_text.rs` of the end-to-end tests.
+
+**Cost.** `<p>spam</p>` no longer deletes a plain `spam`.

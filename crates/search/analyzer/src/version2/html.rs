@@ -10,6 +10,8 @@ use html5gum::emitters::callback::{CallbackEmitter, CallbackEvent};
 use html5gum::{Span, State, Token, Tokenizer};
 use raftsearch_runtime::{HashMap, should_stop};
 
+use crate::Analyzer;
+
 /// The elements that do not separate words.
 const INLINE_ELEMENTS: &str = "abbr b big code del em font i ins mark s small span strike strong tt u wbr";
 const OTHER_ELEMENTS: &str = "a address area article aside base blockquote body br button caption center cite col \
@@ -43,7 +45,7 @@ struct Piece {
 
 /// Returns the text of `source` without markup and character references, or `None` if it can have neither.
 pub(super) fn extract_text(source: &str, version: u8) -> Option<VisibleText> {
-    let markup = source.contains('<').then(|| find_markup(source, version)).filter(|markup| markup.is_html);
+    let markup = find_html_markup(source, version);
     if markup.is_none() && !(source.contains('&') && source.contains(';')) {
         return None;
     }
@@ -60,6 +62,16 @@ pub(super) fn extract_text(source: &str, version: u8) -> Option<VisibleText> {
         visible_text.append_decoded(source, range);
     }
     Some(visible_text)
+}
+
+/// Returns the tags, comments, scripts and style sheets of `source` that the current analyzer version omits.
+pub fn list_markup(source: &str) -> Vec<&str> {
+    let markup = find_html_markup(source, Analyzer::CURRENT_VERSION as u8).unwrap_or_default();
+    markup.ranges.into_iter().filter_map(|(range, _)| source.get(range)).collect()
+}
+
+fn find_html_markup(source: &str, version: u8) -> Option<Markup> {
+    source.contains('<').then(|| find_markup(source, version)).filter(|markup| markup.is_html)
 }
 
 impl VisibleText {

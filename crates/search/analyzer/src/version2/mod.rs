@@ -18,6 +18,7 @@ use raftsearch_runtime::should_stop;
 
 use crate::language::Language;
 use crate::{Token, ascii};
+pub use html::list_markup;
 pub(crate) use spans::is_specific_identifier;
 pub use spelling::{CharacterClass, Spelling};
 use terms::{TermBuffers, TokenWriter};

@@ -86,13 +86,13 @@ impl FieldText {
         let underscores = [&before, &after].map(|side| side.gap.starts_with('_'));
         let starts_inside = underscores == [true, false]
             || divides_number(range.start)
-            || self.continues_before(range.clone(), &before);
+            || self.continues_before(range.clone(), &before, &after);
         let ends_inside =
             underscores == [false, true] || divides_number(range.end) || self.continues_after(range, &after);
         !starts_inside && (is_prefix || !ends_inside)
     }
 
-    fn continues_before(&self, range: Range<usize>, side: &Side) -> bool {
+    fn continues_before(&self, range: Range<usize>, side: &Side, after: &Side) -> bool {
         let (identifier, is_uppercase) = (&self.spelling.text[range.clone()], &self.spelling.is_uppercase);
         let edge = identifier.chars().next().unwrap_or_default();
         let is_path = identifier.contains(['/', '\\']) && identifier.contains(char::is_alphabetic);
@@ -102,6 +102,10 @@ impl FieldText {
             // `19,99€` and `.5%`
             "," if is_amount && side.word.starts_with(is_digit) => true,
             "." if is_amount && side.word.is_empty() => true,
+            // `0,1234567` is a fraction, unlike the cells of `12,1234567` or `1,1234567,open`.
+            "," if side.word.len() == 1 && [&side.word, identifier].iter().all(|text| text.chars().all(is_digit)) => {
+                !side.rest.contains(is_word_character) && (after.gap != "," || after.word.is_empty())
+            }
             _ if side.word.is_empty() => side.continues(edge),
             _ if side.is_unspaced_label(identifier) => false,
             // `Tel+49307654321`
@@ -110,8 +114,13 @@ impl FieldText {
             }
             // `order#48213`
             "" if edge == '#' => false,
-            // `No.48213`, and `arrived.ORD-48213`
-            "." if !side.word.contains(is_digit) && !identifier.contains(char::is_alphabetic) => side.word.len() > 3,
+            // `No.48213`, `sent.202-555-0143`, and `arrived.ORD-48213`
+            "." if !side.word.contains(is_digit) && !identifier.contains(char::is_alphabetic) => {
+                let is_phone_number = identifier.contains(['-', ' '])
+                    && is_grouped_number(identifier)
+                    && count_digits(identifier) >= MIN_NATIONAL_DIGITS;
+                side.word.len() > 3 && !is_phone_number
+            }
             "." if !side.word.contains(is_digit) && !identifier.contains('.') => {
                 is_uppercase[range.start - 2] || !is_uppercase[range.start]
             }

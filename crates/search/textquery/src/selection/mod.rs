@@ -10,7 +10,7 @@ mod numbers;
 
 use std::collections::BTreeSet;
 
-use raftsearch_analyzer::{Analyzer, Spelling};
+use raftsearch_analyzer::{Analyzer, Spelling, list_markup};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
 use raftsearch_runtime::should_stop;
@@ -44,6 +44,8 @@ pub struct TextSelection {
     analyzer: Analyzer,
     words: TextQuery,
     conditions: BTreeSet<Condition>,
+    /// The parts of the text that the analyzer omits as HTML, in lowercase. A document must have each.
+    markup: BTreeSet<String>,
     /// Every selected document matches it in the index. Without one, any document may be selected.
     pub candidate_query: Option<TextQuery>,
 }
@@ -76,13 +78,17 @@ impl TextSelection {
         let items: Vec<_> = items.map(|item| (item, Spelling::new(item.text).text)).collect();
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
         let (mut word_items, mut candidate_items, mut conditions) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut markup = BTreeSet::new();
         for (item, spelling) in &items {
             let (pieces, literals) = split_literals(analyzer, *item, spelling, options);
+            // The spelling has decoded character references, which can form further markup.
+            let sources = [item.text, spelling].into_iter().filter(|_| !item.is_excluded);
+            markup.extend(sources.flat_map(list_markup).map(str::to_lowercase));
             if item.is_excluded && pieces.is_empty() && literals.is_empty() {
                 return refuse("has an exclusion without a searchable word");
-            } else if operator == Operator::Or && !item.is_excluded && !literals.is_empty() {
+            } else if operator == Operator::Or && !item.is_excluded && !(literals.is_empty() && markup.is_empty()) {
                 return refuse(
-                    "has an identifier or a symbol, whose parts would each match under the `operator` \"or\"; send one deletion for each",
+                    "has an identifier, a symbol or markup, whose parts would each match under the `operator` \"or\"; send one deletion for each",
                 );
             }
             let is_one_literal = pieces.is_empty() && literals.len() == 1;
@@ -100,16 +106,13 @@ impl TextSelection {
         }
 
         let mut candidates = parse(index_analyzer, &candidate_items)?;
-        let words = parse(analyzer, &word_items)?;
-        if index_analyzer.get_version() > 1 {
-            let required = conditions.iter().filter(|condition| !condition.is_excluded);
-            required.for_each(|condition| require_terms(&mut candidates, index_analyzer, &condition.literal));
-            candidates.match_every_language(index_analyzer);
-        }
-        // Version 1 has no term for a stop word or an emoji, which may be the only alternative that a document has.
-        let is_complete = index_analyzer.get_version() > 1 || operator != Operator::Or;
-        let candidate_query = (is_complete && !candidates.clauses.is_empty()).then_some(candidates);
-        Ok(Self { analyzer, words, conditions, candidate_query })
+        let required = conditions.iter().filter(|condition| !condition.is_excluded);
+        required.for_each(|condition| require_terms(&mut candidates, index_analyzer, &condition.literal));
+        candidates.match_every_language(index_analyzer);
+        // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
+        let candidate_query =
+            (index_analyzer.get_version() > 1 && !candidates.clauses.is_empty()).then_some(candidates);
+        Ok(Self { analyzer, words: parse(analyzer, &word_items)?, conditions, markup, candidate_query })
     }
 
     /// Returns whether the document with `content` is selected. It reads the text and the language.
@@ -125,6 +128,7 @@ impl TextSelection {
         let positive_count = missing_clauses.len();
         let (excluded_literals, mut missing_literals): (Vec<_>, Vec<_>) =
             self.conditions.iter().partition(|condition| condition.is_excluded);
+        let mut missing_markup = Vec::from_iter(&self.markup);
         let fields = content.text.iter().flat_map(list_fields);
         for (name, text) in fields.filter(|(name, _)| self.words.field_weights.get(*name) != Some(&0.0)) {
             if !exclusions.is_empty() {
@@ -144,8 +148,14 @@ impl TextSelection {
                 }
                 missing_literals.retain(|condition| !condition.occurs_in(name, &text));
             }
+            if !missing_markup.is_empty() {
+                for text in [text.to_lowercase(), Spelling::new(text).text] {
+                    missing_markup.retain(|markup| should_stop(text.len()) || !text.contains(*markup));
+                }
+            }
         }
         missing_literals.is_empty()
+            && missing_markup.is_empty()
             && missing_clauses.iter().all(|clause| clause.role == Role::Optional)
             && (positive_count == 0 || missing_clauses.len() < positive_count)
     }

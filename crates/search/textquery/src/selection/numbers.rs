@@ -156,7 +156,9 @@ fn continues_number(text: &str, number: &Number, chunk: &Number) -> bool {
         && following.len() >= written.len()
         && lengths[1..].iter().any(|&length| length != 4)
         && written.bytes().zip(following.bytes()).all(has_same_shape);
-    let is_complete = lengths == [3, 3, 4] || lengths.last() >= Some(&MIN_DIGITS) || is_repeated;
+    // A card number with a fifth group usually has 19 digits.
+    let is_card = lengths == [4; 4] && !number.has_prefix && chunk.digit_count < 3;
+    let is_complete = lengths == [3, 3, 4] || is_card || lengths.last() >= Some(&MIN_DIGITS) || is_repeated;
     let is_short = number.digit_count < MIN_NATIONAL_DIGITS && is_international;
     is_short || (gap == " " && !is_complete && chunk.digit_count < MIN_DIGITS)
 }

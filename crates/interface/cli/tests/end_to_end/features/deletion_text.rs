@@ -157,3 +157,46 @@ fn the_attributes_of_xml_elements_are_text() {
     ];
     check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
 }
+
+#[test]
+fn a_document_must_have_the_markup_of_the_text() {
+    let cases: &[Case] = &[
+        (
+            "spam <script>alert</script>",
+            &["<SCRIPT>alert</SCRIPT> and spam", "spam &lt;script&gt;alert&lt;/script&gt;"],
+            &["spam", "spam alert", "spam <script>other</script>"],
+        ),
+        ("spam <style>p{}</style>", &["<style>p{}</style>spam"], &["spam", "<p>spam</p>"]),
+        ("<p>spam<!--7f3a--></p>", &["<p>spam<!--7f3a--></p>"], &["<p>spam<!--0c1d--></p>", "<p>spam</p>"]),
+        (
+            "A-1 \"spam &lt;script&gt;alert&lt;/script&gt;\"",
+            &["A-1 spam &lt;script&gt;alert&lt;/script&gt;"],
+            &["A-1 spam"],
+        ),
+    ];
+    for syntax in ["plain", "simple"] {
+        check_cases(&["english"], &json!({"syntax": syntax}), cases);
+    }
+    let cases: &[Case] = &[
+        ("offer <img src='a.png'>", &["<img src='a.png'> offer"], &["offer", "offer <img src='b.png'>"]),
+        ("<p>Order ORD-1 &amp; more</p>", &["<p>Order ORD-1 &amp; more</p>"], &["<p>Order ORD-2 &amp; more</p>"]),
+    ];
+    check_cases(&["english"], &json!({}), cases);
+}
+
+#[test]
+fn a_word_matches_beside_punctuation_and_with_character_references() {
+    let cases: &[Case] = &[("Müller", &["Name:Müller", "Müller.Please", "M&uuml;ller"], &["Müllerin"])];
+    check_cases(&["standard", "english"], &json!({}), cases);
+}
+
+#[test]
+fn a_number_is_whole_beside_a_sentence_but_not_in_a_fraction() {
+    let cases: &[Case] = &[
+        ("202-555-0143", &["sent.202-555-0143", "Phone.(202) 555-0143"], &["v2.202-555-0143"]),
+        ("+49307654321", &["Telefon.+49307654321"], &[]),
+        ("1234567", &["12,1234567", "1,1234567,open"], &["0,1234567", "3,1234567.", "0.1234567"]),
+        ("4111 1111 1111 1111", &["4111 1111 1111 1111 12 times"], &["4111 1111 1111 1111 123"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
