@@ -7,7 +7,11 @@ resumed import appended that half again, with exit status 0.
 
 **Cause.** The idempotency keys are those of a batch's parts, and the checkpoint does not record the parts.
 
-**Fix.** None; it is a known issue.
+**Fix.** For a batch with appends, the checkpoint records each part before it is sent or halved, and a resumed import repeats exactly
+those parts. The opposite change had the same cause: after a lost response, a lowered limit halved a request that had applied. Its
+rows are now rejected as possibly applied.
 
-**Test.** `test_resumed_append_applies_once_after_the_body_limit_changes` in `tests/known_issues/test_clients.py`, an
-expected failure.
+**Test.** `test_resumed_append_applies_once_after_the_body_limit_changes` and
+`test_resumed_import_does_not_halve_a_request_that_may_have_applied` in `tests/test_import_export.py`.
+
+**Cost.** One more write of the checkpoint for each request with appends.

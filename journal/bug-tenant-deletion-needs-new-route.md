@@ -7,7 +7,9 @@ nothing.
 
 **Cause.** Both clients send a name that is unsafe in a path to `POST C/delete_tenant`, which those nodes lack.
 
-**Fix.** None; it is a known issue.
+**Fix.** After `not_found`, both clients delete by query, as they did before, and then remove the tenant's synonyms. Nodes of format
+version 1 have no mass deletion at all.
 
-**Test.** `test_tenant_with_a_space_is_deleted_through_an_earlier_release` in `tests/known_issues/test_clients.py`, an
-expected failure.
+**Test.** `test_tenant_with_a_space_is_deleted_through_an_earlier_release` in `tests/test_client_faults.py`, for the Python client.
+
+**Cost.** Up to three more requests through such a node.

@@ -8,6 +8,7 @@ from raftsearch import Client
 from raftsearch.langchain import RaftsearchVectorStore
 
 from support.cluster import Cluster
+from support.system import get_release_binary
 
 
 def test_incomplete_body_is_a_refusal_that_clients_retry():
@@ -28,3 +29,12 @@ def test_vector_store_opens_an_alias_with_a_key_that_is_limited_to_it():
             store = RaftsearchVectorStore(client, "current", DeterministicFakeEmbedding(size=2))
             store.add_texts(["refund"])
             assert store.similarity_search("refund")[0].page_content == "refund"
+
+
+def test_tenant_with_a_space_is_deleted_through_an_earlier_release():
+    with Cluster(1, binary=get_release_binary(2)) as cluster, Client(cluster.get_url()) as client:
+        cluster.write_bulk(cluster.create_collection(multi_tenant=True), [{"id": "1", "tenant": "Acme Corp"}])
+        tickets = client.open_collection("tickets")
+        tickets.set_synonyms([{"terms": ["refund", "repayment"]}], tenant="Acme Corp")
+        assert tickets.delete_tenant("Acme Corp") == 1
+        assert tickets.get_synonyms(tenant="Acme Corp") == []

@@ -218,3 +218,44 @@ def test_export_follows_a_link(cluster, importer, target, line_count):
         run_checked_command("export", importer.name, link, "--url", cluster.get_url(), **options)
     lines = output_path.read_text().splitlines()
     assert (link.is_symlink(), len(lines), json.loads(lines[-1]).get("id")) == (True, line_count, "1")
+
+
+def test_resumed_append_applies_once_after_the_body_limit_changes(tmp_path):
+    rows, part_count, is_limited = tmp_path / "rows", 0, True
+    rows.write_bytes(encode_lines({"op": "patch", "id": id, "append": "b" * 1000} for id in "12"))
+
+    def limit_request(request, forward):
+        nonlocal part_count
+        if not (is_limited and request.body):
+            return forward(request)
+        if len(request.body) > 2000:
+            return ProxyResponse(413)
+        part_count += 1
+        return forward(request) if part_count == 1 else None
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), limit_request) as proxy:
+        path = cluster.create_collection()
+        cluster.write_bulk(path, [{"id": id, "text": "a"} for id in "12"])
+        options = ["--checkpoint", tmp_path / "checkpoint", "--retry-timeout", 0, "--url", proxy.url]
+        run_command("import", "tickets", rows, *options)
+        is_limited = False
+        run_command("import", "tickets", rows, *options).check_returncode()
+        assert [document["text"].count("\n") for document in cluster.scroll_documents(path).values()] == [1, 1]
+
+
+def test_resumed_import_does_not_halve_a_request_that_may_have_applied(cluster, tmp_path):
+    (tmp_path / "rows").write_bytes(encode_lines({"op": "patch", "id": id, "append": "b" * 1000} for id in "12"))
+
+    def drop_response(request, forward):
+        response = forward(request)
+        return None if request.body else response
+
+    with Proxy(cluster.get_port(1), drop_response) as proxy:
+        path = cluster.create_collection()
+        cluster.write_bulk(path, [{"id": id, "text": "a"} for id in "12"])
+        command = ("import", "tickets", "rows", "--url", proxy.url, "--checkpoint=checkpoint", "--retry-timeout=0")
+        run_command(*command, cwd=tmp_path)
+        proxy.handle = lambda request, forward: ProxyResponse(413) if len(request.body) > 2000 else forward(request)
+        assert run_command(*command, cwd=tmp_path).returncode == 1
+        assert (tmp_path / "rejected-rows.jsonl").read_text().count("may have applied") == 2
+        assert [document["text"].count("\n") for document in cluster.scroll_documents(path).values()] == [1, 1]

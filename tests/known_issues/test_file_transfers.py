@@ -10,34 +10,6 @@ from support.requests import encode_lines
 from support.system import run_checked_command, run_command
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the file is valid CSV, and the check for stray quotes is a heuristic")
-def test_stray_quotes_in_two_columns_join_no_rows(tmp_path):
-    (tmp_path / "rows.csv").write_text('id,text\nalpha,"broken screen\nbe,refund\ngammas,monitor 27"\npi,parcel\n')
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection()
-        result = run_command("import", "tickets", tmp_path / "rows.csv", "--url", cluster.get_url())
-        assert len(cluster.scroll_documents(collection)) == (4 if result.returncode == 0 else 0)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a batch and its halves have different idempotency keys")
-def test_resumed_import_appends_once_after_a_proxy_raises_its_size_limit(tmp_path):
-    (tmp_path / "rows").write_bytes(encode_lines({"op": "patch", "id": id, "append": id} for id in ("first", "second")))
-
-    def forward_first_half(request, forward):
-        if b"second" in request.body:
-            return ProxyResponse(413) if b"first" in request.body else None
-        return forward(request)
-
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), forward_first_half) as proxy:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": id, "text": "subject"} for id in ("first", "second")])
-        command = ("import", "tickets", "rows", "--url", proxy.url, "--checkpoint=checkpoint", "--retry-timeout=0")
-        run_command(*command, cwd=tmp_path)
-        proxy.handle = lambda request, forward: forward(request)
-        run_checked_command(*command, cwd=tmp_path)
-        assert cluster.scroll_documents(collection)["first"]["text"] == "subject\nfirst"
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="without the feed and the aliases, nothing identifies the collection")
 def test_export_that_may_not_list_aliases_stays_in_its_collection_at_version_1():
     with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}) as cluster:

@@ -36,6 +36,18 @@ pub struct Checkpoint {
     pub token: Option<Token>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
+    /// The requests of those batches, by idempotency key.
+    #[serde(default)]
+    pub append_parts: BTreeMap<u64, BTreeMap<String, PartState>>,
+}
+
+/// What is known of one request with a batch, or with a part of it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum PartState {
+    /// It may have been applied.
+    Sent,
+    /// It was not applied, and its halves may have been.
+    Split,
 }
 
 impl Checkpoint {

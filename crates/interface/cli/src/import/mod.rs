@@ -25,9 +25,11 @@ mod upload;
 use std::io::Write;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use raftsearch_client::Client;
 use raftsearch_model::{WriteOptions, json};
 use regex::Regex;
@@ -87,12 +89,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let options =
         format!("{:?}", (&collection, &mapping, &arguments.source, arguments.batch_size, arguments.allow_dot_segments));
     let collection = arguments.connection.create_client(retry_timeout)?.open_collection(&collection);
-    let mut report =
+    let report =
         Report::open(arguments.report, &collection, &file, &options, mapping.no_overwrite, progress_bar).await?;
     let batches = batch::read_batches(source, mapping, &report.checkpoint, arguments.batch_size as usize)?;
     let collection = if arguments.allow_dot_segments { collection.allow_dot_segments() } else { collection };
-    let result = upload::upload_batches(collection, batches, arguments.concurrency.into(), &mut report).await;
-    report.finish(result)
+    let report = Arc::new(Mutex::new(report));
+    let result = upload::upload_batches(collection, batches, arguments.concurrency.into(), &report).await;
+    report.lock().finish(result)
 }
 
 fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {

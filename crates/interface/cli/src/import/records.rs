@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use anyhow::{Result, bail, ensure};
 use csv::ByteRecord;
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr, memchr_iter, memchr2};
 
 use super::dialect::Dialect;
 use super::input::TextReader;
@@ -114,9 +114,8 @@ impl Record<'_> {
         if memchr(terminator, self.text.trim_ascii()).is_none() {
             return Ok(());
         }
-        let lines = self.text.split(|&byte| byte == terminator).filter(|line| !line.trim_ascii().is_empty());
         let (mut first_id, mut complete_count, mut are_rows) = (None, 0, Vec::new());
-        for cells in lines.map(|line| split_line(line, delimiter)) {
+        for cells in self.split_lines() {
             let id = id_index.and_then(|index| cells.get(index).copied()).unwrap_or_default();
             let first_id = *first_id.get_or_insert(id);
             let has_similar_id = are_similar_ids(first_id, id);
@@ -130,13 +129,57 @@ impl Record<'_> {
         let (line_count, row_count) = (are_rows.len(), are_rows.iter().filter(|&&is_row| is_row).count());
         let has_rows = 2 * row_count > line_count && (row_count >= 3 || matches!(are_rows[..], [true, .., true]));
         let is_regular = complete_count.min(column_count) >= 3 && 10 * complete_count >= 9 * line_count;
-        ensure!(
-            !has_rows && !is_regular,
-            "a quote on line {} joins {line_count} lines that look like rows; {QUOTING_RULE}, or pass --trust-quotes if \
-             they are one row",
-            self.line_number
-        );
+        ensure!(!has_rows && !is_regular, self.describe_joined_rows());
         Ok(())
+    }
+
+    /// Returns the cells that each line that is not blank would have as a row.
+    fn split_lines(&self) -> impl Iterator<Item = Vec<&[u8]>> {
+        let lines = self.text.split(|&byte| byte == self.dialect.terminator);
+        lines.filter(|line| !line.trim_ascii().is_empty()).map(|line| split_line(line, self.dialect.delimiter))
+    }
+
+    fn describe_joined_rows(&self) -> String {
+        format!(
+            "a quote on line {} joins {} lines that look like rows; {QUOTING_RULE}, or pass --trust-quotes if they are one row",
+            self.line_number,
+            self.split_lines().count()
+        )
+    }
+}
+
+/// Finds stray quotes between rows whose ids have no pattern. A record is ambiguous if each of its lines is also a valid
+/// row, and it is trusted only if another record shows that the file's writer quotes cells.
+#[derive(Default)]
+pub struct QuotingEvidence {
+    first_ambiguity: Option<String>,
+    has_necessary_quotes: bool,
+}
+
+impl QuotingEvidence {
+    pub fn add_record(&mut self, record: &Record<'_>, column_count: usize, id_index: Option<usize>) {
+        let Dialect { delimiter, terminator, .. } = record.dialect;
+        if self.has_necessary_quotes || memchr2(delimiter, terminator, record.cells.as_slice()).is_none() {
+            return;
+        }
+        let is_number = |id: &[u8]| !id.is_empty() && id.iter().all(u8::is_ascii_digit);
+        let has_numeric_id = id_index.and_then(|index| record.cells.get(index)).is_some_and(is_number);
+        let is_row = |cells: Vec<&[u8]>| {
+            // In prose, a space or the end of the line follows a comma.
+            let is_prose = |cell: &&[u8]| cell.first().is_none_or(u8::is_ascii_whitespace);
+            cells.len() == column_count
+                && !cells[1..].iter().all(is_prose)
+                && id_index.is_none_or(|index| !has_numeric_id || is_number(cells[index].trim_ascii()))
+        };
+        if record.split_lines().nth(1).is_some() && record.split_lines().all(is_row) {
+            self.first_ambiguity.get_or_insert_with(|| record.describe_joined_rows());
+        } else {
+            self.has_necessary_quotes = true;
+        }
+    }
+
+    pub fn check_records(self) -> Result<()> {
+        self.first_ambiguity.filter(|_| !self.has_necessary_quotes).map_or(Ok(()), |message| bail!(message))
     }
 }
 

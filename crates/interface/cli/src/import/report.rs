@@ -12,7 +12,7 @@ use raftsearch_model::{ErrorCode, WriteResult};
 use serde_json::json;
 
 use super::batch::Batch;
-use super::checkpoint::{Checkpoint, Counts};
+use super::checkpoint::{Checkpoint, Counts, PartState};
 use super::source::Row;
 use crate::output::print_line;
 
@@ -75,6 +75,19 @@ impl Report {
         self.save_progress(self.checkpoint.counts, "")
     }
 
+    /// Records the `state` of the request `key`, if the batch from `first_row_index` has appends.
+    pub fn record_part(&mut self, first_row_index: u64, key: &str, state: PartState) -> Result<()> {
+        if !self.checkpoint.append_times.contains_key(&first_row_index) {
+            return Ok(());
+        }
+        self.checkpoint.append_parts.entry(first_row_index).or_default().insert(key.to_owned(), state);
+        self.save_progress(self.checkpoint.counts, "")
+    }
+
+    pub fn get_part_state(&self, first_row_index: u64, key: &str) -> Option<PartState> {
+        self.checkpoint.append_parts.get(&first_row_index)?.get(key).copied()
+    }
+
     /// Records the next `batch` of the file. `outcomes` has an item for each row without a defect.
     pub fn record_batch(&mut self, batch: &Batch, outcomes: Vec<raftsearch_model::Result<WriteResult>>) -> Result<()> {
         let (mut counts, mut outcomes, mut rejections) = (self.checkpoint.counts, outcomes.into_iter(), String::new());
@@ -117,6 +130,7 @@ impl Report {
         self.checkpoint.counts = counts;
         let row_count = self.checkpoint.get_row_count();
         self.checkpoint.append_times.retain(|&index, _| index >= row_count);
+        self.checkpoint.append_parts.retain(|&index, _| index >= row_count);
         self.progress_bar.set_message(format!("{row_count} rows"));
         if let Some(path) = &self.arguments.checkpoint {
             self.checkpoint.save(path).with_context(|| format!("cannot write {}", path.display()))?;
@@ -125,12 +139,12 @@ impl Report {
     }
 
     /// Prints the counts, and fails if `result` is an error or a row was rejected.
-    pub fn finish(self, result: Result<()>) -> Result<()> {
+    pub fn finish(&self, result: Result<()>) -> Result<()> {
         self.progress_bar.finish_and_clear();
         let Counts { imported, skipped, rejected } = self.checkpoint.counts;
         let elapsed = self.progress_bar.elapsed();
         print_line(format_args!("{imported} rows imported, {skipped} skipped, {rejected} rejected in {elapsed:.1?}"))?;
-        if let Some(path) = self.arguments.checkpoint.filter(|path| path.exists()) {
+        if let Some(path) = self.arguments.checkpoint.as_ref().filter(|path| path.exists()) {
             result.context("the import stopped, and the same command resumes it")?;
             fs::remove_file(path)?;
         } else {

@@ -11,7 +11,7 @@ use super::inference::ColumnProfile;
 use super::input::{Input, TextReader};
 use super::mapping::{Mapping, Role};
 use super::object::{is_same_name, normalize_name};
-use super::records::{QUOTING_RULE, Records};
+use super::records::{QUOTING_RULE, QuotingEvidence, Records};
 use super::source::{Row, RowSink, describe_encoding_defect};
 
 const SUMMARY_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -49,10 +49,12 @@ impl Table {
         let is_inferred = |column: &Column| column.role == Role::MetadataEntry && !mapping.has_type(&column.name);
         let mut profiles =
             Vec::from_iter(table.columns.iter().map(|column| is_inferred(column).then(ColumnProfile::default)));
+        let mut quoting = QuotingEvidence::default();
         while let Some(record) = records.read_record()? {
             let is_rejected = record.has_misplaced_quote()? || table.check_cell_count(record.cells).is_err();
             if !trusts_quotes {
                 record.check_single_row(names.len(), id_index)?;
+                quoting.add_record(&record, names.len(), id_index);
             }
             for (column, profile) in table.columns.iter().zip(&mut profiles).filter(|_| !is_rejected) {
                 let Some(profile) = profile else { continue };
@@ -60,6 +62,7 @@ impl Table {
                 cells.for_each(|cell| profile.add_cell(record.line_number, cell));
             }
         }
+        quoting.check_records()?;
         let mut ambiguities = Vec::new();
         let has_operations = names.iter().any(|name| name == "op");
         for (column, profile) in table.columns.iter_mut().zip(&profiles) {

@@ -7,32 +7,37 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use memchr::{memchr, memrchr};
+use memchr::{memchr, memchr_iter, memrchr};
+use parking_lot::Mutex;
 use raftsearch_client::{ClientError, Collection};
-use raftsearch_model::{ErrorCode, WriteOptions, WriteResult};
+use raftsearch_model::{Error, ErrorCode, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::Batch;
+use super::checkpoint::PartState;
 use super::report::Report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A slower batch lowers the concurrency, so that requests which share a slow link stay within their timeout.
 const TARGET_BATCH_DURATION: Duration = Duration::from_secs(8);
 
+const UNREPEATABLE_PART: &str = "the interrupted import may have applied this row, in a request that is now too large to \
+                                 repeat; check the document";
+
 type Outcomes = Vec<raftsearch_model::Result<WriteResult>>;
 
 struct Upload {
     batch: Batch,
-    task: JoinHandle<raftsearch_client::Result<(Outcomes, Duration)>>,
+    task: JoinHandle<Result<(Outcomes, Duration)>>,
 }
 
 pub async fn upload_batches(
     collection: Collection,
     mut batches: mpsc::Receiver<Result<Option<Batch>>>,
     max_concurrency: usize,
-    report: &mut Report,
+    report: &Arc<Mutex<Report>>,
 ) -> Result<()> {
     let mut uploads = VecDeque::<Upload>::new();
     let max_body_bytes = Arc::new(AtomicUsize::new(usize::MAX));
@@ -49,11 +54,11 @@ pub async fn upload_batches(
             let is_slow = finish_oldest(&mut uploads, report).await? > TARGET_BATCH_DURATION;
             concurrency = (if is_slow { concurrency - 1 } else { concurrency + 1 }).clamp(1, max_concurrency);
         }
-        report.begin_batch(&batch)?;
-        let key_prefix = format!("import-{:x}-{}", report.checkpoint.import_id, batch.first_row_index);
+        report.lock().begin_batch(&batch)?;
         let lines = std::mem::take(&mut batch.body).into();
-        let task = tokio::spawn(write_lines(collection.clone(), lines, key_prefix, max_body_bytes.clone()));
-        uploads.push_back(Upload { batch, task });
+        let upload =
+            write_lines(collection.clone(), lines, batch.first_row_index, report.clone(), max_body_bytes.clone());
+        uploads.push_back(Upload { batch, task: tokio::spawn(upload) });
     };
     while !uploads.is_empty() {
         finish_oldest(&mut uploads, report).await?;
@@ -61,25 +66,34 @@ pub async fn upload_batches(
     read_result
 }
 
-/// Writes `lines` in order, and halves a part whose size a proxy refuses. `max_body_bytes` only spares requests that would
-/// be refused too, so that a resumed import sends the same parts under the same idempotency keys.
+/// Writes `lines` in order, and halves a part whose size a proxy refuses. `report` records the parts, so that a resumed
+/// import sends the same ones under the same idempotency keys, whatever the proxy's limit is by then.
 async fn write_lines(
     collection: Collection,
     lines: Bytes,
-    key_prefix: String,
+    first_row_index: u64,
+    report: Arc<Mutex<Report>>,
     max_body_bytes: Arc<AtomicUsize>,
-) -> raftsearch_client::Result<(Outcomes, Duration)> {
+) -> Result<(Outcomes, Duration)> {
     let (mut outcomes, start) = (Vec::new(), Instant::now());
+    let import_id = report.lock().checkpoint.import_id;
     let mut parts = vec![lines];
     while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
         let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
-        if middle.is_none() || part.len() <= max_body_bytes.load(Ordering::Relaxed) {
-            let key = format!("{key_prefix}-{}-{:x}", outcomes.len(), xxh3_64(&part));
-            let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key) };
+        let key = format!("import-{import_id:x}-{first_row_index}-{}-{:x}", outcomes.len(), xxh3_64(&part));
+        let earlier_state = report.lock().get_part_state(first_row_index, &key);
+        let may_fit = middle.is_none() || part.len() <= max_body_bytes.load(Ordering::Relaxed);
+        if earlier_state.map_or(may_fit, |state| state == PartState::Sent) {
+            report.lock().record_part(first_row_index, &key, PartState::Sent)?;
+            let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key.clone()) };
             match collection.write_bulk_lines(part.clone(), &options).await {
                 Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
                     max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);
-                    outcomes.extend(middle.is_none().then_some(Err(error)));
+                    if earlier_state.is_some() || middle.is_none() {
+                        let error = earlier_state.map_or(error, |_| Error::new(ErrorCode::TooLarge, UNREPEATABLE_PART));
+                        outcomes.extend(memchr_iter(b'\n', &part).map(|_| Err(error.clone())));
+                        continue;
+                    }
                 }
                 result => {
                     outcomes.extend(result?);
@@ -87,15 +101,16 @@ async fn write_lines(
                 }
             }
         }
+        report.lock().record_part(first_row_index, &key, PartState::Split)?;
         parts.extend(middle.into_iter().flat_map(|middle| [part.slice(middle + 1..), part.slice(..=middle)]));
     }
     Ok((outcomes, start.elapsed()))
 }
 
 /// Returns how long the upload took.
-async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &mut Report) -> Result<Duration> {
+async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &Mutex<Report>) -> Result<Duration> {
     let Some(Upload { batch, task }) = uploads.pop_front() else { return Ok(Duration::ZERO) };
     let (outcomes, duration) =
         task.await?.with_context(|| format!("cannot write the rows from line {}", batch.rows[0].line_number))?;
-    report.record_batch(&batch, outcomes).map(|()| duration)
+    report.lock().record_batch(&batch, outcomes).map(|()| duration)
 }

@@ -75,6 +75,18 @@ fn stray_quotes_are_found_in_irregular_tables() {
 }
 
 #[test]
+fn stray_quotes_are_found_between_rows_with_words_as_ids() {
+    let ambiguous = "id,text\nalpha,\"broken screen\nbe,refund\ngammas,monitor 27\"\npi,parcel\n";
+    for table in
+        [ambiguous, "id;text\nkim;\"Help\nalex;screen 27\"\n", "id,text,status\nkim,\"Help,open\nal,27\",new\n"]
+    {
+        expect_refusal(table, "", "a quote on line 2 joins");
+    }
+    assert_eq!(convert_text(&format!("{ambiguous}rho,\"late, again\"\n"), "").unwrap().len(), 3);
+    assert_eq!(convert_text("id,text\nkim,\"Hello\nThanks, Kim\"\n", "").unwrap().len(), 1);
+}
+
+#[test]
 fn rounded_and_missing_ids_are_rejected() {
     for id in ["1,23457E+15", "1001,0", "NULL", "#N/A"] {
         let table = format!("id;text\n{id};a\n");
