@@ -15,7 +15,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | Racing appends leave one vector; `--no-overwrite` restores a deleted document | The same | Neither has a precondition that detects it | `test_repeated_writes.py`, `test_file_transfers.py` |
 | Long strings sort by a prefix | The same | Only 1,023 bytes are compared | `test_result_order.py` |
 | An I/O error aborts the node when the WAL opens a segment | Fixed other storage faults | The WAL treats it as fatal | `test_disk_faults.py` |
-| The console's pages, hits and selection are wrong or outdated | Used it in Chromium | It trusts a hybrid total, and clears its state on too few events | `python/tests/test_console.py` |
 
 ## Without a test
 
@@ -25,7 +24,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | On an overloaded machine, joining nodes' handshakes time out again and again | Wrote these tests | It took 70 nodes with TLS on 4 cores. One join had not ended after 60 s; the cause was not examined |
 | A search pins more blocks than the memory limit | Stressed the limits | It reproduces, but took 43 s and 1.1 GB of documents |
 | Feed pages exceed the memory limit; a large scroll page or a busy compute pool delays responses | The same | Only other triggers of these bugs have tests |
-| The console loses some clicks, names no cause without a majority, throws on a key outside Latin-1, and shows a `curl` line without credentials | Used it in Chromium | No test was written |
 | `recover` keeps a removed replica; a start loads all entries after failed checkpoints; disputed segments and metadata keep serving | Read the code or the simulator's results | No trigger for real processes was written |
 | The cache runs out of mappings with `vm.overcommit_memory=2` | Read the code | The setting affects the whole machine |
 | A block-level clone replaces its original; an export of only `shared_tenants` follows a moved alias | Fixed related bugs | Only the sole founder's clone, and the export at version 1, have tests |

@@ -212,11 +212,11 @@ def test_key_is_sent_only_over_https(page: Page, cluster: LocalCluster) -> None:
     page.locator("#https-link").click()
     page.get_by_label("API key").fill("secret")
     expect(page.locator("#zones button.up")).to_have_count(3)
+    expect(page.locator("#first-steps .credentials:not([hidden])").last).to_contain_text("Authorization")
     page.unroute_all(behavior="ignoreErrors")
     assert sent_keys == {("https", "Bearer secret")}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Next is disabled at a total that counts only the first windows")
 def test_fused_pages_continue_past_the_rank_window(page: Page, client: Client, name: str) -> None:
     client.create_collection(name, 2, shards=1)
     client.open_collection(name).write_bulk(
@@ -231,7 +231,6 @@ def test_fused_pages_continue_past_the_rank_window(page: Page, client: Client, n
     assert fused.get_by_role("button", name="Next").is_enabled()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only an edit of the collection or tenant clears the hits")
 @pytest.mark.parametrize("change", ["key", "drop"])
 def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change: str) -> None:
     client.create_collection(name, 2, shards=1)
@@ -249,7 +248,6 @@ def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change
     expect(page.locator("#rankings li")).to_have_count(0, timeout=5000)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the selection of a node outlasts the node")
 def test_map_is_not_dimmed_after_the_selected_node_leaves(page: Page) -> None:
     nodes = [{"id": id, "zone": "a", "state": "up"} for id in (1, 2)]
     shard = {"shard": 0, "leader": 1, "replicas": [{"node": 1, "state": "ready", "applied_index": 7}]}
@@ -262,3 +260,29 @@ def test_map_is_not_dimmed_after_the_selected_node_leaves(page: Page) -> None:
     nodes.pop()
     page.locator("#zones button").nth(1).wait_for(state="detached")
     expect(page.locator("#shards .dimmed")).to_have_count(0, timeout=3000)
+
+
+def test_click_survives_a_refresh_of_the_map(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=2)
+    open_console(page, name)
+    expect(page.locator("#shard-summary")).to_contain_text(name)
+    page.locator("#shards button").nth(1).hover()
+    page.mouse.down()
+    for _ in range(2):
+        with page.expect_response("**/shards"):
+            pass
+    page.mouse.up()
+    assert page.get_by_label("Shard number").input_value() == "1"
+
+
+def test_failed_listing_of_collections_shows_its_cause(page: Page) -> None:
+    error = {"error": {"code": "unavailable", "message": "no majority"}}
+    page.route("**/v1/collections", lambda route: route.fulfill(status=503, json=error))
+    page.goto("/console")
+    expect(page.locator("#cluster-page")).to_contain_text("no majority")
+
+
+def test_key_outside_ascii_is_named_as_the_cause(page: Page) -> None:
+    page.goto("/console")
+    page.get_by_label("API key").evaluate("input => input.value = 'secret\\u2026'")
+    expect(page.locator("#health")).to_contain_text("The API key has a character")

@@ -7,7 +7,7 @@ import { Poller } from "./poller.js";
 const LAG_THRESHOLD = 100;
 const SHARD_STATES = ["healthy", "lagging", "moving", "degraded", "leaderless"];
 
-const cluster = new Poller((signal) => fetchJson("/v1/cluster", { signal }), renderNodes);
+const cluster = new Poller((signal) => fetchJson("/v1/cluster", { signal }), renderMap);
 const collection = new Poller(fetchShards, renderMap);
 let selectedNode = null;
 /** The number of the shard that last had the pointer or the focus. */
@@ -18,6 +18,7 @@ async function fetchShards(signal) {
 }
 
 function renderMap() {
+  if (cluster.value?.nodes.every((node) => node.id !== selectedNode)) selectedNode = null;
   renderNodes();
   renderShards();
 }
@@ -45,12 +46,21 @@ function describeShard(shard) {
   return `Shard ${shard.shard}: ${replicas.join(", ")}`;
 }
 
-/** Replaces the children of the element `id`, and moves the keyboard focus to the button at the same position. */
-function replaceButtons(id, children) {
-  const listButtons = () => [...getElement(id).querySelectorAll("button")];
-  const focusIndex = listButtons().indexOf(document.activeElement);
-  getElement(id).replaceChildren(...children);
-  listButtons()[focusIndex]?.focus({ preventScroll: true });
+/** Makes the children of `parent` equal to `children`. A replaced button would lose the focus and a click in progress. */
+function updateChildren(parent, children) {
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  for (const [index, child] of children.entries()) {
+    const existing = parent.childNodes[index];
+    if (!existing) {
+      parent.append(child);
+    } else if (child instanceof Text || existing.nodeName !== child.nodeName) {
+      existing.replaceWith(child);
+    } else {
+      for (const { name, value } of child.attributes) existing.setAttribute(name, value);
+      for (const handler of ["onclick", "onfocus", "onmouseenter"]) existing[handler] = child[handler];
+      updateChildren(existing, [...child.childNodes]);
+    }
+  }
 }
 
 function createNodeButton(node) {
@@ -74,7 +84,7 @@ function renderNodes() {
     return createElement("div", {}, heading, ...nodes.map(createNodeButton));
   };
   setText("nodes-error", cluster.error);
-  replaceButtons("zones", zones.sort(([a], [b]) => a.localeCompare(b)).map(createZone));
+  updateChildren(getElement("zones"), zones.sort(([a], [b]) => a.localeCompare(b)).map(createZone));
 }
 
 function renderShards() {
@@ -101,7 +111,7 @@ function renderShards() {
   getElement("shard-map").hidden = !collection.value;
   getElement("shard-panel").hidden = !getCollectionName();
   getElement("legend").replaceChildren(...SHARD_STATES.map(createLegendEntry));
-  replaceButtons("shards", listShards().map(createCell));
+  updateChildren(getElement("shards"), listShards().map(createCell));
   renderDetails();
 }
 

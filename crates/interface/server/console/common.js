@@ -26,6 +26,7 @@ export function formatCollectionPath(name) {
 export async function fetchText(path, { body, signal }) {
   const isEncrypted = location.protocol === "https:";
   const key = getElement("api-key").value.trim();
+  if (/[^ -~]/.test(key)) throw new Error("The API key has a character that is not printable ASCII.");
   const headers = new Headers(key && isEncrypted ? { Authorization: `Bearer ${key}` } : {});
   let response, text;
   try {
@@ -37,7 +38,8 @@ export async function fetchText(path, { body, signal }) {
   if (response.status === 401) getElement(isEncrypted ? "key-field" : "https-notice").hidden = false;
   if (response.ok) return text;
   const isJson = response.headers.get("Content-Type") === "application/json";
-  throw new Error((isJson && JSON.parse(text).error?.message) || `${location.host} gave status ${response.status}.`);
+  const message = (isJson && JSON.parse(text).error?.message) || `${location.host} gave status ${response.status}.`;
+  throw Object.assign(new Error(message), { status: response.status });
 }
 
 /** Keeps the digits of an integer that a JavaScript number would round. `JSON.stringify` writes them unchanged. */

@@ -3,7 +3,7 @@
 import "./charts.js";
 import "./cluster.js";
 import "./search.js";
-import { createElement, fetchJson, getElement, setText } from "./common.js";
+import { createElement, fetchJson, getCollectionName, getElement, setText } from "./common.js";
 import { Poller } from "./poller.js";
 
 const HEALTH_LABELS = {
@@ -26,6 +26,7 @@ function renderHealth() {
 function renderCollections() {
   const [names, list] = [catalog.value?.collections, getElement("collections")];
   getElement("first-steps").hidden = names?.length !== 0;
+  setText("collections-error", getCollectionName() || !catalog.error ? "" : `Cannot list the collections: ${catalog.error}`);
   if (names && names.join() !== [...list.options].map((option) => option.value).join()) {
     list.replaceChildren(...names.map((value) => createElement("option", { value })));
     if (getElement("collection").value === "" && names.length > 0) {
@@ -47,3 +48,4 @@ addEventListener("hashchange", showPage);
 showPage();
 getElement("https-link").href = `https://${location.host}${location.pathname}`;
 for (const element of document.querySelectorAll(".origin")) element.textContent = location.origin;
+for (const element of document.querySelectorAll(".credentials")) element.hidden = location.protocol !== "https:";

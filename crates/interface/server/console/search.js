@@ -1,14 +1,31 @@
 // The search page: the keyword ranking, the vector ranking and their fusion, side by side.
 
 import { createElement, fetchJson, formatCollectionPath, getCollectionName, getElement, setText } from "./common.js";
+import { Poller } from "./poller.js";
 
 const PAGE_SIZE = 10;
 const REQUEST_TIMEOUT_MS = 10_000;
 
 /** Aborts the requests of the search that is shown. */
 let controller = new AbortController();
+/** Sends a request with the collection and the tenant of the hits that are shown. */
+let sendScopedRequest = null;
+const access = new Poller(checkAccess, () => {});
+
+/** Replaces the hits with the cause once their collection is dropped or the API key is revoked. */
+async function checkAccess(signal) {
+  try {
+    await sendScopedRequest?.("mget", { ids: [] });
+  } catch (error) {
+    if (signal.aborted || ![401, 403, 404].includes(error.status)) return;
+    clearResults();
+    setText("search-error", error.message);
+  }
+}
 
 function clearResults() {
+  sendScopedRequest = null;
+  access.restart();
   controller.abort();
   controller = new AbortController();
   getElement("rankings").replaceChildren();
@@ -33,13 +50,15 @@ async function runSearch(event) {
     const rankings = [
       query.text && ["Keyword", { text: query.text, track_total_hits: true }],
       query.vector && ["Vector", { vector: query.vector }],
-      query.text && query.vector && ["Fused", { ...query, track_total_hits: true }],
+      // The total of a hybrid search grows with its pages, so it cannot tell where they end.
+      query.text && query.vector && ["Fused", query],
       !query.text && !query.vector && ["By id", { sort: [], track_total_hits: true }],
     ].filter(Boolean);
     const sections = await Promise.all(rankings.map(([title, fields]) => createRanking(title, fields, 0, search)));
     signal.throwIfAborted();
     setText("search-scope", `Collection ${collection}${tenant && `, tenant ${tenant}`}, at ${new Date().toLocaleTimeString()}`);
     getElement("rankings").replaceChildren(...sections);
+    sendScopedRequest = sendRequest;
   } catch (error) {
     if (!signal.aborted) setText("search-error", error.message);
   }
@@ -106,6 +125,6 @@ function createHit(hit) {
 }
 
 getElement("search-form").addEventListener("submit", runSearch);
-for (const input of [getElement("collection"), getElement("search-form").elements.tenant]) {
+for (const input of [getElement("collection"), getElement("api-key"), getElement("search-form").elements.tenant]) {
   input.addEventListener("input", clearResults);
 }

@@ -1,0 +1,16 @@
+# The console lost clicks, and hid the causes of some failures
+
+**Found by** a model that used the console in Chromium, and wrote none of it.
+
+**Symptom.** One click in 20 on a shard did nothing. The map stayed dimmed after its selected node left. Without a majority the Shards
+panel was absent without a message. A key outside Latin-1 showed the browser's exception. With credentials, the first steps failed.
+
+**Cause.** Each refresh replaced the buttons, also between the press and the release. The selection was never compared with the node
+list, and the error of the collection list had no element.
+
+**Fix.** A refresh updates the buttons in place, and drops the selection of a missing node. Both failures have a message. Over HTTPS,
+the first steps pass the key and the CA.
+
+**Test.** The last four tests of `python/tests/test_console.py`, and `test_key_is_sent_only_over_https`, in Chromium.
+
+**Cost.** None was measured; a refresh visits the same elements as before.
