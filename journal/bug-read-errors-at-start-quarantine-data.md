@@ -11,9 +11,11 @@ disk only if that had begun before it read the identity files.
 **Fix.** After a failed replay it reads the identity files again, past the page cache, and exits if it can read neither. Otherwise it
 replays the log once more, and only a second failure counts as damage.
 
-**Not fixed.** Errors that fail both replays but spare the identity files still look like a bad block. A node quarantines its data without
-asking whether its peers can rebuild it.
+That left errors which fail all reads of the log but spare the identity files. A failed read now counts as damage only if it fails four
+more times, each directly after the first or the last block of the same file was read past the page cache. Otherwise the node exits and
+changes nothing. An error of single blocks that outlasts both replays cannot be told from a bad sector.
 
-**Test.** `test_read_errors_that_begin_during_the_replay_quarantine_nothing`. `tests/known_issues/test_start.py` has the open case.
+**Tests.** `test_read_errors_that_begin_during_the_replay_quarantine_nothing` and
+`test_cluster_resumes_after_the_logs_of_a_majority_were_unreadable_for_one_start`.
 
-**Cost.** A damaged log is read twice.
+**Cost.** A damaged log is read twice. If a whole log file stays unreadable, the operator has to empty the directory.

@@ -16,6 +16,8 @@ use crate::Sequence;
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The unit that a disk writes atomically. Batches never share one, so a torn write cannot damage an earlier batch.
 pub(crate) const SECTOR_BYTES: usize = 512;
+/// The unit in which a file system reads, and so the extent of one unreadable sector.
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 pub(crate) const BATCH_HEADER_BYTES: usize = 24;
 pub(crate) const RECORD_HEADER_BYTES: usize = 9;
 const CHECKSUM_BYTES: usize = 4;

@@ -5,16 +5,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_runtime::{Disk, File};
+use raftsearch_runtime::{CacheAdvice, Disk, File};
 
 use crate::format::{
-    self, BATCH_HEADER_BYTES, BatchHeader, FORMAT_VERSION, RECORD_HEADER_BYTES, SECTOR_BYTES, SegmentHeader,
+    self, BATCH_HEADER_BYTES, BLOCK_BYTES, BatchHeader, FORMAT_VERSION, RECORD_HEADER_BYTES, SECTOR_BYTES, SegmentHeader,
 };
 use crate::segments::Segment;
 use crate::{Record, RecordLocation, Sequence, WalError};
 
 /// The size of one read in the search for a batch after the end of the log.
 const SCAN_BYTES: usize = 1 << 20;
+/// How often a read must fail again, each time after a read of another block has succeeded, to count as damage.
+const CONFIRMATION_COUNT: usize = 4;
 
 /// A segment and the end of the valid batches that have been read.
 pub(crate) struct ReplayedSegment {
@@ -133,10 +135,23 @@ impl ReplayedSegment {
     }
 }
 
-/// An unreadable block is damage, which no restart would cure.
+/// An unreadable block is damage, which no restart would cure. Unless other blocks of the file are readable between the
+/// failed attempts, the cause may be transient, so the error is [`WalError::Io`].
 fn read_bytes(file: &dyn File, path: &Path, buffer: &mut [u8], offset: u64) -> Result<(), WalError> {
-    match file.read_unless_damaged(buffer, offset)? {
-        true => Ok(()),
-        false => Err(WalError::Corruption { path: path.to_owned(), offset, reason: "the disk cannot read a block" }),
+    if file.read_unless_damaged(buffer, offset)? {
+        return Ok(());
     }
+    let length = file.get_length()?;
+    for _ in 0..CONFIRMATION_COUNT {
+        file.advise_cache(CacheAdvice::Release, 0..length);
+        let probe = file.read_exact_at(&mut [0], 0).or_else(|_| file.read_exact_at(&mut [0], length - 1));
+        if let (Err(error), true) = (probe, length > BLOCK_BYTES) {
+            let message = format!("neither the first nor the last block of {} is readable: {error}", path.display());
+            return Err(io::Error::other(message).into());
+        }
+        if file.read_exact_at(buffer, offset).is_ok() {
+            return Ok(());
+        }
+    }
+    Err(WalError::Corruption { path: path.to_owned(), offset, reason: "the disk cannot read a block" })
 }
