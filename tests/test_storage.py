@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import Cluster
-from support.disks import find_files_containing, flip_byte
+from support.disks import find_files_containing, flip_byte, inject_fault
 from support.system import poll_until, require_programs, require_root, wait_until
 
 
@@ -90,3 +90,17 @@ def test_cluster_resumes_after_the_logs_of_a_majority_were_unreadable_for_one_st
         for node in (1, 2):
             cluster.start_node(node)
         assert poll_until(lambda: cluster.send(3, "GET", f"{collection}/documents/1").status == 200, 15)
+
+
+@pytest.mark.parametrize("system_call", ["openat", "rename", "pwrite64", "statx"])
+def test_node_survives_errors_while_the_wal_opens_a_segment(system_call):
+    with Cluster(1) as cluster:
+        path = f"{cluster.create_collection()}/documents/1?timeout_ms=2000"
+        with inject_fault(cluster, [1], system_call):
+            for _ in range(100):
+                if cluster.send(1, "PUT", path, {"text": "refund".ljust(1_000_000)}).status != 200:
+                    break
+        assert not poll_until(cluster.get_exit_codes, 2), cluster.read_log(1)[-300:]
+        wait_until(lambda: cluster.send(1, "PUT", path, {"text": "resumed"}).status == 200)
+        cluster.restart_node(1, signal.SIGKILL)
+        assert cluster.send_checked(1, "GET", path)["text"] == "resumed"

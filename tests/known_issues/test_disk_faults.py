@@ -99,17 +99,6 @@ def test_shard_elects_a_leader_while_every_disk_is_full():
             assert poll_until(lambda: cluster.send(*request).status == 200, 10), cluster.send(*request)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the WAL treats EIO from opening a segment as fatal")
-def test_node_survives_an_error_while_the_wal_opens_a_segment():
-    with Cluster(1) as cluster:
-        path = f"{cluster.create_collection()}/documents/1?timeout_ms=2000"
-        with inject_fault(cluster, [1], "openat"):
-            for _ in range(100):
-                if cluster.send(1, "PUT", path, {"text": "refund".ljust(1_000_000)}).status != 200:
-                    break
-        assert not poll_until(cluster.get_exit_codes, 2), cluster.read_log(1)[-300:]
-
-
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a stalled apply or sync moves a leadership")
 def test_idle_shard_serves_documents_while_the_reads_of_its_leader_hang():
     generator = random.Random(1)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use raftsearch_model::LogIndex;
 use raftsearch_recovery::Log;
 use raftsearch_runtime::{BoxFuture, Runtime};
-use raftsearch_wal::{Batch, DiskFull, RecordLocation, Sequence};
+use raftsearch_wal::{Batch, RecordLocation, RefusedBatch, Sequence};
 
 use crate::GroupId;
 use crate::record::WalRecord;
@@ -138,7 +138,7 @@ impl LogWriter {
             loop {
                 match result {
                     Ok(locations) => return locations,
-                    Err(DiskFull { batch }) => {
+                    Err(RefusedBatch { batch, .. }) => {
                         runtime.sleep(FULL_DISK_RETRY_INTERVAL).await;
                         result = log.append(batch).await;
                     }

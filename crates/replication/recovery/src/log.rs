@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raftsearch_runtime::{Pool, SpaceLevel};
 use raftsearch_transport::NodeId;
-use raftsearch_wal::{Batch, DiskFull, Record, RecordLocation, SegmentInfo, Sequence, WalError};
+use raftsearch_wal::{Batch, Record, RecordLocation, RefusedBatch, SegmentInfo, Sequence, WalError};
 
 use crate::RESERVED_RECORD_KIND;
 use crate::boot::Boot;
@@ -41,8 +41,11 @@ impl Log {
     }
 
     /// Starts one write and one `fdatasync` on [`Pool::Log`], and returns one location per record. The caller keeps
-    /// one append in flight. Any error but a full disk aborts the process.
-    pub fn append(&self, batch: Batch) -> impl Future<Output = Result<Vec<RecordLocation>, DiskFull>> + Send + use<> {
+    /// one append in flight. A failed sync aborts the process.
+    pub fn append(
+        &self,
+        batch: Batch,
+    ) -> impl Future<Output = Result<Vec<RecordLocation>, RefusedBatch>> + Send + use<> {
         let boot = Arc::clone(&self.boot);
         let job = self.boot.runtime.run_blocking(Pool::Log, move || append_batch(&boot, batch));
         async move {
@@ -142,7 +145,7 @@ pub(crate) fn replay_watermarks(identity: &mut Identity, payload: &[u8]) -> io::
 }
 
 /// Appends `batch` and the watermarks that have advanced. Returns `None` if the boot or the process has stopped.
-fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocation>, DiskFull>> {
+fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocation>, RefusedBatch>> {
     let record_count = batch.get_record_count();
     let mut state = boot.state.lock();
     if state.is_stopped {
@@ -162,7 +165,9 @@ fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocati
     }
     let start_position = boot.wal.get_end_position();
     let mut result = boot.wal.append(batch)?;
-    if let Err(DiskFull { batch }) = result {
+    if result.as_ref().is_err_and(RefusedBatch::is_disk_full)
+        && let Err(RefusedBatch { batch, .. }) = result
+    {
         boot.config.disk_budget.release_reserve_file(batch.get_byte_count() as u64);
         result = boot.wal.append(batch)?;
         measure_space(boot);
@@ -173,11 +178,11 @@ fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocati
     }
     match &mut result {
         Ok(locations) => locations.truncate(record_count),
-        Err(DiskFull { batch }) => {
-            batch.truncate(record_count);
+        Err(refused) => {
+            refused.batch.truncate(record_count);
             boot.state.lock().unsaved_peers.extend(peers);
             // A throttled node is freeing space, and its budget decides when that has failed.
-            if boot.config.disk_budget.get_status().level != SpaceLevel::Throttled {
+            if refused.is_disk_full() && boot.config.disk_budget.get_status().level != SpaceLevel::Throttled {
                 boot.is_disk_full.store(true, Ordering::Relaxed);
             }
         }

@@ -4,14 +4,25 @@ use std::io;
 use std::path::PathBuf;
 
 use crate::format::FORMAT_VERSION;
+use crate::writer::is_out_of_space;
 use crate::{Batch, Sequence};
 
-/// The disk is full. No record of the batch was appended, and none will ever be replayed.
+/// The disk is full, or a call other than a sync has failed. No record of the batch was appended, and none is replayed
+/// unless the process ends while the disk also refuses to erase them.
 #[derive(Debug, thiserror::Error)]
-#[error("the disk has no space for a log batch of {} bytes", batch.get_byte_count())]
-pub struct DiskFull {
+#[error("cannot append a log batch of {} bytes: {error}", batch.get_byte_count())]
+pub struct RefusedBatch {
     /// The batch, which may be extended and appended again.
     pub batch: Batch,
+    /// The cause.
+    pub error: io::Error,
+}
+
+impl RefusedBatch {
+    /// Returns whether the cause is a lack of space.
+    pub fn is_disk_full(&self) -> bool {
+        is_out_of_space(&self.error)
+    }
 }
 
 /// A failure to open, read or release the log.

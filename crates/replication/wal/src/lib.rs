@@ -26,7 +26,7 @@ mod writer;
 
 pub use batch::Batch;
 use bytes::Bytes;
-pub use error::{DiskFull, WalError};
+pub use error::{RefusedBatch, WalError};
 pub use log::Wal;
 
 /// A record's number in the log. The first record has sequence 1, and there are no gaps.

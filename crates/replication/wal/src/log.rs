@@ -4,17 +4,21 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::{Counter, Gauge, Histogram};
 use parking_lot::Mutex;
-use raftsearch_runtime::Runtime;
+use raftsearch_runtime::{Instant, Runtime};
 
 use crate::format::{self, RECORD_HEADER_BYTES, SECTOR_BYTES};
 use crate::replay::ReplayedSegment;
-use crate::segments::{SEGMENT_SUFFIX, SPARE_SUFFIX, Segments};
+use crate::segments::{SEGMENT_SUFFIX, SPARE_SUFFIX, Segments, is_sync_error};
 use crate::writer::{Writer, is_out_of_space};
-use crate::{Batch, DiskFull, Record, RecordLocation, SegmentInfo, Sequence, WalConfig, WalError};
+use crate::{Batch, Record, RecordLocation, RefusedBatch, SegmentInfo, Sequence, WalConfig, WalError};
+
+/// Appends that fail for this long, other than for lack of space, abort the process, so that peers replace its replicas.
+const WRITE_FAILURE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An open log. Appends, reads and releases may run on different threads at once.
 pub struct Wal {
@@ -22,6 +26,8 @@ pub struct Wal {
     segments: Segments,
     /// `None` after a fatal error.
     writer: Mutex<Option<Writer>>,
+    /// Since when appends have failed, other than for lack of space.
+    failure_start: Mutex<Option<Instant>>,
     /// Serializes releases.
     release_lock: Mutex<()>,
     synced_sequence: AtomicU64,
@@ -67,16 +73,17 @@ impl Wal {
             None => (SECTOR_BYTES as u64, 1),
         };
         let last_segment = match segments.find_segment(u64::MAX) {
-            Some(segment) => segment,
-            None => segments.create_segment(next_sequence, 0)?,
+            Some(segment) => segment.file.get_length().map(|length| (segment, length))?,
+            None => segments.create_segment(segments.open_spare()?, next_sequence, 0)?,
         };
-        let writer = Writer::new(last_segment, segment_bytes, end_offset, next_sequence)?;
+        let writer = Writer::new(last_segment, segment_bytes, end_offset, next_sequence);
         Ok(Self {
             runtime: runtime.clone(),
             segments,
             synced_sequence: writer.get_synced_sequence().into(),
             end_position: writer.get_end_position().into(),
             writer: Mutex::new(Some(writer)),
+            failure_start: Mutex::default(),
             release_lock: Mutex::default(),
             sync_seconds: metrics::histogram!("raftsearch_wal_sync_seconds"),
             written_bytes: metrics::counter!("raftsearch_wal_written_bytes_total"),
@@ -100,15 +107,16 @@ impl Wal {
 
     /// Makes `batch` durable with one write and one `fdatasync`, and returns one location per record.
     ///
-    /// Any error other than a full disk aborts the process, because the state of the file is then unknown. Where the
-    /// runtime's abort returns, the result is `None`, for this batch and all later ones.
-    pub fn append(&self, mut batch: Batch) -> Option<Result<Vec<RecordLocation>, DiskFull>> {
+    /// A failed sync aborts the process, because the state of the file is then unknown. So do I/O errors that last for a
+    /// minute. Where the runtime's abort returns, the result is `None`, for this batch and all later ones.
+    pub fn append(&self, mut batch: Batch) -> Option<Result<Vec<RecordLocation>, RefusedBatch>> {
         let mut guard = self.writer.lock();
         let writer = guard.as_mut()?;
         if batch.is_empty() {
             return Some(Ok(Vec::new()));
         }
         let start = self.runtime.now();
+        let failure_start = self.failure_start.lock().take();
         match writer.append(&self.segments, &mut batch) {
             Ok(locations) => {
                 self.synced_sequence.store(writer.get_synced_sequence(), Ordering::Release);
@@ -119,7 +127,14 @@ impl Wal {
                 self.size_bytes.set(self.get_byte_count() as f64);
                 Some(Ok(locations))
             }
-            Err(error) if is_out_of_space(&error) => Some(Err(DiskFull { batch })),
+            Err(error) if is_out_of_space(&error) => Some(Err(RefusedBatch { batch, error })),
+            Err(error) if !is_sync_error(&error) && start < failure_start.unwrap_or(start) + WRITE_FAILURE_TIMEOUT => {
+                if failure_start.is_none() {
+                    tracing::error!(%error, "cannot write the write-ahead log; the append will be retried");
+                }
+                *self.failure_start.lock() = failure_start.or(Some(start));
+                Some(Err(RefusedBatch { batch, error }))
+            }
             Err(error) => {
                 self.abort_process(&mut guard, &error);
                 None
@@ -130,7 +145,7 @@ impl Wal {
     /// Starts to remove every byte of the records so far from the log's files, and returns the sequence and the
     /// position of the boundary. The removal is complete once the log is released below that sequence by this process.
     ///
-    /// Any error other than a full disk or a lack of file descriptors aborts the process.
+    /// A failed sync aborts the process.
     pub fn begin_purge(&self) -> io::Result<(Sequence, u64)> {
         let _release_guard = self.release_lock.lock();
         let mut guard = self.writer.lock();
@@ -140,8 +155,8 @@ impl Wal {
         let result = result.map(|()| (writer.get_synced_sequence() + 1, end_position - SECTOR_BYTES as u64));
         match &result {
             Ok(_) => self.end_position.store(end_position, Ordering::Release),
-            Err(error) if is_out_of_space(error) || error.kind() == io::ErrorKind::ResourceBusy => {}
-            Err(error) => self.abort_process(&mut guard, error),
+            Err(error) if is_sync_error(error) => self.abort_process(&mut guard, error),
+            Err(_) => {}
         }
         result
     }

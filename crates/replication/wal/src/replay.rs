@@ -8,7 +8,8 @@ use bytes::Bytes;
 use raftsearch_runtime::{CacheAdvice, Disk, File};
 
 use crate::format::{
-    self, BATCH_HEADER_BYTES, BLOCK_BYTES, BatchHeader, FORMAT_VERSION, RECORD_HEADER_BYTES, SECTOR_BYTES, SegmentHeader,
+    self, BATCH_HEADER_BYTES, BLOCK_BYTES, BatchHeader, FORMAT_VERSION, RECORD_HEADER_BYTES, SECTOR_BYTES,
+    SegmentHeader,
 };
 use crate::segments::Segment;
 use crate::{Record, RecordLocation, Sequence, WalError};

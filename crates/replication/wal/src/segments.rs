@@ -15,6 +15,9 @@ use crate::{Sequence, WalConfig};
 pub(crate) const SEGMENT_SUFFIX: &str = ".wal";
 pub(crate) const SPARE_SUFFIX: &str = ".spare";
 
+/// The path and the open file of a future segment.
+pub(crate) type Spare = (PathBuf, Box<dyn File>);
+
 /// An open segment.
 pub(crate) struct Segment {
     pub header: SegmentHeader,
@@ -57,33 +60,41 @@ impl Segments {
         Some(Arc::clone(&live[index]))
     }
 
-    /// Starts a segment, in a spare file if there is one. Without space or a file descriptor, the log is unchanged.
-    pub fn create_segment(&self, first_sequence: Sequence, base_position: u64) -> io::Result<Arc<Segment>> {
+    /// Opens a spare file, or creates one.
+    pub fn open_spare(&self) -> io::Result<Spare> {
+        let spare = self.spares.lock().pop();
+        let Some(path) = spare else {
+            let path = self.create_spare_path();
+            return self.runtime.disk.create_file(&path).map(|file| (path, file));
+        };
+        match self.runtime.disk.open_file(&path) {
+            // A rename that reported an error has taken effect.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.open_spare(),
+            result => result.inspect_err(|_| self.spares.lock().push(path.clone())).map(|file| (path, file)),
+        }
+    }
+
+    /// Turns a spare file into a segment, and returns that with its length. After an error other than a full disk, the
+    /// segment's file may exist, so the call must be repeated before the log grows.
+    pub fn create_segment(
+        &self,
+        (spare_path, file): Spare,
+        first_sequence: Sequence,
+        base_position: u64,
+    ) -> io::Result<(Arc<Segment>, u64)> {
         let disk = &self.runtime.disk;
         let header = SegmentHeader { first_sequence, salt: self.runtime.random.generate_u64() };
-        let spare = self.spares.lock().pop();
-        let (spare_path, file) = match spare {
-            Some(path) => {
-                disk.open_file(&path).inspect_err(|_| self.spares.lock().push(path.clone())).map(|file| (path, file))?
-            }
-            None => {
-                let path = self.create_spare_path();
-                disk.create_file(&path).map(|file| (path, file))?
-            }
-        };
         let path = self.directory.join(format!("{first_sequence:020}{SEGMENT_SUFFIX}"));
-        let renamed = file
+        let file_length = file
             .write_all_at(&header.encode(), 0)
             .and_then(|()| file.sync().map_err(create_sync_error))
-            .and_then(|()| disk.rename(&spare_path, &path));
-        if let Err(error) = renamed {
-            self.spares.lock().push(spare_path);
-            return Err(error);
-        }
+            .and_then(|()| file.get_length())
+            .and_then(|length| disk.rename(&spare_path, &path).map(|()| length))
+            .inspect_err(|_| self.spares.lock().push(spare_path))?;
         self.open_directory.sync().map_err(create_sync_error)?;
         let segment = Arc::new(Segment { header, base_position, path, file });
         self.live.lock().push_back(Arc::clone(&segment));
-        Ok(segment)
+        Ok((segment, file_length))
     }
 
     /// Recycles or removes the oldest segment if all its records are below `sequence`, and returns whether it did.
@@ -135,7 +146,15 @@ impl Segments {
     }
 }
 
-/// A failed sync may have discarded dirty pages, so it never counts as a full disk, which the caller would retry.
+/// A failed sync may have discarded dirty pages, so it is never retried.
+#[derive(Debug, thiserror::Error)]
+#[error("fdatasync failed: {0}")]
+struct SyncError(io::Error);
+
 pub(crate) fn create_sync_error(error: io::Error) -> io::Error {
-    io::Error::other(format!("fdatasync failed: {error}"))
+    io::Error::other(SyncError(error))
+}
+
+pub(crate) fn is_sync_error(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<SyncError>())
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::format::SECTOR_BYTES;
-use crate::segments::{Segment, Segments, create_sync_error};
+use crate::segments::{Segment, Segments, Spare, create_sync_error};
 use crate::{Batch, RecordLocation, Sequence};
 
 /// How many zeros one extension writes past the end of the log. Half as many are always kept in reserve.
@@ -22,12 +22,28 @@ pub(crate) struct Writer {
     offset: u64,
     file_length: u64,
     next_sequence: Sequence,
+    /// Whether a refused batch may still be valid at `offset`.
+    must_erase_batch: bool,
+    /// Whether the file of a segment that begins at `next_sequence` may exist.
+    must_begin_segment: bool,
 }
 
 impl Writer {
-    pub fn new(segment: Arc<Segment>, segment_bytes: u64, offset: u64, next_sequence: Sequence) -> io::Result<Self> {
-        let file_length = segment.file.get_length()?;
-        Ok(Self { segment, segment_bytes, offset, file_length, next_sequence })
+    pub fn new(
+        (segment, file_length): (Arc<Segment>, u64),
+        segment_bytes: u64,
+        offset: u64,
+        next_sequence: Sequence,
+    ) -> Self {
+        Self {
+            segment,
+            segment_bytes,
+            offset,
+            file_length,
+            next_sequence,
+            must_erase_batch: false,
+            must_begin_segment: false,
+        }
     }
 
     pub fn get_end_position(&self) -> u64 {
@@ -38,25 +54,27 @@ impl Writer {
         self.next_sequence - 1
     }
 
-    /// Writes and syncs `batch`. After [`io::ErrorKind::StorageFull`] the log is unchanged; other errors are fatal.
+    /// Writes and syncs `batch`. A failed sync is fatal. After any other error, the call may be repeated.
     pub fn append(&mut self, segments: &Segments, batch: &mut Batch) -> io::Result<Vec<RecordLocation>> {
         let length = batch.get_padded_byte_count() as u64;
+        self.finish_failed_operation(segments)?;
         if self.offset + length > self.segment_bytes && self.offset > SECTOR_BYTES as u64 {
-            match self.begin_segment(segments) {
+            match segments.open_spare() {
                 // The present segment grows until a file descriptor is free.
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
-                result => result?,
+                spare => self.begin_segment(segments, spare?)?,
             }
         }
         let end_offset = self.offset + length;
         let (bytes, locations) = batch.seal(self.segment.header.salt, self.next_sequence, self.get_end_position());
         if let Err(error) = self.segment.file.write_all_at(bytes, self.offset) {
-            self.erase_batch_header()?;
+            self.must_erase_batch = true;
+            self.finish_failed_operation(segments)?;
             return Err(error);
         }
         self.file_length = self.file_length.max(end_offset);
         if length < LARGE_BATCH_BYTES {
-            self.extend_file(end_offset)?;
+            self.extend_file(end_offset);
         }
         self.segment.file.sync().map_err(create_sync_error)?;
         self.offset = end_offset;
@@ -66,34 +84,45 @@ impl Writer {
 
     /// Continues in a segment that holds no byte of an earlier record. Errors are those of [`Self::append`].
     pub fn begin_clean_segment(&mut self, segments: &Segments) -> io::Result<()> {
+        self.finish_failed_operation(segments)?;
         segments.purge_spares(self.next_sequence)?;
         if self.offset > SECTOR_BYTES as u64 {
-            return self.begin_segment(segments);
+            return self.begin_segment(segments, segments.open_spare()?);
         }
         self.segment.file.set_length(self.offset)?;
         self.file_length = self.offset;
         self.segment.file.sync().map_err(create_sync_error)
     }
 
-    fn begin_segment(&mut self, segments: &Segments) -> io::Result<()> {
-        let segment = segments.create_segment(self.next_sequence, self.get_end_position())?;
-        *self = Self::new(segment, self.segment_bytes, SECTOR_BYTES as u64, self.next_sequence)?;
+    fn begin_segment(&mut self, segments: &Segments, spare: Spare) -> io::Result<()> {
+        let result = segments.create_segment(spare, self.next_sequence, self.get_end_position());
+        let segment = result.inspect_err(|error| self.must_begin_segment |= !is_out_of_space(error))?;
+        *self = Self::new(segment, self.segment_bytes, SECTOR_BYTES as u64, self.next_sequence);
         Ok(())
     }
 
-    /// Writes zeros past the end of the file if little room is left after `end_offset`. A full disk is no error here:
-    /// the remaining room is the reserve for that case.
-    fn extend_file(&mut self, end_offset: u64) -> io::Result<()> {
-        if self.file_length >= self.segment_bytes.min(end_offset + EXTENSION_BYTES as u64 / 2) {
-            return Ok(());
+    /// Brings the files into a known state after an error.
+    fn finish_failed_operation(&mut self, segments: &Segments) -> io::Result<()> {
+        if self.must_erase_batch {
+            self.erase_batch_header()?;
+            self.must_erase_batch = false;
         }
-        let length = (self.segment_bytes - self.file_length).min(EXTENSION_BYTES as u64);
-        match self.segment.file.write_all_at(&ZEROS[..length as usize], self.file_length) {
-            Ok(()) => self.file_length += length,
-            Err(error) if is_out_of_space(&error) => {}
-            Err(error) => return Err(error),
+        if self.must_begin_segment {
+            self.begin_segment(segments, segments.open_spare()?)?;
         }
         Ok(())
+    }
+
+    /// Writes zeros past the end of the file if little room is left after `end_offset`. A failure is no error here: the
+    /// remaining room is the reserve for a full disk.
+    fn extend_file(&mut self, end_offset: u64) {
+        if self.file_length >= self.segment_bytes.min(end_offset + EXTENSION_BYTES as u64 / 2) {
+            return;
+        }
+        let length = (self.segment_bytes - self.file_length).min(EXTENSION_BYTES as u64);
+        if self.segment.file.write_all_at(&ZEROS[..length as usize], self.file_length).is_ok() {
+            self.file_length += length;
+        }
     }
 
     /// Invalidates a partly written batch, whose missing part may have been nothing but padding.

@@ -357,3 +357,44 @@ fn appends_and_releases_need_no_free_file_descriptor() {
     let (wal, records) = fixture.open_log().unwrap();
     assert_eq!(check_records(&wal, &records), 8);
 }
+
+#[test]
+fn transient_errors_other_than_of_syncs_only_delay_appends() {
+    for (operation, substring) in
+        [(DiskOperation::Write, ""), (DiskOperation::Write, ".spare"), (DiskOperation::Read, "")]
+    {
+        let fixture = Fixture::new(1, SEGMENT_BYTES);
+        let ((wal, _), disk) = (fixture.open_log().unwrap(), fixture.host.get_disk());
+        disk.set_failing_paths(substring);
+        let mut refusal_count = 0;
+        for _ in 0..10 {
+            disk.set_failing_operation(Some(operation));
+            let result = wal.append(create_batch(&wal, &[3_000])).unwrap();
+            disk.set_failing_operation(None);
+            if let Err(refused) = result {
+                assert!(!refused.is_disk_full());
+                wal.append(refused.batch).unwrap().unwrap();
+                refusal_count += 1;
+            }
+        }
+        disk.set_failing_operation(Some(operation));
+        assert!(wal.begin_purge().is_err() && fixture.host.is_running() && refusal_count >= 4);
+        disk.set_failing_operation(None);
+        append_records(&wal, &[10]);
+        fixture.host.cut_power();
+        let (wal, records) = fixture.open_log().unwrap();
+        assert_eq!(check_records(&wal, &records), 11);
+    }
+}
+
+#[test]
+fn write_errors_that_last_for_a_minute_abort_the_process() {
+    let fixture = Fixture::new(1, SEGMENT_BYTES);
+    let (wal, _) = fixture.open_log().unwrap();
+    fixture.host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+    for is_running in [true, true, false] {
+        wal.append(create_batch(&wal, &[10]));
+        assert_eq!(fixture.host.is_running(), is_running);
+        fixture.simulation.block_on(fixture.simulation.sleep(std::time::Duration::from_secs(40)));
+    }
+}

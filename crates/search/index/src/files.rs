@@ -216,9 +216,9 @@ impl SegmentFile {
             return Ok(());
         };
         let runtime = &self.directory.runtime;
-        // The kernel may drop the dirty pages of a failed sync, so a retry could succeed without the data.
-        runtime.disk.open_file(&path)?.sync().inspect_err(|error| {
-            runtime.tasks.abort_process(&format!("syncing {} failed: {error}", path.display()));
+        // The kernel may drop the dirty pages of a failed sync, so a retry could succeed without the data. It is damage.
+        runtime.disk.open_file(&path)?.sync().map_err(|error| {
+            io::Error::new(io::ErrorKind::InvalidData, format!("syncing {} failed: {error}", path.display()))
         })?;
         temporary.rename(&self.name)
     }
