@@ -14,7 +14,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | A keyed retry applies again after an alias moves | The same | Idempotency keys belong to one collection's shards | `test_repeated_writes.py` |
 | Racing appends leave one vector; `--no-overwrite` restores a deleted document | The same | Neither has a precondition that detects it | `test_repeated_writes.py`, `test_file_transfers.py` |
 | Long strings sort by a prefix | The same | Only 1,023 bytes are compared | `test_result_order.py` |
-| An I/O error aborts the node when the WAL opens a segment | Fixed other storage faults | The WAL treats it as fatal | `test_disk_faults.py` |
 
 ## Without a test
 
