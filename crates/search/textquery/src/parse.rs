@@ -19,20 +19,23 @@ impl TextQuery {
         options: &TextOptions,
         default_weights: &FieldWeights,
     ) -> Result<Self> {
-        Self::from_items(analyzer, iterate_items(analyzer, text, options.syntax), options, default_weights)
+        Self::from_items(analyzer, iterate_items(analyzer, text, options.syntax), options, default_weights, false)
     }
 
+    /// With `is_deletion`, the terms of one written word match only together.
     pub(crate) fn from_items<'a>(
         analyzer: Analyzer,
         items: impl Iterator<Item = Item<'a>> + Clone,
         options: &TextOptions,
         default_weights: &FieldWeights,
+        is_deletion: bool,
     ) -> Result<Self> {
-        let mut parser =
-            Parser::new(analyzer, options, options.operator == Operator::Whole).parse_items(items.clone())?;
+        let create_parser =
+            |keeps_stop_words| Parser { is_deletion, ..Parser::new(analyzer, options, keeps_stop_words) };
+        let mut parser = create_parser(options.operator == Operator::Whole).parse_items(items.clone())?;
         let positive_count = parser.clauses.iter().filter(|clause| clause.role != Role::Excluded).count();
         if analyzer.has_written_forms() && positive_count == parser.stop_word_prefixes.len() {
-            parser = Parser::new(analyzer, options, true).parse_items(items)?;
+            parser = create_parser(true).parse_items(items)?;
         }
         let mut query = Self { clauses: parser.clauses.into_iter().collect(), ..parser.query };
         query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
@@ -58,6 +61,7 @@ struct Parser<'a> {
     options: &'a TextOptions,
     /// Whether stop words count outside phrases too.
     keeps_stop_words: bool,
+    is_deletion: bool,
     scratch: Scratch,
     query: TextQuery,
     pattern_indexes: BTreeMap<TermPattern, usize>,
@@ -87,6 +91,7 @@ impl<'a> Parser<'a> {
             analyzer,
             options,
             keeps_stop_words,
+            is_deletion: false,
             scratch: Scratch::default(),
             query: TextQuery::default(),
             pattern_indexes: BTreeMap::new(),
@@ -120,8 +125,11 @@ impl<'a> Parser<'a> {
             }
             return self.add_phrase(&item, tokens, literal);
         }
-        for tokens in split_connected(tokens).take_while(|_| !should_stop(1000)) {
+        for tokens in split_connected(tokens, self.is_deletion).take_while(|_| !should_stop(1000)) {
             match self.options.operator {
+                Operator::Or if self.is_deletion && split_positions(tokens).nth(1).is_some() => {
+                    self.add_phrase(&item, tokens, None)
+                }
                 Operator::Or => self.add_optional_terms(&item, tokens),
                 Operator::And if !iterate_covering(tokens).any(|token| token.is_identifier) => {
                     self.add_required_words(&item, tokens)

@@ -137,6 +137,10 @@ impl<'a, E: FnMut(Token<'_>)> TokenWriter<'a, E> {
         self.buffers.word.clear();
         fold_case(text, &mut self.buffers.word);
         self.buffers.terms.load(language, &self.buffers.word);
+        if let Some(name) = self.buffers.word.strip_suffix("'s").filter(|name| self.version >= 3 && name.contains('\''))
+        {
+            self.buffers.terms.add_form(language, TokenKind::Variant, name);
+        }
     }
 
     fn load_folded_term(&mut self, kind: TokenKind, text: &str) {

@@ -61,11 +61,12 @@ fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
     is_grouped_number(&text[start - usize::from(text[..start].ends_with('+'))..end]).then_some(start..end)
 }
 
-/// Returns the ranges of the literals in the case-folded query `text`, in order.
-pub(super) fn find_literals(analyzer: Analyzer, text: &str) -> Vec<Range<usize>> {
+/// Returns the ranges of the literals in the case-folded query `text`, in order. With `is_prefix`, anything may
+/// follow the text.
+pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> Vec<Range<usize>> {
     let (numbers, mut scratch) = (list_numbers(text), Scratch::default());
     let is_in_number = |offset| find_enclosing_number(&numbers, offset).is_some();
-    let mut ranges = Vec::new();
+    let (mut ranges, prefix_end) = (Vec::new(), text.trim_end_matches('*').len());
     let is_space = |offset, next| CharacterClass::new(next) == CharacterClass::Separator && !is_in_number(offset);
     for chunk in split_range(text, 0..text.len(), is_space) {
         let (is_url, is_address) =
@@ -77,10 +78,15 @@ pub(super) fn find_literals(analyzer: Analyzer, text: &str) -> Vec<Range<usize>>
             CharacterClass::Punctuation => !"-./:'?!*".contains(next) && !is_in_number(offset),
             _ => false,
         };
-        let words = split_range(text, chunk, is_delimiter).map(|range| trim_punctuation(text, range));
-        ranges.extend(
-            words.filter(|range| !should_stop(1000) && is_literal(analyzer, &text[range.clone()], &mut scratch)),
-        );
+        for range in split_range(text, chunk, is_delimiter).take_while(|_| !should_stop(1000)) {
+            let word = trim_punctuation(text, range.clone());
+            // The punctuation of `ORD-*` ends no sentence.
+            if is_prefix && range.end == text.len() && !word.is_empty() && word.end < prefix_end {
+                ranges.push(word.start..prefix_end);
+            } else if is_literal(analyzer, &text[word.clone()], &mut scratch) {
+                ranges.push(word);
+            }
+        }
     }
     ranges
 }

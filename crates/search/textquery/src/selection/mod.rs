@@ -65,7 +65,7 @@ impl TextSelection {
         let operator = if options.operator == Operator::Or { Operator::Or } else { Operator::Whole };
         let options = &TextOptions { operator, ..options.clone() };
         let parse = |analyzer, items: &[Item<'_>]| {
-            TextQuery::from_items(analyzer, items.iter().copied(), options, default_weights)
+            TextQuery::from_items(analyzer, items.iter().copied(), options, default_weights, true)
         };
         let query = TextQuery::parse(analyzer, text, options, default_weights)?;
         if query.clauses.is_empty() {
@@ -109,6 +109,14 @@ impl TextSelection {
         let required = conditions.iter().filter(|condition| !condition.is_excluded);
         required.for_each(|condition| require_terms(&mut candidates, index_analyzer, &condition.literal));
         candidates.match_every_language(index_analyzer);
+        // In version 2, the term of `O'Brien` is only a prefix of that of `O'Brien's`.
+        let names = items.iter().flat_map(|(_, spelling)| spelling.split(' ')).filter(|word| word.contains('\''));
+        let name_terms = BTreeSet::from_iter(names.flat_map(|name| index_analyzer.analyze_query(name)));
+        for pattern in candidates.patterns.iter_mut().filter(|pattern| name_terms.contains(&pattern.term)) {
+            if pattern.prefix.as_ref().is_none_or(|prefix| prefix.starts_with(&pattern.term)) {
+                pattern.prefix = Some(pattern.term.clone());
+            }
+        }
         // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
         let candidate_query =
             (index_analyzer.get_version() > 1 && !candidates.clauses.is_empty()).then_some(candidates);
@@ -171,7 +179,7 @@ fn split_literals<'a>(
     let has_words = |text| !analyzer.analyze_query(text).is_empty();
     let has_prefix = item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded);
     let (mut pieces, mut conditions, mut start) = (Vec::new(), Vec::new(), 0);
-    let mut ranges = find_literals(analyzer, spelling).into_iter().peekable();
+    let mut ranges = find_literals(analyzer, spelling, has_prefix).into_iter().peekable();
     while let Some(range) = ranges.next() {
         let text = &spelling[start..range.start];
         pieces.push(Item { text, text_with_field: None, has_wildcard: false, is_unfinished: false, ..item });

@@ -200,3 +200,40 @@ fn a_number_is_whole_beside_a_sentence_but_not_in_a_fraction() {
     ];
     check_cases(&["standard"], &json!({}), cases);
 }
+
+#[test]
+fn the_terms_of_one_written_word_match_only_together() {
+    let cases: &[Case] = &[
+        ("王小明", &["请联系王小明。"], &["王小红已把工单转给李小明"]),
+        ("김민수", &["김민수입니다"], &["김민지 고객님, 상담원 박민수입니다"]),
+        ("สมาน", &["คุณสมานโทรมา"], &["สมัครสมาชิกแล้วแต่ใช้งานไม่ได้"]),
+        ("テスト", &["これはテストです"], &["コストが高い"]),
+        ("out-of-office", &["Out-of-Office", "out of office"], &["our office", "One of my parcels", "office out of"]),
+        ("Mary-Jo", &["Mary-Jo"], &["Regards, Mary"]),
+    ];
+    for options in [json!({}), json!({"operator": "or"}), json!({"operator": "or", "syntax": "simple"})] {
+        check_cases(&["standard", "english"], &options, cases);
+    }
+    let cases: &[Case] = &[("the auto-reply 王小明", &["auto-reply", "王小明"], &["the reply", "小明"])];
+    check_cases(&["english"], &json!({"operator": "or"}), cases);
+}
+
+#[test]
+fn a_prefix_keeps_its_last_punctuation() {
+    let cases: &[Case] = &[
+        ("ORD-*", &["ord-1", "see ORD-X7"], &["my order", "ORD", "EU-ORD-1"]),
+        ("test.*", &["test.user"], &["I tested it"]),
+        ("refu*", &["refund"], &["ref"]),
+    ];
+    check_cases(&["english"], &json!({"syntax": "simple"}), cases);
+    check_cases(&["standard"], &json!({"prefix": true}), &[("IT-", &["IT-7"], &["It is broken", "One item"])]);
+}
+
+#[test]
+fn a_name_with_an_apostrophe_matches_its_possessive() {
+    let cases: &[Case] = &[
+        ("Sean O'Brien", &["Sean O'Brien's order", "Sean O’Brien’s", "Sean O'Brien"], &["Sean O'Briens' Brien"]),
+        ("spam -O'Brien", &["spam"], &["O'Brien's mail went to spam"]),
+    ];
+    check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
+}
