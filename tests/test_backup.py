@@ -403,3 +403,10 @@ def test_backup_outlasts_more_than_ten_failures_of_s3(cluster):
 
     with MockS3(fail_uploads) as s3:
         back_up(cluster, "s3://backups/series", environment=s3.environment)
+
+
+def test_restore_of_a_backup_without_collections_fails(tmp_path):
+    with Cluster(1) as cluster:
+        run_command("backup", tmp_path, "--url", cluster.get_url()).check_returncode()
+        result = run_command("restore", tmp_path, "--url", cluster.get_url())
+        assert result.returncode == 1 and "holds no collection" in result.stderr

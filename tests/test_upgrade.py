@@ -3,10 +3,12 @@
 from pathlib import Path
 
 import pytest
+from raftsearch import Client, RaftsearchError
 
 from support.cluster import Cluster
+from support.proxy import Proxy
 from support.requests import encode_lines
-from support.system import get_release_binary, wait_until
+from support.system import get_release_binary, run_command, wait_until
 
 
 def wait_until_upgraded(cluster):
@@ -114,3 +116,22 @@ def test_time_with_a_small_negative_offset_equals_itself_in_a_segment_of_version
         cluster.send_checked(1, "POST", f"{collection}/purge")
         request = {"filter": metadata, "timeout_ms": 20_000}
         assert cluster.send_checked(1, "POST", f"{collection}/count", request)["count"] == 19_999
+
+
+def test_cancelled_reindex_to_the_new_analyzer_version_is_reported():
+    with Cluster(1, binary=get_release_binary(2)) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": str(index)} for index in range(5000)])
+        cluster.replace_binary(1)
+        wait_until_upgraded(cluster)
+
+        def cancel_reindex(request, forward):
+            if request.method == "GET":
+                cluster.send(1, "POST", f"{collection}/reindex/cancel")
+            return forward(request)
+
+        with Proxy(cluster.get_port(1), cancel_reindex) as proxy, Client(proxy.url) as client:
+            options = ("--analyzer=standard", "--max-documents-per-second=1", "--url", proxy.url)
+            assert "was cancelled" in run_command("reindex", "tickets", *options).stderr
+            with pytest.raises(RaftsearchError, match="was cancelled"):
+                client.reindex("tickets", analyzer="standard", max_documents_per_second=1)

@@ -186,3 +186,15 @@ def test_resumed_copy_deletes_the_documents_of_an_unsaved_page(client: Client, n
     source.write_bulk({"op": "delete", "id": document.id} for document in pages[-1])
     reembed_documents(source, target, embed, cursor=cursors[-1])
     assert target.count() == source.count() == 92
+
+
+def test_copy_without_a_cursor_refuses_a_target_with_deleted_documents(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=2)
+    client.create_collection(f"{name}-new", 1, shards=1)
+    source, target = client.open_collection(name), client.open_collection(f"{name}-new")
+    source.write_bulk({"id": index} for index in range(10))
+    for _ in range(2):
+        reembed_documents(source, target, lambda documents: [None] * len(documents))
+    source.delete(7)
+    with pytest.raises(VersionConflictError, match="id '7'"):
+        reembed_documents(source, target, lambda documents: [None] * len(documents))

@@ -137,7 +137,7 @@ class ClusterCalls:
             info, expected = (yield from self._get_collection(name)), (status.shards, status.analyzer)
             if info.reindex and (info.reindex.shards, info.reindex.analyzer) == expected:
                 continue
-            if (info.shards, info.analyzer) != expected:
+            if (info.shards, info.analyzer) != expected or status.analyzer_version not in (None, info.analyzer_version):
                 raise RaftsearchError(f"the reindex of collection {name!r} was cancelled")
             break
         return info

@@ -1,5 +1,6 @@
 """Copies a collection into one with another embedding model, while edits continue."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple, dataclass
 from functools import partial
@@ -7,6 +8,8 @@ from functools import partial
 from ._clients import Collection
 from ._errors import ApiError, VersionConflictError
 from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
+
+_CHECK_PAGE_SIZE = 256
 
 
 @dataclass
@@ -53,7 +56,8 @@ def reembed_documents(
 
     Raises:
         CursorExpiredError: If deletions were missed. Start again with an empty `target`.
-        VersionConflictError: If `target` has copies from another source.
+        VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
+            `source` lacks.
         ApiError: If `target` refused a document.
     """
     state = _Cursor(*cursor.split(":", 3)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
@@ -95,12 +99,15 @@ def reembed_documents(
             target._import_deleted_versions(page["versions"])
             state.deleted_versions, has_more = page["cursor"], page["has_more"]
 
-    # A feed from the beginning has no deletion of a document that an interrupted call wrote from its own first page.
-    # So a position is saved before the first write, and a resumed call also applies the changes since then.
-    missed_pages = read_pages(state.start) if state.start else iter(())
-    if cursor is None and save_cursor:
+    # A feed from the beginning has no deletion of a document that an earlier call wrote. So a position is taken before
+    # the first write, and a call that may find earlier copies also applies the changes since then.
+    if cursor is None:
         state.start = source.read_changes("now", tenant=tenant).cursor
-        save_cursor(str(state))
+        if not state.target_empty_at:
+            _check_earlier_copies(source, target, state.start, tenant)
+        if save_cursor:
+            save_cursor(str(state))
+    missed_pages = read_pages(state.start) if state.start and (cursor or not state.target_empty_at) else iter(())
     # After the first put, another call cannot know that the target was empty. So the source versions of earlier
     # copies are reset before it.
     if not state.changes and state.target_empty_at:
@@ -133,6 +140,31 @@ def _find_empty_position(collection: Collection, tenant: Identifier | None) -> s
         if error.code != "forbidden":
             raise
         return ""
+
+
+def _check_earlier_copies(source: Collection, target: Collection, start: str, tenant: Identifier | None) -> None:
+    """Fail if `target` has a document that `source` has neither now nor in its changes since the cursor `start`."""
+    read_pages = partial(_read_pages, tenant=tenant, page_size=_CHECK_PAGE_SIZE)
+    missing_keys: set[tuple[str, str | None]] = set()
+    try:
+        for page in read_pages(target, None):
+            ids_by_tenant = defaultdict(list)
+            for change in page.changes:
+                if change.op == "put":
+                    ids_by_tenant[change.tenant].append(change.id)
+            for owner, ids in ids_by_tenant.items():
+                documents = source.get_many(ids, tenant=owner)
+                missing_keys |= {(id, owner) for id, document in zip(ids, documents, strict=True) if document is None}
+    except ApiError as error:
+        if error.code != "forbidden":
+            raise
+    for page in read_pages(source, start):
+        missing_keys -= {(change.id, change.tenant) for change in page.changes}
+    # A concurrent copy may have applied the deletion by now.
+    for id, owner in missing_keys:
+        if target.get(id, tenant=owner):
+            message = f"`target` has id {id!r} of tenant {owner!r}, which `source` lacks and may have deleted; "
+            raise VersionConflictError("version_conflict", message + "pass the last `cursor`, or use an empty `target`")
 
 
 def _read_pages(

@@ -118,7 +118,7 @@ class SearchOptions(ScrollOptions, total=False):
 
 @dataclass(frozen=True, kw_only=True)
 class ReindexStatus:
-    """The progress of a reindex. `shards` and `analyzer` are the settings after its switch."""
+    """The progress of a reindex. `shards`, `analyzer` and `analyzer_version` are the settings after its switch."""
 
     phase: Literal["copying", "following", "switching"]
     shards: int
@@ -127,6 +127,7 @@ class ReindexStatus:
     total_documents: int
     aborted_switches: int
     max_documents_per_second: int | None = None
+    analyzer_version: int | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -141,6 +142,7 @@ class CollectionInfo:
     multi_tenant: bool
     analyzer: str
     field_weights: dict[str, float]
+    analyzer_version: int = 1
     document_count: int | None = None
     reindex: ReindexStatus | None = None
 

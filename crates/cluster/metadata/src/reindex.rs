@@ -206,6 +206,7 @@ impl ClusterState {
             phase,
             shards: settings.shards,
             analyzer: settings.analyzer.clone(),
+            analyzer_version: Some(settings.analyzer_version),
             max_documents_per_second: reindex.max_documents_per_second,
             copied_documents,
             total_documents,

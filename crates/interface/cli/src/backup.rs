@@ -177,6 +177,11 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         }
     }
     let mut manifest = repository.find_backup(selection.as_deref(), collection.as_deref()).await?;
+    ensure!(
+        !manifest.collections.is_empty(),
+        "backup {} holds no collection; select another with --backup",
+        manifest.id
+    );
     manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
     let mut excluded_tenants = repository.read_excluded_tenants().await?;
     exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));

@@ -77,7 +77,8 @@ async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -
             progress_bar.finish_and_clear();
             let settings = collection.settings;
             ensure!(
-                (settings.shards, &settings.analyzer) == (status.shards, &status.analyzer),
+                (settings.shards, &settings.analyzer) == (status.shards, &status.analyzer)
+                    && status.analyzer_version.is_none_or(|version| version == settings.analyzer_version),
                 "the reindex was cancelled"
             );
             return Ok(settings);
