@@ -8,7 +8,14 @@ earlier collection `dropped`.
 **Cause.** A restored collection does not record which backup it came from, so every one continues the backups of its
 name.
 
-**Open.** No fix was tried. It needs that record in the cluster's metadata. Counting every restored collection as new
-would keep all earlier backups for good, with their erased tenants.
+**Fix.** From cluster version 3 on, the metadata records the id of the collection that was backed up, and whether the restore has
+finished. A restored collection continues the backups of its name only if one of them is of that collection. Counting every restored
+collection as new was rejected: it would keep all earlier backups for good, with their erased tenants.
 
-**Test.** `tests/known_issues/test_backup_retention.py`, which is expected to fail.
+The same record fixes a second bug. A backup to another location, or after a restore from a read-only one, stored the half-restored
+collection with status 0.
+
+**Test.** `test_retention_spares_a_dropped_collection_whose_name_another_restore_takes` and
+`test_backup_to_another_location_reports_an_unfinished_restore` in `tests/test_backup.py`.
+
+**Cost.** Two metadata commands, a field of the manifest, the route `finish_restore`, and two more requests for each restore.

@@ -410,3 +410,31 @@ def test_restore_of_a_backup_without_collections_fails(tmp_path):
         run_command("backup", tmp_path, "--url", cluster.get_url()).check_returncode()
         result = run_command("restore", tmp_path, "--url", cluster.get_url())
         assert result.returncode == 1 and "holds no collection" in result.stderr
+
+
+def test_retention_spares_a_dropped_collection_whose_name_another_restore_takes(tmp_path):
+    with Cluster(1) as cluster:
+        dropped = cluster.create_collection("dropped")
+        cluster.create_collection("other")
+        arguments = (tmp_path, "--url", cluster.get_url())
+        run_command("backup", *arguments).check_returncode()
+        cluster.send_checked(1, "DELETE", dropped)
+        run_command("restore", *arguments, "--collection=other", "--as=dropped").check_returncode()
+        run_command("backup", *arguments, "--keep=1").check_returncode()
+        assert run_command("check-backup", tmp_path, "--backup=1").returncode == 0
+
+
+def test_backup_to_another_location_reports_an_unfinished_restore(tmp_path):
+    def refuse_bulk(request, forward):
+        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_bulk) as proxy:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        run_checked_command("backup", tmp_path / "first", "--url", cluster.get_url())
+        cluster.send_checked(1, "DELETE", collection)
+        run_command("restore", tmp_path / "first", "--url", proxy.url)
+        cluster.send_checked(1, "GET", collection)
+        assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
+        run_checked_command("restore", tmp_path / "first", "--merge", "--url", cluster.get_url())
+        run_checked_command("backup", tmp_path / "second", "--url", cluster.get_url())

@@ -31,21 +31,6 @@ def test_export_that_may_not_list_aliases_stays_in_its_collection_at_version_1()
         assert "new" not in {json.loads(line)["text"] for line in result.stdout.splitlines()}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the restore's own location records that it is unfinished")
-def test_backup_to_another_location_reports_an_unfinished_restore(tmp_path):
-    def refuse_bulk(request, forward):
-        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
-
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_bulk) as proxy:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1"}])
-        run_checked_command("backup", tmp_path / "first", "--url", cluster.get_url())
-        cluster.send_checked(1, "DELETE", collection)
-        run_command("restore", tmp_path / "first", "--url", proxy.url)
-        cluster.send_checked(1, "GET", collection)
-        assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="`--no-overwrite` checks only that the document is absent")
 def test_repeated_backfill_does_not_restore_a_deleted_document(tmp_path):
     (tmp_path / "rows").write_bytes(encode_lines([{"id": "1", "text": "refund"}]))

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{FieldWeights, ReindexStatus};
+use crate::{CollectionId, FieldWeights, ReindexStatus};
 
 /// How vectors are compared. A higher score is always better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -44,6 +44,21 @@ pub struct CollectionRequest {
     /// The recovery epoch in which the shards begin; by default 0. A restore raises it, so that no version is reused.
     #[serde(default)]
     pub first_epoch: u64,
+    /// The restore that creates the collection. A cluster below version 3 does not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<RestoreStatus>,
+}
+
+/// The restore that created a collection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreStatus {
+    /// The id of the collection that was backed up.
+    #[schema(value_type = u64)]
+    pub source: CollectionId,
+    /// The only tenant of the restore, until it has finished.
+    pub tenant: Option<String>,
+    /// Until it is true, backups leave the collection out.
+    pub is_finished: bool,
 }
 
 impl CollectionRequest {
@@ -58,6 +73,7 @@ impl CollectionRequest {
             analyzer: get_default_analyzer(),
             field_weights: FieldWeights::new(),
             first_epoch: 0,
+            restore: None,
         }
     }
 }
@@ -98,4 +114,6 @@ pub struct CollectionInfo {
     pub document_count: u64,
     /// The reindex in progress.
     pub reindex: Option<ReindexStatus>,
+    /// The restore that created the collection.
+    pub restore: Option<RestoreStatus>,
 }

@@ -22,6 +22,21 @@ impl ClusterState {
             Command::CreateCollection { collection, base_index } => {
                 return Ok(self.create_collection(collection, base_index, index));
             }
+            Command::BeginRestore { collection, base_index, restore } => {
+                let name = collection.name.clone();
+                let is_new = !self.collections.contains_key(&name);
+                let outcome = self.create_collection(collection, base_index, index);
+                self.extension_3.restores.extend((is_new && outcome == Outcome::Done).then_some((name, restore)));
+                return Ok(outcome);
+            }
+            Command::FinishRestore(id) => {
+                let Some(name) = self.find_generation(id).map(|found| found.name.clone()) else {
+                    return Ok(Outcome::Outdated);
+                };
+                if let Some(restore) = self.extension_3.restores.get_mut(&name) {
+                    (restore.tenant, restore.is_finished) = (None, true);
+                }
+            }
             Command::RecordFeedReader(id) => self.extension_3.read_feeds.extend(self.find_generation(id).map(|_| id)),
             Command::BeginDrop(id) => self.begin_drop(id),
             Command::FinishDrop(id) => {

@@ -3,8 +3,8 @@
 use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::{
-    ApiKey, CollectionId, Error, FormatVersion, GrantExtension, LogIndex, NodeId, Result, SettingsUpdate,
-    decode_versioned, encode_versioned,
+    ApiKey, CollectionId, Error, FormatVersion, GrantExtension, LogIndex, NodeId, RestoreStatus, Result,
+    SettingsUpdate, decode_versioned, encode_versioned,
 };
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -135,6 +135,17 @@ pub enum Command {
     },
     /// Adds a generation to [`crate::StateExtension3::read_feeds`]. It needs version 3.
     RecordFeedReader(CollectionId),
+    /// Like [`Command::CreateCollection`], for a restore.
+    BeginRestore {
+        /// The planned collection.
+        collection: Collection,
+        /// The index of the state that was planned on.
+        base_index: LogIndex,
+        /// What is restored.
+        restore: RestoreStatus,
+    },
+    /// Marks the restore of the collection with this generation as finished.
+    FinishRestore(CollectionId),
 }
 
 /// The output of a command that was not an error.
@@ -171,6 +182,7 @@ impl Command {
                 FormatVersion::V2
             }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
+            Self::BeginRestore { .. } | Self::FinishRestore(_) => FormatVersion::V3,
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

@@ -22,8 +22,17 @@ pub fn plan_collection(
     analyzer_version: u32,
     is_alive: impl Fn(NodeId) -> bool,
 ) -> Result<Collection> {
-    let CollectionRequest { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights, first_epoch } =
-        request;
+    let CollectionRequest {
+        dimensions,
+        metric,
+        shards,
+        replicas,
+        multi_tenant,
+        analyzer,
+        field_weights,
+        first_epoch,
+        ..
+    } = request;
     if state.aliases.contains_key(name) {
         return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{name}\" is the name of an alias")));
     }

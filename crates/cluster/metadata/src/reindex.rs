@@ -288,6 +288,7 @@ impl ClusterState {
         self.aliases.retain(|_, target| *target != name);
         self.extension.synonyms.remove_collection(&name);
         self.extension.lineages.remove(&name);
+        self.extension_3.restores.remove(&name);
         self.extension.reindexes.remove(&name);
         self.mark_dropping(|generation| generation.name == name);
     }

@@ -157,6 +157,8 @@ pub struct StateExtension3 {
     pub first_version_3_group: u64,
     /// The generations whose change feed has ever been read.
     pub read_feeds: BTreeSet<CollectionId>,
+    /// The restores that created collections, by the collection's name.
+    pub restores: BTreeMap<String, raftsearch_model::RestoreStatus>,
     /// The results of the latest client requests.
     pub requests: crate::RequestRecords,
     /// When the synonyms of each tenant last changed.

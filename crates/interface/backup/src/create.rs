@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
-use raftsearch_client::model::{ErrorCode, get_epoch};
+use raftsearch_client::model::{CollectionId, ErrorCode, get_epoch};
 
 use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::ShardBackup;
@@ -29,7 +29,9 @@ pub struct BackupOptions {
 pub struct BackupResult {
     /// The new backup, unless every collection was left out.
     pub manifest: Option<Manifest>,
-    /// The restores whose incomplete collections were left out.
+    /// The collections that were left out, because their restore has not finished.
+    pub omitted_collections: Vec<String>,
+    /// Those of their restores that read this repository.
     pub unfinished_restores: Vec<UnfinishedRestore>,
 }
 
@@ -54,42 +56,53 @@ pub async fn create_backup(
     let existing_objects = if options.is_full { Vec::new() } else { repository.list_directory(OBJECTS).await? };
     let existing_objects = existing_objects.into_iter().collect();
     let writer = Writer { client, repository, existing_objects, added_bytes: 0.into(), progress };
-    let (mut collections, mut unfinished_restores) = (BTreeMap::new(), Vec::new());
+    let (mut collections, mut omitted_collections, mut unfinished_restores) = (BTreeMap::new(), Vec::new(), Vec::new());
     for name in names {
         // A restore can finish while its collection is read, and can begin just before.
         let mut restores = repository.read_restores().await?.0;
         let base = bases.get(&name);
-        let mut backup =
-            match back_up_collection(&writer, &name, base.filter(|_| !options.is_full), options.concurrency).await {
-                Err(error)
-                    if options.collections.is_empty()
-                        && get_error_code(&error) == Some(ErrorCode::CollectionNotFound) =>
-                {
-                    continue;
-                }
-                result => result.with_context(|| format!("cannot back up collection \"{name}\""))?,
-            };
+        let backup = match back_up_collection(&writer, &name, base.filter(|_| !options.is_full), options.concurrency)
+            .await
+        {
+            Err(error)
+                if options.collections.is_empty() && get_error_code(&error) == Some(ErrorCode::CollectionNotFound) =>
+            {
+                continue;
+            }
+            result => result.with_context(|| format!("cannot back up collection \"{name}\""))?,
+        };
         restores.extend(repository.read_restores().await?.0);
-        let (collection_id, document_count) = (backup.shards[0].position.collection, backup.get_document_count());
+        let Some(mut backup) = backup else {
+            unfinished_restores.extend(restores.into_iter().filter(|restore| restore.name == name));
+            omitted_collections.push(name);
+            continue;
+        };
+        let (collection_id, document_count) = (backup.get_collection_id(), backup.get_document_count());
         restores.retain(|restore| restore.matches_collection(&name, collection_id, document_count));
         if let Some(restore) = restores.pop() {
             unfinished_restores.push(restore);
+            omitted_collections.push(name);
             continue;
         }
         let own_aliases = aliases.iter().flatten().filter(|(_, target)| **target == name);
         backup.aliases = own_aliases.map(|(alias, _)| alias.clone()).collect();
         if let Some(base) = base {
-            let is_continued = continues_backup(client, &name, &backup, base).await?;
+            let is_continued = match backup.restored_from {
+                Some(source) => {
+                    base.restored_from == Some(source) || has_source(repository, &ids, &name, base, source).await
+                }
+                None => continues_backup(client, &name, &backup, base).await?,
+            };
             backup.first_backup = if is_continued { base.first_backup.clone() } else { Some(id.clone()) };
         }
         collections.insert(name, backup);
     }
-    if collections.is_empty() && !unfinished_restores.is_empty() {
-        return Ok(BackupResult { manifest: None, unfinished_restores });
+    if collections.is_empty() && !omitted_collections.is_empty() {
+        return Ok(BackupResult { manifest: None, omitted_collections, unfinished_restores });
     }
     let manifest = Manifest { id, added_bytes: writer.added_bytes.into_inner(), collections };
     repository.write_manifest(&manifest).await?;
-    Ok(BackupResult { manifest: Some(manifest), unfinished_restores })
+    Ok(BackupResult { manifest: Some(manifest), omitted_collections, unfinished_restores })
 }
 
 /// Returns whether the collection of `backup` is that of `earlier`, or can have replaced it by a reindex or a restore.
@@ -104,6 +117,23 @@ async fn continues_backup(
     Ok(position.collection == earlier.collection
         || (get_epoch(position.index) > 0
             && !client.open_collection(name).export_shard(0, Some(earlier), None).await?.is_since_unrelated))
+}
+
+/// Returns whether a readable backup of the collection `name`, whose newest one is `base`, is of the collection `source`.
+async fn has_source(
+    repository: &Repository,
+    ids: &[String],
+    name: &str,
+    base: &CollectionBackup,
+    source: CollectionId,
+) -> bool {
+    for id in ids.iter().rev().filter(|&id| Some(id) >= base.first_backup.as_ref()) {
+        let backup = repository.read_manifest(id).await.ok().and_then(|mut manifest| manifest.collections.remove(name));
+        if backup.is_some_and(|backup| backup.get_collection_id() == source) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns the newest backup of each of `names` that has one.
@@ -129,20 +159,24 @@ async fn find_bases(
     Ok(bases)
 }
 
+/// Returns `None` if the cluster records an unfinished restore of the collection.
 async fn back_up_collection(
     writer: &Writer<'_>,
     name: &str,
     base: Option<&CollectionBackup>,
     concurrency: usize,
-) -> Result<CollectionBackup> {
+) -> Result<Option<CollectionBackup>> {
     let client = writer.client;
-    let mut settings = client.get_collection(name).await?.settings;
+    let mut info = client.get_collection(name).await?;
     // After the switch of a reindex, a drop or the move of an alias, the parts that were read no longer fit together.
     for _ in 0..MAX_EXPORT_ATTEMPTS {
+        if info.restore.as_ref().is_some_and(|restore| !restore.is_finished) {
+            return Ok(None);
+        }
         let back_up = |shard| writer.back_up_shard(name, shard, base.and_then(|base| base.shards.get(shard as usize)));
-        let result = stream::iter(0..settings.shards).map(back_up).buffered(concurrency).try_collect().await;
-        let expected = std::mem::replace(&mut settings, client.get_collection(name).await?.settings);
-        if settings != expected {
+        let result = stream::iter(0..info.settings.shards).map(back_up).buffered(concurrency).try_collect().await;
+        let expected = std::mem::replace(&mut info, client.get_collection(name).await?);
+        if (&info.settings, &info.restore) != (&expected.settings, &expected.restore) {
             continue;
         }
         let shards: Vec<ShardBackup> = result?;
@@ -156,14 +190,15 @@ async fn back_up_collection(
         };
         let current = client.open_collection(name).export_shard(0, Some(shards[0].position), None).await?.position;
         if shards.iter().all(|shard| shard.position.collection == current.collection) {
-            return Ok(CollectionBackup {
-                settings,
+            return Ok(Some(CollectionBackup {
+                settings: info.settings,
                 aliases: Vec::new(),
                 synonyms,
                 deleted_versions,
                 shards,
                 first_backup: None,
-            });
+                restored_from: info.restore.map(|restore| restore.source),
+            }));
         }
     }
     bail!("the collection or its settings were replaced {MAX_EXPORT_ATTEMPTS} times during the backup")

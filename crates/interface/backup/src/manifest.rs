@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use raftsearch_client::model::{CollectionSettings, Token};
+use raftsearch_client::model::{CollectionId, CollectionSettings, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -63,9 +63,16 @@ pub struct CollectionBackup {
     /// The id of the backup in which the collection took the name of a dropped one. Earlier backups are not its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) first_backup: Option<String>,
+    /// The id of the collection from whose backup this one was restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) restored_from: Option<CollectionId>,
 }
 
 impl CollectionBackup {
+    pub(crate) fn get_collection_id(&self) -> CollectionId {
+        self.shards[0].position.collection
+    }
+
     /// Returns the live documents of all tenants.
     pub fn get_document_count(&self) -> u64 {
         self.shards.iter().map(|shard| shard.document_count).sum()

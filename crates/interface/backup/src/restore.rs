@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use raftsearch_client::model::{
-    Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, WriteOptions, get_epoch, json,
+    Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, RestoreStatus, WriteOptions,
+    get_epoch, json,
 };
 use raftsearch_client::{Client, ClientError};
 
@@ -170,7 +171,13 @@ async fn create_collection(
         collection: None,
     };
     let record_error = repository.record_restore(&record).await.err();
-    let creation = client.create_collection(name, &request).await;
+    let creation = match client.create_collection(name, &request).await {
+        // Nodes of earlier releases refuse the field `restore`.
+        Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {
+            client.create_collection(name, &CollectionRequest { restore: None, ..request.clone() }).await
+        }
+        result => result,
+    };
     if record_error.is_none() && !creation.as_ref().is_err_and(|error| error.is_transient()) {
         if creation.is_ok() {
             let collection = Some(read_collection_id(client, name, request.multi_tenant).await?);
@@ -202,6 +209,11 @@ async fn create_request(
         analyzer,
         field_weights,
         first_epoch: last_epoch + 1,
+        restore: Some(RestoreStatus {
+            source: backup.get_collection_id(),
+            tenant: options.tenant.clone(),
+            is_finished: false,
+        }),
     })
 }
 

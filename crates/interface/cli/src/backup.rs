@@ -107,7 +107,7 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let options = BackupOptions { collections, is_full, concurrency: transfer.concurrency.get() };
     let back_up = async {
         let progress_bar = create_progress_bar()?;
-        let BackupResult { manifest, unfinished_restores } =
+        let BackupResult { manifest, omitted_collections: names, unfinished_restores } =
             create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
         drop(progress_bar);
         print_line(format_backups(&manifest))?;
@@ -116,7 +116,6 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
                 repository.delete_old_backups(&manifest, kept_count.get(), &unfinished_restores).await?;
             print_line(format_args!("Deleted {deleted_count} older backups."))?;
         }
-        let names = Vec::from_iter(unfinished_restores.into_iter().map(|restore| restore.name));
         ensure!(
             names.is_empty(),
             "left out the collections {names:?}, whose restore has not finished; repeat its command with --merge, or drop them"
@@ -236,13 +235,18 @@ async fn restore_and_report(
             ))?;
         }
     }
-    if let Some(error) = result.record_error {
+    let status = client.get_collection(name).await?.restore;
+    if let Some(error) = result.record_error.filter(|_| status.is_none()) {
         print_line(format_args!(
             "A backup that ran meanwhile may be incomplete, since the location is not writable: {error}"
         ))?;
     }
+    let completes = |tenant: &Option<String>| options.tenant.is_none() || options.tenant == *tenant;
+    if status.is_some_and(|status| !status.is_finished && completes(&status.tenant)) {
+        client.finish_restore(name).await?;
+    }
     for restore in repository.find_restores(client, Some(name)).await? {
-        if options.tenant.is_none() || options.tenant == restore.tenant {
+        if completes(&restore.tenant) {
             repository.finish_restore(&restore).await?;
         }
     }

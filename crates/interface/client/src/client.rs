@@ -99,8 +99,15 @@ impl Client {
 
     /// Returns a collection's settings, its document count and the progress of a reindex.
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
-        let CollectionJson { settings, document_count, reindex, .. } = self.get(format_collection_path(name)).await?;
-        Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex })
+        let CollectionJson { settings, document_count, reindex, restore, .. } =
+            self.get(format_collection_path(name)).await?;
+        Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex, restore })
+    }
+
+    /// Records that the restore of a collection has finished.
+    pub async fn finish_restore(&self, name: &str) -> Result<()> {
+        let target = format!("{}/finish_restore", format_collection_path(name));
+        self.call::<SuccessJson>(Method::POST, target, Vec::new()).await.map(drop)
     }
 
     /// Begins to change a collection's shard count or analyzer online. Returns the progress, or `None` if the collection

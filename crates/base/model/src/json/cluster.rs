@@ -36,6 +36,9 @@ pub struct CollectionJson {
     /// The reindex in progress. It is omitted if there is none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reindex: Option<ReindexStatus>,
+    /// The restore that created the collection. It is omitted if there was none, and in the response to a change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore: Option<crate::RestoreStatus>,
 }
 
 /// The shards of a collection.

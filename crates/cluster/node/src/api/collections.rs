@@ -6,8 +6,8 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_metadata::{ClusterState, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
-    check_collection_name,
+    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
+    ShardStatus, check_collection_name,
 };
 
 use super::requests::create_committed_error;
@@ -53,9 +53,21 @@ impl Node {
                 state.find_live_collection(&entry.routes.name).filter(|current| current.id == entry.routes.id);
             let current = current.ok_or_else(|| create_not_found_error(name))?;
             let reindex = state.get_reindex_status(&current.name);
-            Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex })
+            let restore = state.extension_3.restores.get(&current.name).cloned();
+            Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex, restore })
         };
         context.run_on_collection(name, |_| false, count).await
+    }
+
+    /// Records that the restore which created a collection, if any, has finished.
+    pub async fn finish_restore(&self, name: &str) -> Result<()> {
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let plan = |state: &ClusterState| {
+            let collection = state.find_live_collection(name).ok_or_else(|| create_not_found_error(name))?;
+            let restore = state.extension_3.restores.get(name).filter(|restore| !restore.is_finished);
+            Ok(restore.map(|_| Command::FinishRestore(collection.id)))
+        };
+        context.commit_request(plan).await
     }
 
     /// Returns the names of all collections, in ascending order.
@@ -127,7 +139,10 @@ impl Context<'_> {
                     let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
                     super::capacity::check_replica_memory(&member.runtime.memory, state, &collection)?;
                     settings = Some(collection.settings.clone());
-                    Ok(Some(Command::CreateCollection { collection, base_index: state.index }))
+                    Ok(Some(match request.restore.clone().filter(|_| state.version >= FormatVersion::V3) {
+                        Some(restore) => Command::BeginRestore { collection, base_index: state.index, restore },
+                        None => Command::CreateCollection { collection, base_index: state.index },
+                    }))
                 }
             };
             match self.commit_request(plan).await {

@@ -51,7 +51,13 @@ pub(super) async fn create_collection(
     let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     request.check()?;
     let settings = node.create_collection(&collection, request).await?;
-    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: None, reindex: None }))
+    Ok(JsonBody::encode(&CollectionJson {
+        name: collection,
+        settings,
+        document_count: None,
+        reindex: None,
+        restore: None,
+    }))
 }
 
 /// Returns a collection's settings, its document count and the progress of a reindex.
@@ -63,8 +69,14 @@ pub(super) async fn get_collection(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
     caller.authorize_collection(DESCRIPTION, &collection)?;
-    let CollectionInfo { settings, document_count, reindex } = state.node.get_collection(&collection).await?;
-    Ok(JsonBody::encode(&CollectionJson { name: collection, settings, document_count: Some(document_count), reindex }))
+    let CollectionInfo { settings, document_count, reindex, restore } = state.node.get_collection(&collection).await?;
+    Ok(JsonBody::encode(&CollectionJson {
+        name: collection,
+        settings,
+        document_count: Some(document_count),
+        reindex,
+        restore,
+    }))
 }
 
 /// Drops a collection with all its documents.
@@ -94,4 +106,19 @@ pub(super) async fn get_shards(
 ) -> ApiResult {
     caller.authorize_collection(INSPECTION, &collection)?;
     Ok(JsonBody::encode(&ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
+}
+
+/// Records that the restore of a collection has finished, so that backups include it.
+#[utoipa::path(post, path = "/v1/collections/{collection}/finish_restore", tag = "collections",
+    params(CollectionPath, IdempotencyHeader),
+    responses((status = 200, description = "The collection has no unfinished restore.", body = SuccessJson)))]
+pub(super) async fn finish_restore(
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    Mutation { node, body }: Mutation,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Admin], &collection)?;
+    check_empty_body(&body)?;
+    node.finish_restore(&collection).await?;
+    Ok(JsonBody::encode_success())
 }

@@ -69,6 +69,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(reindex::update_settings))
         .routes(routes!(reindex::begin_reindex))
         .routes(routes!(reindex::cancel_reindex))
+        .routes(routes!(collections::finish_restore))
         .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))
