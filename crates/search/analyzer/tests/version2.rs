@@ -158,3 +158,9 @@ fn a_negative_contraction_is_also_indexed_as_not() {
         assert_eq!((tokens, length), (vec![("hasnt".into(), 0), (expected.into(), 0)], 1));
     }
 }
+
+#[test]
+fn a_direction_mark_does_not_hide_a_phone_number() {
+    let terms = Analyzer::new("standard", 3).unwrap().analyze_query("\u{202d}(202) 555-0143\u{202c}");
+    assert!(terms.contains(&"2025550143".to_owned()), "{terms:?}");
+}

@@ -168,7 +168,14 @@ fn find_word_end(text: &str, start: usize, version: u8) -> usize {
             _ => is_mark(character) || is_invisible(character),
         }
     };
-    text[start..].char_indices().find(is_end).map_or(text.len(), |(offset, _)| start + offset)
+    let end = text[start..].char_indices().find(is_end).map_or(text.len(), |(offset, _)| start + offset);
+    // A direction mark often follows a phone number.
+    let number = text[..end].trim_end_matches(is_invisible);
+    if version >= 3 && number.len() > start && number.ends_with(|last: char| last.is_ascii_digit()) {
+        number.len()
+    } else {
+        end
+    }
 }
 
 /// Returns whether `separator` is inside one number such as 1,000.50, unlike those of 10.0.0.1 and 12345,67890.

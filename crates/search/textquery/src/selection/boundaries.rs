@@ -58,8 +58,11 @@ impl Side {
             }
             "-" | "." | "+" | "%" | "::" => true,
             "'" => self.word.contains(is_digit),
-            // `48213/2` is one number, and `48213/48214` a list.
-            "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => true,
+            // `48213/2` is one number, but `48213/48214` and `555-0143/555-0199` are lists.
+            "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => {
+                let next_groups = self.rest.split(|next| !is_digit(next) && !"-.()".contains(next)).next();
+                self.word.len() + next_groups.map_or(0, count_digits) < *PHONE_DIGITS.start()
+            }
             gap => gap.contains(['_', '@']) && gap.chars().all(|next| "-.+_@".contains(next)),
         }
     }
@@ -124,8 +127,8 @@ impl FieldText {
             "." if !side.word.contains(is_digit) && !identifier.contains('.') => {
                 is_uppercase[range.start - 2] || !is_uppercase[range.start]
             }
-            // The local part of an address may have these, but in a URL a slash ends a segment.
-            "/" if is_address => !side.rest.contains('/'),
+            // The local part of an address may have these, but a slash ends a URL's segment or another address.
+            "/" if is_address => !side.rest.contains(['/', '@']),
             gap if is_address && !gap.is_empty() => {
                 !gap.contains("..") && gap.chars().all(|next| "!#$%&'*+-.?^_`{}~".contains(next))
             }

@@ -146,7 +146,11 @@ fn continues_number(text: &str, number: &Number, chunk: &Number) -> bool {
         let has_area_code = matches!(number.digit_count, 2 | 3) || last_group_length == 3;
         let max_digit_count = if has_area_code { MIN_NATIONAL_DIGITS } else { MIN_DIGITS };
         let is_id = number.digit_count >= 5 && number.digit_count == written.len();
-        return number.has_prefix || (!is_id && chunk.digit_count < max_digit_count && !gap.contains('('));
+        // `MA 02134 (202) 555-0143`
+        let is_postcode =
+            is_id && written.starts_with('0') && (gap.contains('(') || is_american_number(&text[chunk.range.clone()]));
+        return (number.has_prefix && !is_postcode)
+            || (!is_id && chunk.digit_count < max_digit_count && !gap.contains('('));
     }
     let lengths: Vec<_> = written.split(' ').map(count_digits).filter(|&length| length > 0).collect();
     let is_international = text[..number.range.start].ends_with('+');
@@ -161,4 +165,8 @@ fn continues_number(text: &str, number: &Number, chunk: &Number) -> bool {
     let is_complete = lengths == [3, 3, 4] || is_card || lengths.last() >= Some(&MIN_DIGITS) || is_repeated;
     let is_short = number.digit_count < MIN_NATIONAL_DIGITS && is_international;
     is_short || (gap == " " && !is_complete && chunk.digit_count < MIN_DIGITS)
+}
+
+fn is_american_number(text: &str) -> bool {
+    text.split(['-', '.']).map(str::len).eq([3, 3, 4])
 }

@@ -237,3 +237,21 @@ fn a_name_with_an_apostrophe_matches_its_possessive() {
     ];
     check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
 }
+
+#[test]
+fn an_identifier_is_whole_in_a_list_and_after_a_postcode() {
+    let cases: &[Case] = &[
+        (
+            "202-555-0143",
+            &[
+                "202-555-0143/202-555-0199",
+                "202-555-0199/202-555-0143",
+                "MA 02134 (202) 555-0143",
+                "02134 202-555-0143",
+            ],
+            &["202-555-0143/2"],
+        ),
+        ("jo@example.com", &["al@example.com/jo@example.com"], &["al/jo@example.com"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
