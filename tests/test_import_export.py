@@ -259,3 +259,23 @@ def test_resumed_import_does_not_halve_a_request_that_may_have_applied(cluster, 
         assert run_command(*command, cwd=tmp_path).returncode == 1
         assert (tmp_path / "rejected-rows.jsonl").read_text().count("may have applied") == 2
         assert [document["text"].count("\n") for document in cluster.scroll_documents(path).values()] == [1, 1]
+
+
+def test_later_part_of_a_batch_does_not_precede_a_failed_line(cluster, tmp_path):
+    (tmp_path / "rows").write_bytes(encode_lines({"id": "1", "text": text * 1000} for text in "ab"))
+
+    def fail_first_line(request, forward):
+        if len(request.body) > 2000:
+            return ProxyResponse(413)
+        if is_failing and b"aaa" in request.body:
+            item = {"error": {"code": "no_quorum", "message": "injected"}}
+            return ProxyResponse(200, json.dumps({"errors": True, "items": [item], "tokens": []}).encode())
+        return forward(request)
+
+    with Proxy(cluster.get_port(1), fail_first_line) as proxy:
+        path, is_failing = cluster.create_collection(), True
+        command = ("import", "tickets", "rows", "--url", proxy.url, "--checkpoint=checkpoint", "--retry-timeout=0")
+        assert "injected" in run_command(*command, cwd=tmp_path).stderr
+        is_failing = False
+        run_checked_command(*command, cwd=tmp_path)
+        assert cluster.scroll_documents(path)["1"]["text"].startswith("b")

@@ -10,7 +10,7 @@ use serde_json::Number;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::compile_pattern;
-use super::date::{FieldOrder, parse_date, parse_formatted_date};
+use super::date::{FieldOrder, parse_formatted_date, parse_ordered_date};
 use super::number::parse_number;
 use super::object::parse_array;
 
@@ -108,8 +108,7 @@ impl ColumnType {
                 (append_json(&Vec::from_iter(elements), json), "a list")
             }
             Self::Date(order) => {
-                let timestamp =
-                    parse_date(cell, *order == FieldOrder::YearMonthDay).and_then(|readings| readings[*order as usize]);
+                let timestamp = parse_ordered_date(cell, *order);
                 (timestamp.and_then(|timestamp| append_json(&timestamp.to_string(), json)), "a date in that order")
             }
             Self::FormattedDate(format) => {

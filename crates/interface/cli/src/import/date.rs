@@ -57,6 +57,14 @@ pub fn parse_date(cell: &str, starts_with_year: bool) -> Option<[Option<Timestam
     DATE_SHAPE.is_match(cell).then(|| parse_fields(cell, starts_with_year).unwrap_or_default())
 }
 
+/// Returns the value of a `cell` that is known to be a date in `order`, so that `15.03.24` is no version.
+pub fn parse_ordered_date(cell: &str, order: FieldOrder) -> Option<Timestamp> {
+    static SHORT_DATE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^\d\d?[.-]\d\d?[.-]\d\d$"));
+    let starts_with_year = order == FieldOrder::YearMonthDay;
+    let parse = if SHORT_DATE.is_match(cell) { parse_fields } else { parse_date };
+    parse(cell, starts_with_year)?[order as usize]
+}
+
 fn parse_fields(cell: &str, starts_with_year: bool) -> Option<[Option<Timestamp>; 3]> {
     let find_hour = |colon| cell[..colon].trim_end_matches(|c: char| c.is_ascii_digit()).len();
     let (date, time) = cell.split_at(cell.find(':').map_or(cell.len(), find_hour));

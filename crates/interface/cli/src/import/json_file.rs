@@ -34,7 +34,7 @@ impl JsonLayout {
         if rows_key.is_some() || elements.is_some_and(|elements| elements.starts_with(b"{")) {
             return Ok(Self::Arrays(rows_key.unwrap_or_default().to_owned()));
         }
-        let mut probe = Probe { mapping, is_row: false, candidates: Vec::new() };
+        let mut probe = Probe::new(mapping);
         let position = Position::default();
         let mut deserializer = create_deserializer(input.open_text(false)?, &position);
         // A value past the size of a row is a wrapper. Any other error recurs when the rows are read.
@@ -56,14 +56,17 @@ impl JsonLayout {
         let spans_lines = result.is_ok() && !is_on_first_line();
         let mut probe_next_value = || {
             position.row_byte_count.set(0);
-            let mut probe = Probe { mapping, is_row: false, candidates: Vec::new() };
+            let mut probe = Probe::new(mapping);
             result.as_ref().ok()?;
             Walk { path: "", handler: &mut probe }.deserialize(&mut deserializer).ok().map(|()| probe)
         };
         let second_value = probe_next_value();
         let shares_line = second_value.is_some() && is_on_first_line();
+        if second_value.is_none() {
+            probe.check_only_value()?;
+        }
         let later_values = std::iter::successors(second_value, |_| probe_next_value());
-        if probe.is_row || probe.candidates.is_empty() || !are_wrappers(later_values)? {
+        if probe.is_row() || probe.candidates.is_empty() || !are_wrappers(later_values)? {
             let has_lines = !(is_indented || spans_lines || shares_line || first_line.contains(&b'\r'));
             return Ok(if has_lines { Self::Lines } else { Self::Objects });
         }
@@ -111,9 +114,9 @@ fn are_wrappers<'a>(later_values: impl Iterator<Item = Probe<'a>>) -> Result<boo
     let (mut row_count, mut wrapper_count) = (0_u64, 1);
     for value in later_values {
         let has_array = !value.candidates.is_empty();
-        row_count += u64::from(value.is_row);
+        row_count += u64::from(value.is_row());
         wrapper_count += u64::from(has_array);
-        if value.is_row && (has_array || row_count > wrapper_count) {
+        if value.is_row() && (has_array || row_count > wrapper_count) {
             return Ok(false);
         }
     }
@@ -224,21 +227,50 @@ trait Handler {
 /// Finds out whether a value is a row, and else which of its arrays may hold the rows.
 struct Probe<'a> {
     mapping: &'a Mapping,
-    is_row: bool,
+    has_content: bool,
+    has_id: bool,
+    /// Whether a column holds an object with numbers as keys, as in the default layout of a pandas data frame.
+    has_row_numbers: bool,
     /// The paths of arrays, each with whether any of its objects has a content column, and an id column.
     candidates: Vec<((bool, bool), String)>,
 }
 
+impl<'a> Probe<'a> {
+    fn new(mapping: &'a Mapping) -> Self {
+        Self { mapping, has_content: false, has_id: false, has_row_numbers: false, candidates: Vec::new() }
+    }
+
+    fn is_row(&self) -> bool {
+        self.has_content || self.has_id
+    }
+
+    /// Fails if the file's only value has a column of a row, but more likely holds many rows.
+    fn check_only_value(&self) -> Result<()> {
+        const ONE_ROW: &str = "or enclose it in an array if it is one row";
+        ensure!(
+            !self.has_row_numbers,
+            "the object seems to hold columns; write it with `orient=\"records\"`, {ONE_ROW}"
+        );
+        match self.candidates.iter().find(|(rank, _)| *rank == (true, true) && self.has_content != self.has_id) {
+            Some((_, path)) => bail!("the object seems to wrap the rows in {path:?}; pass --rows-key, {ONE_ROW}"),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Handler for Probe<'_> {
     fn visit_key(&mut self, path: &str) {
-        let mut columns = self.mapping.iter_content_columns().chain(self.mapping.get_id_column());
-        self.is_row |= columns.any(|column| is_same_name(column, path));
+        let is_content = |path| self.mapping.iter_content_columns().any(|column| is_same_name(column, path));
+        self.has_content |= is_content(path);
+        self.has_id |= self.mapping.get_id_column().is_some_and(|column| is_same_name(column, path));
+        self.has_row_numbers |=
+            path.rsplit_once('.').is_some_and(|(parent, key)| key.parse::<u64>().is_ok() && is_content(parent));
     }
 
     fn visit_array<'de, A: SeqAccess<'de>>(&mut self, path: &str, mut elements: A) -> Result<(), A::Error> {
         let Some(first_element) = elements.next_element::<Box<RawValue>>()? else { return Ok(()) };
         let mut parents = self.mapping.iter_content_columns().filter_map(|column| column.rsplit_once('.'));
-        self.is_row |= parents.any(|(parent, _)| is_same_name(parent, path));
+        self.has_content |= parents.any(|(parent, _)| is_same_name(parent, path));
         let (mut has_content, mut has_id, candidate_count) = (false, false, self.candidates.len());
         let mut next_element = Some(first_element);
         while let Some(element) = next_element {

@@ -36,11 +36,12 @@ impl Read for RecordingReader<'_> {
     }
 }
 
-/// The header, and then the rows that are not blank.
+/// The header, and then the rows that are neither blank nor the header of a concatenated file.
 pub struct Records<'a> {
     reader: csv::Reader<RecordingReader<'a>>,
     dialect: Dialect,
     cells: ByteRecord,
+    header: Option<ByteRecord>,
 }
 
 pub struct Record<'a> {
@@ -56,7 +57,16 @@ impl<'a> Records<'a> {
         io::copy(&mut reader.by_ref().take(dialect.header_offset as u64), &mut io::sink())?;
         let reader = RecordingReader { reader, bytes: Vec::new(), offset: 0, record_offset: 0 };
         let reader = dialect.create_builder().buffer_capacity(BUFFER_BYTES).from_reader(reader);
-        Ok(Self { reader, dialect, cells: ByteRecord::new() })
+        Ok(Self { reader, dialect, cells: ByteRecord::new(), header: None })
+    }
+
+    fn repeats_header(&self) -> bool {
+        let is_name = |(name, cell): (&[u8], &[u8])| {
+            let cell = str::from_utf8(cell).map(|cell| cell.trim().trim_matches(['\u{feff}', '"']));
+            cell.is_ok_and(|cell| cell.as_bytes() == name.trim_ascii())
+        };
+        let header = self.header.as_ref().filter(|header| header.len() > 1 && header.len() == self.cells.len());
+        header.is_some_and(|header| header.iter().zip(&self.cells).all(is_name))
     }
 
     pub fn read_record(&mut self) -> Result<Option<Record<'_>>> {
@@ -66,10 +76,12 @@ impl<'a> Records<'a> {
             match self.reader.read_byte_record(&mut self.cells) {
                 Ok(false) => return Ok(None),
                 Ok(true) if matches!(self.cells.as_slice().trim_ascii(), b"" | b"\x1a") => {}
+                Ok(true) if self.repeats_header() => {}
                 Ok(true) => break line_number,
                 Err(error) => bail!("cannot read the row on line {line_number}: {error}"),
             }
         };
+        self.header.get_or_insert_with(|| self.cells.clone());
         let RecordingReader { bytes, offset, record_offset, .. } = self.reader.get_ref();
         let text = &bytes[(record_offset - offset) as usize..(self.reader.position().byte() - offset) as usize];
         let empty_line_count = text.iter().take_while(|&&byte| byte == self.dialect.terminator).count();

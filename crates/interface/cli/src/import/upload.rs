@@ -96,7 +96,13 @@ async fn write_lines(
                     }
                 }
                 result => {
-                    outcomes.extend(result?);
+                    let part_outcomes = result?;
+                    // A resumed import repeats the lines that failed for a transient cause, so no later part may precede them.
+                    let mut errors = part_outcomes.iter().filter_map(|outcome| outcome.clone().err());
+                    if errors.any(|error| ClientError::Api(error).is_transient()) {
+                        parts.clear();
+                    }
+                    outcomes.extend(part_outcomes);
                     continue;
                 }
             }

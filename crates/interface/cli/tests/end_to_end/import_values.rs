@@ -190,3 +190,21 @@ fn damaged_parquet_page_is_refused() {
     file[memchr::memmem::find(&file, b"refund 100").unwrap()] = b'R';
     assert!(convert_file(&file, &[]).unwrap_err().contains("checksum"));
 }
+
+#[test]
+fn an_object_with_many_rows_is_not_taken_for_one() {
+    expect_refusal(r#"{"text": "March", "tickets": [{"id": 1, "text": "a"}]}"#, "", "--rows-key");
+    expect_refusal(r#"{"id": "export", "tickets": [{"id": 1, "text": "a"}]}"#, "", "--rows-key");
+    expect_refusal(r#"{"text": {"0": "a", "1": "b"}}"#, "", "orient");
+}
+
+#[test]
+fn the_header_of_a_concatenated_file_is_no_row() {
+    assert_eq!(select_values("id,text\r\na,x\r\n\u{feff}id,text\r\nb,y\r\n", &[], "/id"), json!(["a", "b"]));
+}
+
+#[test]
+fn a_short_date_is_read_in_the_given_order() {
+    let dates = select_values("id,text,day\n1,a,15.03.24\n2,b,15.03.2024\n", &["--type=day=date:dmy"], "/metadata/day");
+    assert_eq!(dates[0], dates[1]);
+}
