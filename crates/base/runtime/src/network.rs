@@ -22,7 +22,18 @@ pub trait FrameSender: Send {
 /// The receiving half of a connection.
 pub trait FrameReceiver: Send {
     /// Returns the next frame. A closed connection is an error. Dropping the future loses no data.
-    fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>>;
+    fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>> {
+        Box::pin(async move {
+            loop {
+                if let Some(frame) = self.receive_part().await? {
+                    return Ok(frame);
+                }
+            }
+        })
+    }
+
+    /// Like [`Self::receive`], but returns `None` whenever bytes arrive that complete no frame.
+    fn receive_part(&mut self) -> BoxFuture<'_, io::Result<Option<Bytes>>>;
 }
 
 /// A connection. Dropping it, or both of its halves, closes it. Dropping the sending half alone may do so too.

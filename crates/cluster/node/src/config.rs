@@ -53,6 +53,8 @@ pub struct Tuning {
     pub reindex_batch_size: usize,
     /// How long the shards that a reindex has replaced answer retries. The promise for idempotency keys is 10 minutes.
     pub retired_shard_retention: Duration,
+    /// Whether the node connects through a third one to a peer that it cannot reach.
+    pub uses_relays: bool,
 }
 
 impl Default for Tuning {
@@ -67,6 +69,7 @@ impl Default for Tuning {
             slot_mode: SlotMode::default(),
             reindex_batch_size: 128,
             retired_shard_retention: Duration::from_secs(15 * 60),
+            uses_relays: true,
         }
     }
 }
@@ -90,6 +93,8 @@ impl Tuning {
             scrub_interval: Duration::from_secs(10),
             search_time_slice: Duration::from_nanos(1900),
             reindex_batch_size: 1,
+            // A cut link then keeps a node outdated for as long as a test needs.
+            uses_relays: false,
             ..Self::default()
         }
     }

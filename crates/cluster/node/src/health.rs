@@ -77,6 +77,7 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
         is_disk_full: multiraft.get_recovery().get_log().is_disk_full(),
         replicas: replicas.collect(),
         live_peers: Some(peers.filter(|&peer| multiraft.is_node_alive(peer)).collect()),
+        relayed_peers: multiraft.get_transport().list_relayed_peers(),
     }
 }
 
@@ -135,6 +136,11 @@ impl Survey {
         add_nodes(HealthCode::WalGrowing, "cannot truncate their write-ahead logs", &|node| {
             self.problems.get(&node).is_some_and(|problems| problems.is_wal_growing)
         });
+        for (node, report) in self.reports.iter().filter(|(_, report)| !report.relayed_peers.is_empty()) {
+            let peers = Vec::from_iter(&report.relayed_peers);
+            let message = format!("node {node} reaches the nodes {peers:?} only through another node");
+            reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
+        }
         let statuses = reasons.iter().map(|reason| match reason.code {
             HealthCode::Halted | HealthCode::NoLeader | HealthCode::NoWritableMajority => HealthStatus::Red,
             HealthCode::ApplyStalled if self.has_stalled_leader() => HealthStatus::Red,
@@ -188,9 +194,11 @@ impl Survey {
         self.reports.values().filter_map(move |report| report.replicas.get(&group))
     }
 
-    /// Returns whether `node`, which has answered, exchanges frames with `peer`.
+    /// Returns whether `node`, which has answered, exchanges frames with `peer` without a relay.
     fn has_link(&self, node: NodeId, peer: NodeId) -> bool {
-        node == peer || self.reports[&node].live_peers.as_ref().is_none_or(|peers| peers.contains(&peer))
+        let is_relayed = |node, peer| self.reports.get(&node).is_some_and(|it| it.relayed_peers.contains(&peer));
+        let is_live = self.reports[&node].live_peers.as_ref().is_none_or(|peers| peers.contains(&peer));
+        node == peer || (is_live && !is_relayed(node, peer) && !is_relayed(peer, node))
     }
 
     fn is_disk_full(&self, node: NodeId) -> bool {

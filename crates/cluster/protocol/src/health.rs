@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// Asks for [`NodeProblems`] after the [`NodeReport`]. A node of version 1 ignores the request's content.
 pub const PROBLEMS_REQUEST: &[u8] = &[1];
-/// Also asks for [`NodeReport::live_peers`] after the [`NodeProblems`]. It needs version 3.
+/// Also asks for [`NodeReport::live_peers`] and [`NodeReport::relayed_peers`] after the [`NodeProblems`].
+/// It needs version 3.
 const PEERS_REQUEST: &[u8] = &[2];
 
 /// Returns the request for all that every member of a cluster at `version` reports.
@@ -40,6 +41,9 @@ pub struct NodeReport {
     /// The peers with which the node exchanges frames, or `None` below version 3.
     #[serde(skip)]
     pub live_peers: Option<BTreeSet<NodeId>>,
+    /// The peers that the node has dialed through a relay.
+    #[serde(skip)]
+    pub relayed_peers: BTreeSet<NodeId>,
 }
 
 /// Returns the response to `request`.
@@ -47,7 +51,7 @@ pub fn encode_reply(request: &[u8], report: &NodeReport, problems: &NodeProblems
     let reply = postcard::to_stdvec(report)?;
     match request {
         PROBLEMS_REQUEST => postcard::to_extend(problems, reply),
-        PEERS_REQUEST => postcard::to_extend(&(problems, &report.live_peers), reply),
+        PEERS_REQUEST => postcard::to_extend(&(problems, &report.live_peers, &report.relayed_peers), reply),
         _ => Ok(reply),
     }
 }
@@ -58,7 +62,10 @@ pub fn decode_reply(reply: &[u8]) -> postcard::Result<(NodeReport, NodeProblems)
         (report, []) => Ok((report, NodeProblems::default())),
         (report, remainder) => match postcard::take_from_bytes(remainder)? {
             (problems, []) => Ok((report, problems)),
-            (problems, peers) => Ok((NodeReport { live_peers: postcard::from_bytes(peers)?, ..report }, problems)),
+            (problems, peers) => {
+                let (live_peers, relayed_peers) = postcard::from_bytes(peers)?;
+                Ok((NodeReport { live_peers, relayed_peers, ..report }, problems))
+            }
         },
     }
 }

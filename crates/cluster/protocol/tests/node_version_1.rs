@@ -118,7 +118,10 @@ fn health_reports_keep_their_bytes() {
         ReplicaHealth { replica: 7, is_ready: true, is_halted: false, led_configuration: Some(create_configuration()) };
     let halted = ReplicaHealth { replica: 8, is_ready: false, is_halted: true, led_configuration: None };
     let replicas = [(GroupId(414), leader), (GroupId(415), halted)].into();
-    assert_messages("health_report", [NodeReport { is_disk_full: true, replicas, live_peers: None }]);
+    assert_messages(
+        "health_report",
+        [NodeReport { is_disk_full: true, replicas, live_peers: None, relayed_peers: [].into() }],
+    );
 }
 
 #[test]

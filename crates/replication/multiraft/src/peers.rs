@@ -167,6 +167,7 @@ impl Peers {
             peer.detector.check_traffic(tick, || self.recovery.get_transport().count_received_frames(node));
             if peer.is_live && !peer.detector.is_live(tick) {
                 peer.is_live = false;
+                self.recovery.get_transport().report_silence(node);
                 expired.push(node);
             }
         }

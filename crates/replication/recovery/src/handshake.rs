@@ -161,7 +161,10 @@ impl Boot {
         let needs_description =
             node.is_some_and(|node| self.state.lock().peers.get(&node).is_some_and(|peer| peer.needs_description));
         let request = self.create_greeting(node, needs_description).await.ok_or(io::ErrorKind::Interrupted)?;
-        let response = self.transport.call_address(address, request, self.runtime.now() + timeout).await?;
+        let response = match node {
+            Some(node) => self.transport.call_node(node, address, request, timeout).await?,
+            None => self.transport.call_address(address, request, self.runtime.now() + timeout).await?,
+        };
         let greeting = Greeting::decode(&response).ok_or_else(|| io::Error::other("the peer is not ready"))?;
         let result = async {
             if let Some(node) = node.filter(|&node| node != greeting.sender) {

@@ -8,6 +8,7 @@ use raftsearch_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
 
 use crate::handshake::{Answer, Hello, receive_handshake, send_handshake};
+use crate::relay::start_relay;
 use crate::transport::Shared;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -52,11 +53,20 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
         Ok(Hello::Lane { recipient, .. }) if recipient != shared.node_id => {
             Answer::Refused(format!("the address belongs to node {}, not to node {recipient}", shared.node_id))
         }
-        Ok(Hello::Lane { cluster_id, .. }) if shared.cluster_id.get() != Some(&cluster_id) => {
+        Ok(Hello::Lane { cluster_id, .. } | Hello::Relay { cluster_id, .. })
+            if shared.cluster_id.get() != Some(&cluster_id) =>
+        {
             Answer::Refused(format!("node {} is not a member of cluster {cluster_id:016x}", shared.node_id))
         }
+        Ok(Hello::Relay { recipient, .. }) => {
+            let address = shared.peers.load().get(&recipient).and_then(|peer| peer.address.lock().clone());
+            match address {
+                Some(address) => return start_relay(shared, connection, &address).await,
+                None => Answer::Refused(format!("node {recipient} is unknown to the relay {}", shared.node_id)),
+            }
+        }
         Ok(Hello::Lane { sender, sender_process, lane, .. }) => {
-            let channel = shared.create_channel(sender, lane, sender_process, sender < shared.node_id);
+            let channel = shared.create_channel(sender, lane, sender_process, sender < shared.node_id, false);
             let peer = shared.peers.load().get(&sender).cloned();
             match peer {
                 Some(peer) if peer.should_install(&channel) => {

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::frame::{self, DuplicateFilter, FrameBuilder, MessageHeader, MessageKind};
 use crate::lease::{CallLease, FINISH_SERVICE, ResourceTable};
 use crate::pacer::FramePacer;
+use crate::progress::Progress;
 use crate::request::IncomingCall;
 use crate::transport::Shared;
 use crate::{AT_ONCE, CallError, Lane, MAX_MESSAGE_BYTES, NodeId, Request, Responder, SendError, ServiceId};
@@ -76,6 +77,8 @@ pub(crate) struct Channel {
     pub peer_process: u64,
     /// Whether the node with the lower id dialed.
     pub is_preferred: bool,
+    /// Whether this node dialed it through a relay.
+    pub is_relayed: bool,
     pub creation_time: Instant,
     state: Mutex<ChannelState>,
     pub resources: ResourceTable,
@@ -84,7 +87,9 @@ pub(crate) struct Channel {
     closed: Notify,
     ticks_since_send: AtomicU32,
     ticks_since_receive: AtomicU32,
+    /// It also counts the parts of a frame.
     pub received_frame_count: AtomicU32,
+    pub progress: Progress,
     metrics: LaneMetrics,
 }
 
@@ -94,6 +99,7 @@ impl Channel {
         lane: Lane,
         peer_process: u64,
         is_preferred: bool,
+        is_relayed: bool,
         metrics: LaneMetrics,
         clock: Arc<dyn Clock>,
     ) -> Arc<Self> {
@@ -102,6 +108,7 @@ impl Channel {
             lane,
             peer_process,
             is_preferred,
+            is_relayed,
             creation_time: clock.now(),
             state: Mutex::default(),
             resources: ResourceTable::default(),
@@ -111,6 +118,7 @@ impl Channel {
             ticks_since_send: AtomicU32::new(0),
             ticks_since_receive: AtomicU32::new(0),
             received_frame_count: AtomicU32::new(0),
+            progress: Progress::default(),
             metrics,
         })
     }
@@ -220,10 +228,12 @@ impl Channel {
     pub async fn read_frames(self: &Arc<Self>, receiver: &mut dyn FrameReceiver, shared: &Shared) -> io::Result<()> {
         let mut duplicate_filter = DuplicateFilter::default();
         loop {
-            let mut frame = receiver.receive().await?;
+            let mut frame = receiver.receive_part().await?.unwrap_or_default();
             self.ticks_since_receive.store(0, Ordering::Relaxed);
             self.received_frame_count.fetch_add(1, Ordering::Relaxed);
-            if !frame::take_frame_sequence(&mut frame).is_some_and(|number| duplicate_filter.accept_sequence(number)) {
+            let Some(sequence) = frame::take_frame_sequence(&mut frame) else { continue };
+            self.progress.received_sequence_end.fetch_max(sequence.saturating_add(1), Ordering::Relaxed);
+            if !duplicate_filter.accept_sequence(sequence) {
                 continue;
             }
             while !frame.is_empty() {
@@ -311,6 +321,8 @@ impl Channel {
         }
         let frame = state.frame.take_frame();
         state.in_flight_bytes = frame.len();
+        self.progress.sent_frame_count.fetch_add(1, Ordering::Relaxed);
+        self.progress.needs_measurement.fetch_or(frame.len() > frame::PING_FRAME_BYTES, Ordering::Relaxed);
         self.metrics.sent_messages.increment(std::mem::take(&mut state.message_count));
         self.metrics.sent_frames.increment(1);
         self.metrics.sent_bytes.increment(frame.len() as u64);

@@ -5,38 +5,64 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_runtime::{Connection, Instant, Runtime};
+use raftsearch_runtime::{Connection, Instant};
 
-use crate::Lane;
 use crate::handshake::{Answer, Hello, receive_handshake, send_handshake};
 use crate::peer::Peer;
+use crate::relay::{dial_with_fallback, probe_address};
 use crate::transport::Shared;
+use crate::{Lane, NodeId};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The timeout of an attempt doubles after each one that timed out: a lost packet costs little, and a slow network
 /// still connects.
-const MIN_DIAL_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const MIN_DIAL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the node with the higher id leaves the dialing to its peer.
 const FALLBACK_DELAY: Duration = Duration::from_millis(200);
+/// How often the direct link to a peer is probed while a relay replaces it.
+const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Connects to `address`, sends `hello` and returns the answer, which is not a refusal.
+/// How a node is reached.
+pub(crate) struct Route {
+    pub address: String,
+    /// The node, if `address` is that of a relay.
+    pub relay_to: Option<NodeId>,
+}
+
+impl Route {
+    pub fn create_direct(address: &str) -> Self {
+        Self { address: address.to_owned(), relay_to: None }
+    }
+}
+
+async fn exchange_handshakes(connection: &mut dyn Connection, hello: &Hello) -> io::Result<Answer> {
+    send_handshake(connection, hello).await?;
+    match receive_handshake(connection).await? {
+        Answer::Refused(reason) => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
+        answer => Ok(answer),
+    }
+}
+
+/// Connects over `route`, sends `hello` and returns the answer, which is not a refusal.
 pub(crate) async fn dial_address(
-    runtime: &Runtime,
-    address: &str,
+    shared: &Shared,
+    route: &Route,
     hello: &Hello,
     deadline: Instant,
 ) -> io::Result<(Box<dyn Connection>, Answer)> {
+    let runtime = &shared.runtime;
     let exchange = async {
         // TCP repeats an unanswered SYN after 1 s and then at doubling intervals, so a new attempt connects sooner.
-        let attempt = runtime.timeout_at(runtime.now() + MAX_DIAL_TIMEOUT, runtime.network.connect(address));
+        let attempt = runtime.timeout_at(runtime.now() + MAX_DIAL_TIMEOUT, runtime.network.connect(&route.address));
         let mut connection = attempt.await.map_err(|_| io::ErrorKind::TimedOut)??;
-        send_handshake(&mut *connection, hello).await?;
-        match receive_handshake(&mut *connection).await? {
-            Answer::Refused(reason) => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
-            answer => Ok((connection, answer)),
+        if let Some(recipient) = route.relay_to {
+            let hello = Hello::Relay { cluster_id: shared.get_cluster_id()?, recipient };
+            exchange_handshakes(&mut *connection, &hello).await?;
         }
+        let answer = exchange_handshakes(&mut *connection, hello).await?;
+        Ok((connection, answer))
     };
     runtime.timeout_at(deadline, exchange).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
@@ -53,10 +79,20 @@ pub(crate) async fn maintain_connections(shared: Arc<Shared>, peer: Arc<Peer>) {
         let Some(address) = peer.address.lock().clone() else { return peer.close_channels(&shared) };
         if peer.is_connected() {
             (retry_interval, dial_timeout) = (MIN_RETRY_INTERVAL, MIN_DIAL_TIMEOUT);
-            peer.changed.notified().await;
+            if !peer.is_relayed() {
+                peer.changed.notified().await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                () = peer.changed.notified() => continue,
+                () = wait_for_direct_link(&shared, &address) => {}
+            }
+            dial_missing_lanes(&shared, &peer, Route::create_direct(&address), MAX_DIAL_TIMEOUT).await.ok();
             continue;
         }
-        let Err(error) = dial_missing_lanes(&shared, &peer, &address, dial_timeout).await else { continue };
+        let dial = |route| dial_missing_lanes(&shared, &peer, route, dial_timeout);
+        let Err(error) = dial_with_fallback(&shared, peer.id, &address, dial).await else { continue };
         tracing::debug!(peer = peer.id, address, %error, "cannot connect to a peer");
         if error.kind() == io::ErrorKind::TimedOut {
             dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
@@ -66,33 +102,40 @@ pub(crate) async fn maintain_connections(shared: Arc<Shared>, peer: Arc<Peer>) {
     }
 }
 
+async fn wait_for_direct_link(shared: &Shared, address: &str) {
+    loop {
+        shared.runtime.sleep(DIRECT_PROBE_INTERVAL).await;
+        if probe_address(shared, address, MAX_DIAL_TIMEOUT).await {
+            return;
+        }
+    }
+}
+
 /// Dials the control lane first, so that a dead peer costs one attempt, and then the other lanes at once.
-async fn dial_missing_lanes(
-    shared: &Arc<Shared>,
-    peer: &Arc<Peer>,
-    address: &str,
-    timeout: Duration,
-) -> io::Result<()> {
-    dial_lane(shared, peer, address, Lane::Control, timeout).await?;
-    let results = join_all(Lane::ALL.map(|lane| dial_lane(shared, peer, address, lane, timeout))).await;
+async fn dial_missing_lanes(shared: &Arc<Shared>, peer: &Arc<Peer>, route: Route, timeout: Duration) -> io::Result<()> {
+    dial_lane(shared, peer, &route, Lane::Control, timeout).await?;
+    let results = join_all(Lane::ALL.map(|lane| dial_lane(shared, peer, &route, lane, timeout))).await;
     results.into_iter().collect()
 }
 
+/// Does nothing if `lane` is connected, unless a direct `route` can replace a relay.
 async fn dial_lane(
     shared: &Arc<Shared>,
     peer: &Arc<Peer>,
-    address: &str,
+    route: &Route,
     lane: Lane,
     timeout: Duration,
 ) -> io::Result<()> {
-    if peer.has_channel(lane) {
+    let is_relayed = route.relay_to.is_some();
+    if peer.channels[lane as usize].load().as_ref().is_some_and(|current| is_relayed || !current.is_relayed) {
         return Ok(());
     }
-    let cluster_id = *shared.cluster_id.get().ok_or_else(|| io::Error::other("the cluster id is not set"))?;
+    let cluster_id = shared.get_cluster_id()?;
     let hello =
         Hello::Lane { cluster_id, sender: shared.node_id, sender_process: shared.process, recipient: peer.id, lane };
-    let (connection, answer) = dial_address(&shared.runtime, address, &hello, shared.runtime.now() + timeout).await?;
+    let (connection, answer) = dial_address(shared, route, &hello, shared.runtime.now() + timeout).await?;
     let Answer::LaneAccepted { process } = answer else { return Err(io::ErrorKind::InvalidData.into()) };
-    peer.install_channel(shared, shared.create_channel(peer.id, lane, process, shared.node_id < peer.id), connection);
+    let channel = shared.create_channel(peer.id, lane, process, shared.node_id < peer.id, is_relayed);
+    peer.install_channel(shared, channel, connection);
     Ok(())
 }

@@ -13,6 +13,8 @@ use crate::ServiceId;
 const DATA_TAG: u8 = 0;
 const FRAME_HEADER_BYTES: usize = 9;
 const MESSAGE_HEADER_BYTES: usize = 14;
+/// The size of a frame that has only a ping.
+pub(crate) const PING_FRAME_BYTES: usize = FRAME_HEADER_BYTES + MESSAGE_HEADER_BYTES;
 
 /// What a message is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,4 +1,5 @@
-//! The first frame in each direction of a connection: a magic, the protocol version, and a `postcard` value.
+//! The first frame in each direction of a connection: a magic, the protocol version, a `postcard` value, and padding
+//! that every release ignores.
 
 use std::io;
 
@@ -11,6 +12,8 @@ use crate::{Lane, NodeId};
 
 const MAGIC: &[u8; 4] = b"RSPR";
 const PROTOCOL_VERSION: u8 = 1;
+/// It exceeds a jumbo packet, so that a link which drops large packets completes no handshake.
+pub(crate) const MIN_HANDSHAKE_BYTES: usize = 9 << 10;
 
 /// What the dialing side asks for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,6 +22,8 @@ pub(crate) enum Hello {
     Lane { cluster_id: u64, sender: NodeId, sender_process: u64, recipient: NodeId, lane: Lane },
     /// One call, whose response ends the connection.
     AddressCall(Bytes),
+    /// A connection to the peer `recipient`, on which another handshake follows. Versions 1 and 2 lack it.
+    Relay { cluster_id: u64, recipient: NodeId },
 }
 
 /// The accepting side's answer.
@@ -31,7 +36,9 @@ pub(crate) enum Answer {
 
 /// Sends `value` as a handshake frame.
 pub(crate) async fn send_handshake(connection: &mut dyn Connection, value: &impl Serialize) -> io::Result<()> {
-    connection.send(&[encode_handshake(value).into()]).await
+    let mut frame = encode_handshake(value);
+    frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES), 0);
+    connection.send(&[frame.into()]).await
 }
 
 pub(crate) fn encode_handshake(value: &impl Serialize) -> Vec<u8> {
@@ -40,7 +47,12 @@ pub(crate) fn encode_handshake(value: &impl Serialize) -> Vec<u8> {
 
 /// Receives a handshake frame. Fails with [`io::ErrorKind::InvalidData`] if the other side has another protocol.
 pub(crate) async fn receive_handshake<T: DeserializeOwned>(connection: &mut dyn Connection) -> io::Result<T> {
-    decode_handshake(&connection.receive().await?).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))
+    // A relay sends empty frames while it receives one.
+    let mut frame = Bytes::new();
+    while frame.is_empty() {
+        frame = connection.receive().await?;
+    }
+    decode_handshake(&frame).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))
 }
 
 pub(crate) fn decode_handshake<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {

@@ -13,6 +13,7 @@
 //! - Lanes connect only nodes of one cluster that were introduced by [`Transport::set_peer`]. Anybody else can reach
 //!   only the handler of [`Transport::register_address_handler`].
 //! - A peer is identified by what it says, and reached at the address given for it, never at a source address.
+//! - Two peers whose link is broken may connect through a third, which relays only to its own peers.
 //! - Every send queue is bounded.
 //!
 //! The crate knows nothing of what the messages mean.
@@ -27,6 +28,8 @@ mod io_thread;
 mod lease;
 mod pacer;
 mod peer;
+mod progress;
+mod relay;
 mod request;
 mod transport;
 #[cfg(test)]

@@ -14,6 +14,7 @@ use raftsearch_runtime::Connection;
 use tokio::sync::Notify;
 
 use crate::channel::Channel;
+use crate::progress::start_measurement;
 use crate::transport::Shared;
 use crate::{Lane, NodeId, PeerEvent};
 
@@ -97,10 +98,11 @@ impl Peer {
     }
 
     /// Sends pings on idle lanes, and closes all lanes if one has been silent for too long.
-    pub fn advance_tick(&self, shared: &Shared) {
+    pub fn advance_tick(self: &Arc<Self>, shared: &Arc<Shared>) {
         for channel in self.list_channels() {
             let (ping_ticks, timeout_ticks) = get_idle_ticks(channel.lane);
-            if channel.advance_tick(ping_ticks) >= timeout_ticks {
+            let silent_ticks = channel.advance_tick(ping_ticks);
+            if silent_ticks >= timeout_ticks {
                 tracing::warn!(
                     peer = self.id,
                     lane = channel.lane.get_name(),
@@ -108,10 +110,23 @@ impl Peer {
                 );
                 return self.close_channels(shared);
             }
+            // On a lane of calls, one end of a stalled connection receives nothing.
+            if channel.lane == Lane::Replication || (channel.lane != Lane::Control && silent_ticks > 1) {
+                start_measurement(shared, self, channel);
+            }
         }
     }
 
-    fn list_channels(&self) -> impl Iterator<Item = Arc<Channel>> {
+    pub fn is_relayed(&self) -> bool {
+        self.list_channels().any(|channel| channel.is_relayed)
+    }
+
+    pub fn count_received_frames(&self) -> u32 {
+        let counts = self.list_channels().map(|channel| channel.received_frame_count.load(Ordering::Relaxed));
+        counts.fold(0, u32::wrapping_add)
+    }
+
+    pub fn list_channels(&self) -> impl Iterator<Item = Arc<Channel>> {
         self.channels.iter().filter_map(ArcSwapOption::load_full)
     }
 
@@ -137,7 +152,7 @@ impl Peer {
     }
 }
 
-fn spawn_for_lane(shared: &Shared, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
+pub(crate) fn spawn_for_lane(shared: &Shared, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
     match lane {
         Lane::Control | Lane::Replication => shared.io_thread.spawn(task),
         Lane::Request | Lane::Bulk => shared.runtime.spawn(task),

@@ -1,8 +1,10 @@
 //! The transport's public operations.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
@@ -12,11 +14,14 @@ use raftsearch_runtime::{BoxFuture, HashMap, Instant, Runtime};
 use tokio::sync::oneshot;
 
 use crate::channel::{Channel, LaneMetrics, PendingCall};
+use crate::dialer::{self, Route};
 use crate::frame::{MessageHeader, MessageKind};
 use crate::handshake::{Answer, Hello};
 use crate::io_thread::IoThread;
 use crate::peer::{Peer, TICK_INTERVAL};
-use crate::{AT_ONCE, CallError, CallLease, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, dialer};
+use crate::{
+    AT_ONCE, CallError, CallLease, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, progress, relay,
+};
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
 type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync>;
@@ -29,6 +34,7 @@ pub(crate) struct Shared {
     /// A random id that tells this process from other processes of the same node.
     pub process: u64,
     pub cluster_id: OnceLock<u64>,
+    pub uses_relays: AtomicBool,
     pub io_thread: IoThread,
     pub peers: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
     /// Indexed by service id.
@@ -54,9 +60,57 @@ impl Drop for HandlerGuard {
 }
 
 impl Shared {
-    pub fn create_channel(&self, peer: NodeId, lane: Lane, peer_process: u64, is_preferred: bool) -> Arc<Channel> {
+    pub fn create_channel(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        peer_process: u64,
+        is_preferred: bool,
+        is_relayed: bool,
+    ) -> Arc<Channel> {
         let metrics = self.lane_metrics[lane as usize].clone();
-        Channel::new(peer, lane, peer_process, is_preferred, metrics, self.runtime.clock.clone())
+        Channel::new(peer, lane, peer_process, is_preferred, is_relayed, metrics, self.runtime.clock.clone())
+    }
+
+    pub fn get_cluster_id(&self) -> io::Result<u64> {
+        self.cluster_id.get().copied().ok_or_else(|| io::Error::other("the cluster id is not set"))
+    }
+
+    pub fn get_channel(&self, peer: NodeId, lane: Lane) -> Result<Arc<Channel>, SendError> {
+        let peers = self.peers.load();
+        peers.get(&peer).and_then(|peer| peer.channels[lane as usize].load_full()).ok_or(SendError::NotConnected)
+    }
+
+    /// Queues a call on the control lane at once, and returns the future of its response.
+    pub fn call_control(
+        self: &Arc<Self>,
+        peer: NodeId,
+        service: ServiceId,
+        payload: &[u8],
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
+        self.start_call(peer, Lane::Control, service, payload, CallTimes::new(self.runtime.now() + timeout), |_| ()).1
+    }
+
+    /// Returns the result of `inspect_call` if the call was queued, and the future of its response.
+    fn start_call<T>(
+        self: &Arc<Self>,
+        peer: NodeId,
+        lane: Lane,
+        service: ServiceId,
+        payload: &[u8],
+        CallTimes { send_by, deadline }: CallTimes,
+        inspect_call: fn(&PendingCall) -> T,
+    ) -> (Option<T>, impl Future<Output = Result<Bytes, CallError>> + Send + use<T>) {
+        let sent_at = self.runtime.now();
+        let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        let call =
+            self.get_channel(peer, lane).and_then(|channel| channel.start_call(service, timeout_ms, payload, send_by));
+        let shared = Arc::clone(self);
+        (call.as_ref().ok().map(inspect_call), async move {
+            let response = call?.wait_for_response(&shared.runtime, sent_at);
+            shared.runtime.timeout_at(deadline, response).await.unwrap_or(Err(CallError::Timeout))
+        })
     }
 
     pub fn publish_event(&self, event: PeerEvent) {
@@ -108,6 +162,7 @@ impl Transport {
             node_id,
             process: runtime.random.generate_u64(),
             cluster_id: OnceLock::new(),
+            uses_relays: AtomicBool::new(false),
             io_thread: IoThread::start(&runtime),
             peers: ArcSwap::default(),
             handlers: (0..=ServiceId::MAX).map(|_| ArcSwapOption::empty()).collect(),
@@ -119,6 +174,15 @@ impl Transport {
             disconnections: metrics::counter!("raftsearch_transport_disconnections_total"),
             runtime,
         });
+        let services: [(_, fn(&Arc<Shared>, Request)); 2] = [
+            (progress::PROGRESS_SERVICE, progress::answer_progress_call),
+            (relay::REACHABILITY_SERVICE, relay::answer_reachability_call),
+        ];
+        for (service, answer_call) in services {
+            let handler_shared = Arc::clone(&shared);
+            let handler: Handler = Box::new(move |request| answer_call(&handler_shared, request));
+            shared.handlers[usize::from(service)].store(Some(Arc::new(handler)));
+        }
         let (result_sender, result_receiver) = oneshot::channel();
         let (task_shared, address) = (Arc::clone(&shared), listen_address.to_owned());
         let guard = HandlerGuard(Arc::clone(&shared));
@@ -215,7 +279,7 @@ impl Transport {
     /// Queues a one-way message. Does not block.
     pub fn send(&self, peer: NodeId, lane: Lane, service: ServiceId, payload: &[u8]) -> Result<(), SendError> {
         let header = MessageHeader { service, ..MessageHeader::new(MessageKind::OneWay) };
-        self.get_channel(peer, lane)?.send_message(header, payload)
+        self.shared.get_channel(peer, lane)?.send_message(header, payload)
     }
 
     /// Queues a call at once, before the future of its response is polled. Dropping the future abandons the call.
@@ -239,7 +303,7 @@ impl Transport {
         payload: &[u8],
         times: CallTimes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
-        self.start_call(peer, lane, service, payload, times, |_| ()).1
+        self.shared.start_call(peer, lane, service, payload, times, |_| ()).1
     }
 
     /// Like [`Transport::call_within`], but the callee learns when the future or the returned lease is dropped.
@@ -251,7 +315,7 @@ impl Transport {
         payload: &[u8],
         times: CallTimes,
     ) -> impl Future<Output = Result<(Bytes, CallLease), CallError>> + Send + use<> {
-        let (lease, response) = self.start_call(peer, lane, service, payload, times, PendingCall::create_lease);
+        let (lease, response) = self.shared.start_call(peer, lane, service, payload, times, PendingCall::create_lease);
         async move {
             let (response, mut lease) = (response.await?, lease.ok_or(CallError::Lost)?);
             lease.is_answered = true;
@@ -259,31 +323,20 @@ impl Transport {
         }
     }
 
-    /// Returns the result of `inspect_call` if the call was queued, and the future of its response.
-    fn start_call<T>(
-        &self,
-        peer: NodeId,
-        lane: Lane,
-        service: ServiceId,
-        payload: &[u8],
-        CallTimes { send_by, deadline }: CallTimes,
-        inspect_call: fn(&PendingCall) -> T,
-    ) -> (Option<T>, impl Future<Output = Result<Bytes, CallError>> + Send + use<T>) {
-        let sent_at = self.shared.runtime.now();
-        let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
-        let call =
-            self.get_channel(peer, lane).and_then(|channel| channel.start_call(service, timeout_ms, payload, send_by));
-        let shared = Arc::clone(&self.shared);
-        (call.as_ref().ok().map(inspect_call), async move {
-            let response = call?.wait_for_response(&shared.runtime, sent_at);
-            shared.runtime.timeout_at(deadline, response).await.unwrap_or(Err(CallError::Timeout))
-        })
-    }
-
     /// Makes one call over a connection of its own to whichever node listens on `address`, in any cluster or none.
     /// A refusal has the kind [`io::ErrorKind::PermissionDenied`].
     pub async fn call_address(&self, address: &str, payload: Bytes, deadline: Instant) -> io::Result<Bytes> {
-        match dialer::dial_address(&self.shared.runtime, address, &Hello::AddressCall(payload), deadline).await? {
+        self.call_over_route(Route::create_direct(address), payload, deadline).await
+    }
+
+    /// Like [`Self::call_address`] for the address of `node`, but a failed link is followed by an attempt over a relay.
+    pub async fn call_node(&self, node: NodeId, address: &str, payload: Bytes, timeout: Duration) -> io::Result<Bytes> {
+        let call = |route| self.call_over_route(route, payload.clone(), self.shared.runtime.now() + timeout);
+        relay::dial_with_fallback(&self.shared, node, address, call).await
+    }
+
+    async fn call_over_route(&self, route: Route, payload: Bytes, deadline: Instant) -> io::Result<Bytes> {
+        match dialer::dial_address(&self.shared, &route, &Hello::AddressCall(payload), deadline).await? {
             (_, Answer::Response(response)) => Ok(response),
             _ => Err(io::ErrorKind::InvalidData.into()),
         }
@@ -302,15 +355,36 @@ impl Transport {
         connected
     }
 
-    /// Returns a number that changes whenever a frame from `peer` arrives on any lane.
+    /// Returns a number that changes whenever bytes from `peer` arrive on any lane.
     pub fn count_received_frames(&self, peer: NodeId) -> u32 {
-        let channels = Lane::ALL.into_iter().filter_map(|lane| self.get_channel(peer, lane).ok());
-        channels.fold(0, |sum, channel| sum.wrapping_add(channel.received_frame_count.load(Ordering::Relaxed)))
+        self.shared.peers.load().get(&peer).map_or(0, |peer| peer.count_received_frames())
+    }
+
+    /// Returns when `lane` last had a backlog that was moving. With an earlier release, that is whenever it is in use.
+    pub fn get_last_transfer_time(&self, peer: NodeId, lane: Lane) -> Option<Instant> {
+        *self.shared.get_channel(peer, lane).ok()?.progress.transfer_time.lock()
+    }
+
+    /// Lets this node connect to a peer through another. Every peer must be of a release with version 3.
+    pub fn enable_relays(&self) {
+        self.shared.uses_relays.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the peers that this node has dialed through a relay.
+    pub fn list_relayed_peers(&self) -> BTreeSet<NodeId> {
+        self.shared.peers.load().values().filter(|peer| peer.is_relayed()).map(|peer| peer.id).collect()
+    }
+
+    /// States that frames of `peer` are overdue. If only the link has failed, a relay then replaces it sooner.
+    pub fn report_silence(&self, peer: NodeId) {
+        if let Some(peer) = self.shared.peers.load().get(&peer) {
+            self.shared.io_thread.spawn(relay::close_broken_link(Arc::clone(&self.shared), Arc::clone(peer)));
+        }
     }
 
     /// Returns the bytes of a lane that the socket has not taken yet.
     pub fn get_queued_bytes(&self, peer: NodeId, lane: Lane) -> usize {
-        self.get_channel(peer, lane).map_or(0, |channel| channel.get_queued_bytes())
+        self.shared.get_channel(peer, lane).map_or(0, |channel| channel.get_queued_bytes())
     }
 
     /// Starts to close the listener and all connections, and to drop all handlers, listeners and tasks.
@@ -331,14 +405,9 @@ impl Transport {
         self.close();
         self.shared.io_thread.wait_until_stopped().await;
     }
-
-    fn get_channel(&self, peer: NodeId, lane: Lane) -> Result<Arc<Channel>, SendError> {
-        let peers = self.shared.peers.load();
-        peers.get(&peer).and_then(|peer| peer.channels[lane as usize].load_full()).ok_or(SendError::NotConnected)
-    }
 }
 
-async fn advance_ticks(shared: &Shared) {
+async fn advance_ticks(shared: &Arc<Shared>) {
     loop {
         shared.runtime.sleep(TICK_INTERVAL).await;
         shared.peers.load().values().for_each(|peer| peer.advance_tick(shared));

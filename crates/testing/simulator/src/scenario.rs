@@ -124,5 +124,6 @@ fn sample_tuning(generator: &mut Generator) -> Tuning {
     tuning.index.block_cache = BlockCache::new(16 * raft.entry_cache_bytes);
     // Half of the runs forward their searches.
     tuning.slot_mode = if generator.random() { SlotMode::Always } else { SlotMode::Automatic };
+    tuning.uses_relays = choose(generator, &[true, true, false]);
     tuning
 }

@@ -88,16 +88,15 @@ impl<R> StreamReceiver<R> {
 }
 
 impl<R: AsyncRead + Send + Unpin> FrameReceiver for StreamReceiver<R> {
-    fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>> {
+    fn receive_part(&mut self) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
         Box::pin(async move {
-            loop {
-                if let Some(frame) = self.take_frame()? {
-                    return Ok(frame);
-                }
-                if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                    return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection"));
-                }
+            if let Some(frame) = self.take_frame()? {
+                return Ok(Some(frame));
             }
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection"));
+            }
+            self.take_frame()
         })
     }
 }
@@ -124,8 +123,8 @@ impl<S: Stream> FrameSender for FramedConnection<S> {
 }
 
 impl<S: Stream> FrameReceiver for FramedConnection<S> {
-    fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>> {
-        self.receiver.receive()
+    fn receive_part(&mut self) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
+        self.receiver.receive_part()
     }
 }
 

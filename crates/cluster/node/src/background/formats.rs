@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
+use raftsearch_model::FormatVersion;
 use raftsearch_multiraft::GroupId;
 use raftsearch_shard::Command;
 
@@ -27,6 +28,9 @@ pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
     loop {
         let version = member.catalog.get_cluster_version();
         metrics::gauge!("raftsearch_cluster_version").set(u8::from(version));
+        if version >= FormatVersion::V3 && member.config.tuning.uses_relays {
+            member.multiraft.get_transport().enable_relays();
+        }
         if recorded_version != Some(version) && recovery.raise_cluster_version(version).await {
             tracing::info!("the cluster is at version {version}");
             recorded_version = Some(version);

@@ -2,15 +2,13 @@
 //! are answered.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use raftsearch_model::LogIndex;
+use raftsearch_transport::Lane;
 
 use super::{Context, Group};
 use crate::Member;
 
-/// A leader's uncommitted entries get the time that their transfer takes at this rate, before it resigns.
-const MIN_REPLICATION_BYTES_PER_SECOND: f64 = 1e6;
 /// A follower lags once it may lack entries that were committed this many quorum timeouts ago. It outlasts a failover.
 const MAX_LAG_QUORUM_TIMEOUTS: u64 = 3;
 
@@ -54,13 +52,18 @@ impl Stalls {
     }
 }
 
+/// The timeout is just below the 2 s within which a shard without a majority refuses writes.
+fn get_commit_timeout_ticks(context: &Context) -> u64 {
+    context.quorum_ticks * 7 / 4
+}
+
 impl Group {
     pub(super) fn measure_stalls(&mut self, context: &Context) {
         let (log, applied_index) = (&self.raft.raft_log, self.handle.get_applied_index());
         let has_uncommitted_entries = self.is_leader() && log.committed < log.last_index();
         self.stalls.commit.record_tick(context.tick, log.committed, has_uncommitted_entries);
         self.stalls.apply.record_tick(context.tick, applied_index, applied_index < self.dispatched_index);
-        self.handle.is_commit_stalled.store(self.is_commit_stalled(context, 0), Relaxed);
+        self.handle.is_commit_stalled.store(self.is_commit_stalled(context), Relaxed);
         if let Some((_, tick)) = self.stalls.awaited_commit.take_if(|(index, _)| *index <= applied_index) {
             self.stalls.caught_up_tick = self.stalls.caught_up_tick.max(tick);
         }
@@ -72,10 +75,9 @@ impl Group {
         self.handle.is_lagging.store(is_lagging, Relaxed);
     }
 
-    /// Returns whether this leader has waited for a majority for `extra_ticks` beyond the timeout, which is just below
-    /// the 2 s within which a shard without a majority refuses writes. A sole voter waits for no other.
-    fn is_commit_stalled(&self, context: &Context, extra_ticks: u64) -> bool {
-        self.stalls.commit.count_ticks(context) >= context.quorum_ticks * 7 / 4 + extra_ticks
+    /// Returns whether this leader has waited too long for a majority. A sole voter waits for no other.
+    fn is_commit_stalled(&self, context: &Context) -> bool {
+        self.stalls.commit.count_ticks(context) >= get_commit_timeout_ticks(context)
             && self.configuration.iter_voters().count() > 1
     }
 
@@ -86,16 +88,22 @@ impl Group {
         self.stalls.apply.count_ticks(context) > timeout_ticks || context.tick < self.stalls.penalty_end_tick
     }
 
-    /// Resigns if this leader commits nothing, while healthy followers are a quorum without it. Returns whether it did.
+    /// Resigns if this leader commits nothing, no slow link explains that, and healthy followers are a quorum without it.
+    /// Returns whether it did.
     pub(super) fn resign_if_commit_is_stalled(&mut self, context: &mut Context) -> bool {
-        let transfer_seconds = context.shared.unapplied_bytes.load(Relaxed) as f64 / MIN_REPLICATION_BYTES_PER_SECOND;
-        let count_transfer_ticks = || context.shared.tuning.count_ticks(Duration::from_secs_f64(transfer_seconds));
+        let timeout = context.shared.tuning.heartbeat_interval * get_commit_timeout_ticks(context) as u32;
+        let is_transferring = |voter: &Member| {
+            let transport = context.peers.get_recovery().get_transport();
+            transport
+                .get_last_transfer_time(voter.node, Lane::Replication)
+                .is_some_and(|time| context.now < time + timeout)
+        };
         let is_healthy_follower = |voter: &Member| {
             self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         };
         let must_resign = self.handle.is_commit_stalled()
-            && self.is_commit_stalled(context, count_transfer_ticks())
+            && !self.configuration.iter_voters().any(is_transferring)
             && self.configuration.has_quorum(is_healthy_follower);
         if must_resign {
             tracing::warn!(group = %self.id, "resigning, because followers answer heartbeats but store no entries");

@@ -16,11 +16,13 @@ use crate::process::Process;
 
 /// A sender waits while more than this has not been received, as with full socket buffers.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
+/// The time between the arrivals of the parts of a frame on a link with limited throughput.
+const PART_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct PipeState {
-    /// Frames with their arrival times, in order of arrival.
-    frames: VecDeque<(Duration, Bytes)>,
+    /// Frames with their arrival times, in order of arrival. `None` is a part that completes no frame.
+    frames: VecDeque<(Duration, Option<Bytes>)>,
     buffered_bytes: usize,
     /// When the last frame has left the sender, under the link's throughput limit.
     busy_until: Duration,
@@ -55,11 +57,11 @@ impl Pipe {
         self.network.scheduler.get_time()
     }
 
-    fn enqueue(self: &Arc<Self>, state: &mut PipeState, arrival: Duration, frame: &Bytes) {
+    fn enqueue(self: &Arc<Self>, state: &mut PipeState, arrival: Duration, frame: Option<&Bytes>) {
         let index = state.frames.partition_point(|(other, _)| *other <= arrival);
         let is_timer_set = index > 0 && state.frames[index - 1].0 == arrival && arrival > self.get_time();
-        state.frames.insert(index, (arrival, frame.clone()));
-        state.buffered_bytes += frame.len();
+        state.frames.insert(index, (arrival, frame.cloned()));
+        state.buffered_bytes += frame.map_or(0, Bytes::len);
         if !is_timer_set {
             self.network.scheduler.wake_at(arrival, self.clone().into());
         }
@@ -75,6 +77,7 @@ impl Pipe {
         for frame in frames {
             scheduler.trace(frame);
             state.busy_until = state.busy_until.max(self.get_time());
+            let mut part_arrival = state.busy_until + latency + PART_INTERVAL;
             if let Some(bytes_per_second) = conditions.bytes_per_second {
                 state.busy_until += Duration::from_secs_f64(frame.len() as f64 / bytes_per_second as f64);
             }
@@ -84,11 +87,15 @@ impl Pipe {
             if is_too_large || scheduler.sample_event(conditions.loss_probability) {
                 continue;
             }
+            while part_arrival < state.busy_until + latency {
+                self.enqueue(state, part_arrival, None);
+                part_arrival += PART_INTERVAL;
+            }
             if scheduler.sample_event(conditions.duplication_probability) {
-                self.enqueue(state, arrival + sample_delay(), frame);
+                self.enqueue(state, arrival + sample_delay(), Some(frame));
             }
             let is_reordered = scheduler.sample_event(conditions.reorder_probability);
-            self.enqueue(state, if is_reordered { arrival + sample_delay() } else { arrival }, frame);
+            self.enqueue(state, if is_reordered { arrival + sample_delay() } else { arrival }, Some(frame));
         }
     }
 
@@ -135,7 +142,7 @@ impl Pipe {
         Poll::Pending
     }
 
-    fn poll_frame(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
+    fn poll_frame(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let mut state = self.state.lock();
         if state.is_receiver_closed {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
@@ -150,7 +157,7 @@ impl Pipe {
         let Some((_, frame)) = state.frames.pop_front() else {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         };
-        state.buffered_bytes -= frame.len();
+        state.buffered_bytes -= frame.as_ref().map_or(0, Bytes::len);
         drop(state);
         self.wake_sender();
         Poll::Ready(Ok(frame))
@@ -209,7 +216,7 @@ impl FrameSender for Sender {
 struct Receiver(Arc<Endpoint>);
 
 impl FrameReceiver for Receiver {
-    fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>> {
+    fn receive_part(&mut self) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
         Box::pin(poll_fn(|context| self.0.incoming.poll_frame(context)))
     }
 }
@@ -223,8 +230,8 @@ impl FrameSender for SimulatedConnection {
 }
 
 impl FrameReceiver for SimulatedConnection {
-    fn receive(&mut self) -> BoxFuture<'_, io::Result<Bytes>> {
-        self.1.receive()
+    fn receive_part(&mut self) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
+        self.1.receive_part()
     }
 }
 
