@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import os
-import random
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume, find_files_containing, flip_byte, inject_fault
+from support.disks import MemoryVolume, find_files_containing, flip_byte
 from support.requests import encode_lines
 from support.system import poll_until, run_command, wait_until
 
@@ -97,35 +96,6 @@ def test_shard_elects_a_leader_while_every_disk_is_full():
                 fill_volume(volume)
                 cluster.start_node(node)
             assert poll_until(lambda: cluster.send(*request).status == 200, 10), cluster.send(*request)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a stalled apply or sync moves a leadership")
-def test_idle_shard_serves_documents_while_the_reads_of_its_leader_hang():
-    generator = random.Random(1)
-    with Cluster(arguments=("--cores", "2", "--max-cache-mib", "2")) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": id, "text": generator.randbytes(500).hex()} for id in range(8000)])
-        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
-        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
-
-        def read_documents():
-            ids = generator.sample(range(8000), 30)
-            return all(cluster.read_json(f"{collection}/documents/{id}", leader % 3 + 1) for id in ids)
-
-        with inject_fault(cluster, [leader], "pread64", "delay_enter=15s"):
-            assert poll_until(read_documents, 8)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a candidate times out before the slow vote arrives")
-def test_election_with_a_slow_voter_ends_within_five_syncs():
-    with Cluster() as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1"}])
-        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
-        slow_node, healthy_node = (node for node in cluster.nodes if node != leader)
-        with inject_fault(cluster, [slow_node], "fdatasync", "delay_enter=3s"):
-            cluster.stop_node(leader)
-            assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", healthy_node), 15)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a majority frees a shard's quarantined files")

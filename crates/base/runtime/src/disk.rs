@@ -112,4 +112,9 @@ pub trait Disk: Send + Sync {
 
     /// Returns the size of the file system that contains `path`.
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+
+    /// Returns a number that identifies the oldest read of a file that has not returned yet.
+    fn get_oldest_pending_read(&self) -> Option<u64> {
+        None
+    }
 }

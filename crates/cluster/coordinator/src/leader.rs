@@ -25,6 +25,8 @@ const MAX_RETRY_MARGIN: Duration = Duration::from_millis(100);
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the first attempt waits for a live node. Each further attempt waits twice as long.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A repeated entry is replicated again. So the first attempt also waits for a transfer at this rate, up to half of its time.
+const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 125e3;
 
 /// How to reach one Raft group.
 pub struct GroupRoute {
@@ -90,7 +92,9 @@ impl Coordinator {
         let is_proposal = matches!(action, LeaderAction::Propose(_));
         let retry_margin = MAX_RETRY_MARGIN.min((deadline - self.runtime.now()) / 10);
         let mut is_unresolved = false;
-        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
+        let entry_bytes = if let LeaderAction::Propose(entry) = &action { entry.len() } else { 0 };
+        let transfer_time = Duration::from_secs_f64(entry_bytes as f64 / MIN_TRANSFER_BYTES_PER_SECOND);
+        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT.max(transfer_time.min((deadline - self.runtime.now()) / 2));
         let mut backoff = MIN_BACKOFF;
         let mut asked = SmallVec::<[NodeId; 6]>::new();
         let mut may_have_leader = false;

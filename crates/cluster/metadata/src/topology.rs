@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use raftsearch_model::NodeId;
 
-use crate::ClusterState;
 use crate::state::PLACEMENT_GROUP_COUNT;
+use crate::{ClusterState, Collection, NodeRecord};
 
 /// Placement groups count as zones only if each has this many nodes. A lone node would have to hold every shard.
 const MIN_PLACEMENT_GROUP_SIZE: usize = 2;
+/// Of fewer nodes, any two hold a full copy of a collection with three replicas.
+const MIN_NODES_FOR_GROUPED_SEARCHES: usize = 5;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Domain<'a> {
@@ -33,6 +35,25 @@ impl Topology {
             let members = nodes.iter().filter(|(_, record)| record.zone.is_none() && record.placement_group == group);
             members.count() >= MIN_PLACEMENT_GROUP_SIZE
         });
+        Self::assign_domains(nodes, uses_groups)
+    }
+
+    /// Describes the domains that searches of `collection` prefer. When one placement group becomes too small to count,
+    /// the others keep their full copies, so a search that stays within its group still asks the fewest nodes.
+    pub fn create_for_searches(state: &ClusterState, collection: &Collection) -> Self {
+        let topology = Self::new(state, |_| false);
+        let has_full_copy = |group| {
+            let is_member = |node| state.nodes.get(node).is_some_and(|record| record.placement_group == group);
+            collection.shards.iter().all(|shard| shard.target.voters.iter().any(is_member))
+        };
+        let node_count = topology.domains.len();
+        let keeps_groups = topology.domain_sizes.len() == node_count
+            && node_count >= MIN_NODES_FOR_GROUPED_SEARCHES
+            && (0..PLACEMENT_GROUP_COUNT).any(has_full_copy);
+        if keeps_groups { Self::assign_domains(state.nodes.iter().collect(), true) } else { topology }
+    }
+
+    fn assign_domains(nodes: Vec<(&NodeId, &NodeRecord)>, uses_groups: bool) -> Self {
         let mut indexes = BTreeMap::new();
         let mut topology = Self { domains: BTreeMap::new(), domain_sizes: Vec::new() };
         for (&node, record) in nodes {

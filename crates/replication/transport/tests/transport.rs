@@ -393,3 +393,24 @@ fn connections_that_only_the_higher_node_lost_are_replaced_at_once() {
         assert_eq!(nodes[0].call(1, ECHO, b"abc").await.unwrap(), "abc");
     });
 }
+
+#[test]
+fn a_slow_relay_replaces_a_link_for_as_long_as_that_drops_large_frames() {
+    let cluster = Cluster::new(1, 3);
+    cluster.simulation.block_on(async {
+        let nodes = join_all((0..3).map(|id| cluster.start_node(id, CLUSTER_ID))).await;
+        nodes.iter().for_each(|node| node.transport.enable_relays());
+        cluster.wait_until_connected(&nodes, SECOND).await;
+        let (network, payload) = (cluster.simulation.get_network(), vec![0; 1 << 20]);
+        network.set_conditions(LinkConditions { bytes_per_second: Some(200_000), ..Default::default() });
+        let conditions = LinkConditions { max_frame_bytes: Some(1_400), ..Default::default() };
+        network.set_link_conditions(&cluster.hosts[0], &cluster.hosts[1], conditions);
+        assert_eq!(nodes[0].call(1, ECHO, &payload).await, Err(CallError::Lost));
+        cluster.simulation.sleep(5 * SECOND).await;
+        assert_eq!(nodes[0].call(1, ECHO, &payload).await.unwrap().len(), payload.len());
+        let is_direct = || nodes.iter().all(|node| node.transport.list_relayed_peers().is_empty());
+        assert!(!is_direct());
+        network.heal();
+        assert!(cluster.simulation.wait_until(5 * SECOND, is_direct).await);
+    });
+}

@@ -1,12 +1,20 @@
 //! The operating system's file system. New files and directories are private to the user.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use parking_lot::Mutex;
+
 use crate::{Directory, Disk, DiskSpace, File, FileIdentity};
+
+static READ_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The numbers of the process's reads that have not returned yet.
+static PENDING_READS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 pub(super) struct SystemDisk;
 
@@ -40,7 +48,11 @@ fn open_for_update(path: &Path, options: &mut fs::OpenOptions) -> io::Result<fs:
 
 impl File for SystemFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        let number = READ_COUNT.fetch_add(1, Ordering::Relaxed);
+        PENDING_READS.lock().insert(number);
+        let result = self.0.read_exact_at(buffer, offset);
+        PENDING_READS.lock().remove(&number);
+        result
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
@@ -125,6 +137,10 @@ impl Disk for SystemDisk {
         let file = open_for_update(path, fs::File::options().create(true))?;
         file.try_lock().map_err(io::Error::from).map_err(add_path(path))?;
         Ok(Box::new(file))
+    }
+
+    fn get_oldest_pending_read(&self) -> Option<u64> {
+        PENDING_READS.lock().first().copied()
     }
 
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {

@@ -65,7 +65,6 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
             .metadata_route
             .set_placement(Placement { nodes: state.metadata_target.voters.clone().into(), ..Placement::default() });
     }
-    let topology = Topology::new(&state, |_| false);
     let mut entries = BTreeMap::new();
     // A generation's routes refer to those of its predecessors, whose groups are lower.
     let mut collections = Vec::from_iter(&state.collections);
@@ -77,6 +76,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
         let old_collection =
             previous.state.collections.get(key).filter(|_| old_entry.is_some_and(|old| Arc::ptr_eq(old, &entry)));
         if have_nodes_changed || !old_collection.is_some_and(|old| Arc::ptr_eq(old, collection)) {
+            let topology = Topology::create_for_searches(&state, collection);
             set_placements(&entry.routes, collection, &topology, member.config.id);
             create_groups(member, &state, collection);
             follow_replicas(member, &entry, collection);

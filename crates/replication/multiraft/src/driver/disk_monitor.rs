@@ -1,4 +1,4 @@
-//! Measures the WAL: whether its disk is slow, and how fast it grows.
+//! Measures whether the disk is slow, and how fast the WAL grows.
 //!
 //! It counts the driver's ticks instead of time, so that a pause of the whole process is not taken for a slow disk.
 
@@ -22,6 +22,8 @@ pub(super) struct DiskMonitor {
     lateness: u64,
     /// The disk counts as slow before this tick.
     recovery_tick: u64,
+    /// The oldest pending read, and the tick since which it has been that.
+    oldest_read: (Option<u64>, u64),
     previous_bytes: u64,
     /// The bytes that were written in each of the last seconds, as a ring.
     recent_bytes: [u64; RATE_WINDOW_SECONDS],
@@ -36,6 +38,7 @@ impl DiskMonitor {
             tick: 0,
             lateness: 0,
             recovery_tick: 0,
+            oldest_read: (None, 0),
             previous_bytes: 0,
             recent_bytes: Default::default(),
         }
@@ -59,6 +62,18 @@ impl DiskMonitor {
             *second_bytes = 0;
         }
         *second_bytes += written_bytes - std::mem::replace(&mut self.previous_bytes, written_bytes);
+    }
+
+    /// Takes the result of [`raftsearch_runtime::Disk::get_oldest_pending_read`], once per tick.
+    pub fn record_oldest_read(&mut self, read: Option<u64>) {
+        if read.is_none() || read != self.oldest_read.0 {
+            self.oldest_read = (read, self.tick);
+        } else if self.tick >= self.oldest_read.1 + self.timeout_ticks {
+            if !self.is_slow() {
+                tracing::warn!("a disk read hangs: giving up leaderships");
+            }
+            self.recovery_tick = self.tick + self.penalty_ticks;
+        }
     }
 
     pub fn is_slow(&self) -> bool {
@@ -94,6 +109,18 @@ mod tests {
             assert!(record_appends(&mut monitor, tick_counts));
         }
         assert!(!record_appends(&mut monitor, &[1]));
+    }
+
+    #[test]
+    fn only_a_read_that_lasts_the_timeout_makes_a_disk_slow() {
+        for (read_ticks, is_slow) in [(20, false), (21, true)] {
+            let mut monitor = DiskMonitor::new(&Tuning::default());
+            for tick in 0..100 {
+                monitor.record_tick(0, 0);
+                monitor.record_oldest_read(Some(tick / read_ticks));
+            }
+            assert_eq!(monitor.is_slow(), is_slow);
+        }
     }
 
     #[test]

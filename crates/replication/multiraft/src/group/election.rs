@@ -46,6 +46,8 @@ pub(super) struct Election {
     granting_voters: BTreeSet<ReplicaId>,
     /// The tick since which pre-votes have lacked the grant of a running voter.
     unanimity_start_tick: Option<u64>,
+    /// While a pre-vote follows a campaign that timed out, the votes which that campaign had received.
+    suspended_votes: Vec<(ReplicaId, bool)>,
 }
 
 impl Election {
@@ -61,6 +63,7 @@ impl Election {
             leader_tick: 0,
             granting_voters: BTreeSet::new(),
             unanimity_start_tick: None,
+            suspended_votes: Vec::new(),
         }
     }
 
@@ -211,6 +214,23 @@ impl Group {
         election.unanimity_start_tick.is_none_or(|start_tick| context.tick > start_tick + timeout_ticks)
     }
 
+    /// Returns to the campaign of `term` if only pre-votes have followed it, so that a slow voter's grant still counts. A
+    /// pre-vote changes neither the term, the vote nor the log.
+    pub(super) fn resume_campaign(&mut self, term: u64) {
+        let votes = &mut self.election.suspended_votes;
+        if self.raft.state == StateRole::PreCandidate && self.raft.term == term && !votes.is_empty() {
+            self.raft.state = StateRole::Candidate;
+            self.raft.mut_prs().reset_votes();
+            votes.drain(..).for_each(|(voter, is_granted)| self.raft.mut_prs().record_vote(voter, is_granted));
+        }
+    }
+
+    /// Returns whether this replica is still syncing a vote. A pre-vote that it granted meanwhile would leave together
+    /// with that vote, and depose the winner.
+    pub(super) fn is_storing_vote(&self, context: &Context) -> bool {
+        self.election.vote_change_count > 0 && !context.writer.is_durable(self.durability.vote_batch)
+    }
+
     /// Starts a pre-vote if its time has come. Returns whether the group must be processed.
     pub fn campaign_if_due(&mut self, context: &mut Context) -> bool {
         self.observe_role(context);
@@ -232,6 +252,10 @@ impl Group {
             return false;
         }
         self.election.attempt_count += 1;
+        if self.raft.state != StateRole::PreCandidate {
+            let votes = self.raft.prs().votes().iter().filter(|_| self.raft.state == StateRole::Candidate);
+            self.election.suspended_votes = votes.map(|(&voter, &is_granted)| (voter, is_granted)).collect();
+        }
         let _ = self.raft.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
         true
     }

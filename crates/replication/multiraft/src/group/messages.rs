@@ -74,6 +74,7 @@ impl Group {
             }
             Body::Append { .. } => self.handle_append(context, envelope),
             Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(envelope),
+            Body::VoteRequest { is_pre_vote: true, .. } if self.is_storing_vote(context) => {}
             Body::VoteRequest { last, .. } => {
                 if sender.replica == self.raft.leader_id && envelope.term > self.raft.term {
                     // The leader itself campaigns, so it has stepped down.
@@ -86,6 +87,10 @@ impl Group {
                 if self.record_pre_vote_grant(context, sender.replica) {
                     self.step(envelope);
                 }
+            }
+            Body::VoteResponse { is_granted: true, .. } => {
+                self.resume_campaign(envelope.term);
+                self.step(envelope);
             }
             Body::TimeoutNow if !self.is_log_durable() && self.configuration.iter_voters().count() == 1 => {}
             _ => self.step(envelope),

@@ -55,12 +55,14 @@ fn a_leader_whose_entries_reach_no_follower_is_replaced() {
 
 #[test]
 fn a_large_entry_on_a_slow_network_commits_without_an_election() {
-    run_group(Tuning::default(), async |cluster| {
-        let conditions = LinkConditions { bytes_per_second: Some(2 << 20), ..Default::default() };
-        cluster.simulation.get_network().set_conditions(conditions);
-        cluster.propose(1, GROUP, 8 << 20).await.unwrap();
-        assert_eq!(cluster.get_replica(1, GROUP).get_durable_vote().0, 1);
-    });
+    for bytes_per_second in [2 << 20, 100 << 10] {
+        run_group(Tuning::default(), async |cluster| {
+            let conditions = LinkConditions { bytes_per_second: Some(bytes_per_second), ..Default::default() };
+            cluster.simulation.get_network().set_conditions(conditions);
+            cluster.propose(1, GROUP, 8 << 20).await.unwrap();
+            assert_eq!(cluster.get_replica(1, GROUP).get_durable_vote().0, 1);
+        });
+    }
 }
 
 #[test]
@@ -76,6 +78,18 @@ fn a_leader_that_applies_nothing_hands_over_only_to_a_follower_that_applies() {
                 assert_eq!(cluster.list_leaders(GROUP), [expected_leader]);
                 cluster.sleep(50).await;
             }
+        });
+    }
+}
+
+#[test]
+fn an_election_waits_for_one_sync_of_a_slow_voter() {
+    for slow_node in [2, 3] {
+        run_group(Tuning::default(), async |cluster| {
+            cluster.get_host(slow_node).set_pool_latency(Pool::Log, milliseconds(3_000)..=milliseconds(3_000));
+            cluster.get_host(1).kill();
+            let has_leader = || !cluster.list_leaders(GROUP).is_empty();
+            assert!(cluster.simulation.wait_until(milliseconds(6_500), has_leader).await);
         });
     }
 }

@@ -16,7 +16,7 @@ async fn get_status(member: &Member) -> Option<HealthStatus> {
     Some(member.call(TIMEOUT, |node| async move { node.get_health().await }).await?.ok()?.status)
 }
 
-async fn is_safe_to_stop(member: &Member) -> bool {
+pub async fn is_safe_to_stop(member: &Member) -> bool {
     let id = member.id;
     member.call(TIMEOUT, |node| async move { node.get_stop_safety(id).await }).await.unwrap().unwrap().safe_to_stop
 }

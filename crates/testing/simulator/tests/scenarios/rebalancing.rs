@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::NodeId;
+use raftsearch_model::{Consistency, NodeId};
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{Exit, Simulation};
@@ -129,5 +129,21 @@ fn drained_node_exits_at_a_restart_without_asking_a_peer() {
         drained.start();
         harness.wait_for_exit(&drained).await;
         harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn drain_from_six_nodes_adds_no_calls_to_searches_in_the_other_placement_groups() {
+    run_scenario_on(0..2, create_cluster(6, 600), (40, 3), async |harness| {
+        let (cluster, drained) = (harness.cluster, harness.cluster.get_member(6));
+        cluster.drain_member(&drained).await.unwrap();
+        harness.wait_for_exit(&drained).await;
+        harness.sleep_millis(10_000).await;
+        let count_messages = || harness.get_counter("raftsearch_transport_sent_messages_total{request}");
+        for id in [1, 2, 4, 5] {
+            let previous_count = count_messages();
+            harness.find_hits(&cluster.get_member(id), create_search(Consistency::Local)).await;
+            assert_eq!(count_messages() - previous_count, 2, "node {id} must need one call and its response");
+        }
     });
 }

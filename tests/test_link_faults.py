@@ -1,13 +1,14 @@
-"""Open bugs of links that are slow, or drop some or all packets."""
+"""Links that are slow, or drop some or all packets."""
 
 import random
 import subprocess
-
-import pytest
+import time
 
 from support.cluster import FIRST_GROUP_ID
 from support.network import PartitionableCluster, list_cut_links, run_nft
 from support.system import poll_until, require_programs, wait_until
+
+FAILURE_DETECTION_SECONDS = 2
 
 
 def create_collection_led_by_node_2(cluster):
@@ -20,7 +21,6 @@ def create_collection_led_by_node_2(cluster):
     return collection
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a leader that receives no proposal notices no stall")
 def test_write_succeeds_while_the_leader_loses_large_packets():
     with PartitionableCluster() as cluster:
         path = f"{create_collection_led_by_node_2(cluster)}/documents/1?timeout_ms=3000"
@@ -29,7 +29,6 @@ def test_write_succeeds_while_the_leader_loses_large_packets():
         assert poll_until(lambda: cluster.send(3, "PUT", path, body).status == 200, 8)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="health counts only the reports of connected nodes")
 def test_health_is_not_red_for_a_writable_shard_behind_a_cut_link():
     with PartitionableCluster() as cluster:
         collection = create_collection_led_by_node_2(cluster)
@@ -54,7 +53,6 @@ def limit_peer_egress(cluster, rate):
     run_nft(rules)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each leader resigns before the entry has arrived")
 def test_large_write_commits_over_slow_links():
     require_programs("tc")
     with PartitionableCluster() as cluster:
@@ -63,3 +61,38 @@ def test_large_write_commits_over_slow_links():
         limit_peer_egress(cluster, "8mbit")
         response = cluster.send(1, "PUT", path, {"text": random.Random(1).randbytes(1_600_000).hex(" ", 16)})
         assert response.status == 200, response
+
+
+def test_write_through_alias_succeeds_with_cut_link():
+    with PartitionableCluster() as cluster:
+        cluster.create_collection()
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})
+
+        def write_through_all_nodes():
+            path = "/v1/collections/current/documents/1?timeout_ms=1000"
+            return all(cluster.send(node, "PUT", path, {"text": "open"}).status == 200 for node in cluster.nodes)
+
+        # At least one of these links ends at the metadata leader.
+        for peer in (2, 3):
+            cluster.set_link_faults(list_cut_links([1], [peer]))
+            time.sleep(FAILURE_DETECTION_SECONDS)
+            assert poll_until(write_through_all_nodes, 5)
+
+
+def test_large_write_succeeds_with_link_that_drops_large_packets():
+    with PartitionableCluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.wait_until_green()
+        leader = cluster.list_shards(collection)[0]["leader"]
+        follower = leader % 3 + 1
+        cluster.set_link_faults(list_cut_links([leader], [follower], "mtu"))
+        path, document = f"{collection}/documents/1?timeout_ms=2000", {"text": "open " * 4000}
+        assert poll_until(lambda: cluster.send(follower, "PUT", path, document).status == 200, 8)
+
+
+def test_node_without_a_link_to_the_metadata_leader_learns_of_a_new_collection():
+    with PartitionableCluster() as cluster:
+        # Node 1 founds the metadata group, and leads it unless it stalls.
+        cluster.set_link_faults(list_cut_links([1], [3]))
+        request = (3, "PUT", f"{cluster.create_collection(node=2)}/documents/1?timeout_ms=2000", {})
+        assert poll_until(lambda: cluster.send(*request).status == 200, 8), cluster.send(*request)
