@@ -176,10 +176,12 @@ impl Planner<'_> {
     /// Returns the least loaded node that can join `voters`, in place of `source` if there is one, or `None` while that node is busy receiving.
     fn choose_destination(&self, voters: &[NodeId], source: Option<NodeId>, domain_limit: usize) -> Option<NodeId> {
         let others = source.map_or_else(|| voters.to_vec(), |source| list_others(voters, source));
+        let spans_groups = self.topology.spans_search_groups(voters);
         let is_candidate = |&node: &NodeId| {
             Some(node) != source
                 && !self.liveness.down_nodes.contains(&node)
                 && self.topology.is_allowed(node, &others, domain_limit)
+                && (!spans_groups || self.topology.spans_search_groups(&[&others[..], &[node]].concat()))
         };
         let destination =
             self.replica_loads.find_least_loaded(&self.topology, self.topology.iter_nodes().filter(is_candidate));

@@ -9,8 +9,8 @@ use crate::{ClusterState, Collection, NodeRecord};
 
 /// Placement groups count as zones only if each has this many nodes. A lone node would have to hold every shard.
 const MIN_PLACEMENT_GROUP_SIZE: usize = 2;
-/// Of fewer nodes, any two hold a full copy of a collection with three replicas.
-const MIN_NODES_FOR_GROUPED_SEARCHES: usize = 5;
+/// With fewer groups of that size, there are usually at most four nodes, of which any two hold a full copy.
+const MIN_SEARCH_GROUP_COUNT: usize = 2;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Domain<'a> {
@@ -24,6 +24,8 @@ pub struct Topology {
     /// Each node's domain, and its rank among the nodes of that domain.
     domains: BTreeMap<NodeId, (usize, usize)>,
     domain_sizes: Vec<usize>,
+    /// While one placement group is too small to count, the members of the others.
+    search_groups: Vec<Vec<NodeId>>,
 }
 
 impl Topology {
@@ -31,31 +33,35 @@ impl Topology {
     pub fn new(state: &ClusterState, is_excluded: impl Fn(NodeId) -> bool) -> Self {
         let nodes: Vec<_> =
             state.nodes.iter().filter(|&(&node, record)| !record.is_draining && !is_excluded(node)).collect();
-        let uses_groups = (0..PLACEMENT_GROUP_COUNT).all(|group| {
+        let list_members = |group| {
             let members = nodes.iter().filter(|(_, record)| record.zone.is_none() && record.placement_group == group);
-            members.count() >= MIN_PLACEMENT_GROUP_SIZE
-        });
-        Self::assign_domains(nodes, uses_groups)
+            Vec::from_iter(members.map(|&(&node, _)| node))
+        };
+        let mut groups = Vec::from_iter((0..PLACEMENT_GROUP_COUNT).map(list_members));
+        groups.retain(|members| members.len() >= MIN_PLACEMENT_GROUP_SIZE);
+        let uses_groups = groups.len() == usize::from(PLACEMENT_GROUP_COUNT);
+        let search_groups = if uses_groups || groups.len() < MIN_SEARCH_GROUP_COUNT { Vec::new() } else { groups };
+        Self { search_groups, ..Self::assign_domains(nodes, uses_groups) }
     }
 
-    /// Describes the domains that searches of `collection` prefer. When one placement group becomes too small to count,
-    /// the others keep their full copies, so a search that stays within its group still asks the fewest nodes.
+    /// Describes the domains that searches of `collection` prefer. These stay the placement groups while those that are
+    /// large enough hold full copies, because a search then asks the fewest nodes.
     pub fn create_for_searches(state: &ClusterState, collection: &Collection) -> Self {
         let topology = Self::new(state, |_| false);
-        let has_full_copy = |group| {
-            let is_member = |node| state.nodes.get(node).is_some_and(|record| record.placement_group == group);
-            collection.shards.iter().all(|shard| shard.target.voters.iter().any(is_member))
-        };
-        let node_count = topology.domains.len();
-        let keeps_groups = topology.domain_sizes.len() == node_count
-            && node_count >= MIN_NODES_FOR_GROUPED_SEARCHES
-            && (0..PLACEMENT_GROUP_COUNT).any(has_full_copy);
+        let keeps_groups = !topology.search_groups.is_empty()
+            && collection.shards.iter().all(|shard| topology.spans_search_groups(&shard.target.voters));
         if keeps_groups { Self::assign_domains(state.nodes.iter().collect(), true) } else { topology }
+    }
+
+    /// Returns whether each of the search groups has one of `voters`, and they have a further replica to balance with.
+    pub(crate) fn spans_search_groups(&self, voters: &[NodeId]) -> bool {
+        voters.len() > self.search_groups.len()
+            && self.search_groups.iter().all(|members| members.iter().any(|node| voters.contains(node)))
     }
 
     fn assign_domains(nodes: Vec<(&NodeId, &NodeRecord)>, uses_groups: bool) -> Self {
         let mut indexes = BTreeMap::new();
-        let mut topology = Self { domains: BTreeMap::new(), domain_sizes: Vec::new() };
+        let mut topology = Self { domains: BTreeMap::new(), domain_sizes: Vec::new(), search_groups: Vec::new() };
         for (&node, record) in nodes {
             let domain = match &record.zone {
                 Some(zone) => Domain::Zone(zone),

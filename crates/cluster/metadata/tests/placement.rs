@@ -211,3 +211,20 @@ proptest! {
         prop_assert_eq!(register_node(&mut state, drained_node, None), Outcome::NodeRemoved);
     }
 }
+
+#[test]
+fn two_placement_groups_keep_full_copies_on_five_even_nodes() {
+    for (node_count, shard_count) in [(6, 12), (6, 40), (6, 512), (3, 12), (3, 512)] {
+        let mut state = create_cluster(node_count, 0);
+        create_collection(&mut state, Some(shard_count), None).unwrap();
+        if node_count == 6 {
+            apply(&mut state, Command::DrainNode(6)).unwrap();
+        }
+        (node_count + 1..=5).for_each(|node| _ = register_node(&mut state, node, None));
+        settle(&mut state, &Liveness::default());
+        state.nodes.remove(&6);
+        assert_even(&state);
+        let topology = Topology::create_for_searches(&state, &state.collections["tickets"]);
+        assert_eq!(topology.get_domain(1), topology.get_domain(4));
+    }
+}
