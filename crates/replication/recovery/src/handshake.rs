@@ -119,6 +119,9 @@ impl Boot {
                 }
                 drop(state);
                 self.changed.notify(usize::MAX);
+            } else if is_complete {
+                // Only the lanes are missing, and their handshakes need the CPU time.
+                self.runtime.sleep(self.transport.get_retry_delay()).await;
             }
             let deadline = self.runtime.now() + attempts.retry_interval;
             self.runtime.sleep(MIN_RETRY_INTERVAL).await;
@@ -145,7 +148,7 @@ impl Boot {
             if let Err(error) = self.exchange_greetings(&address, None, attempts.timeout).await {
                 attempts.record_failure(&address, &error);
             }
-            self.runtime.sleep(MAX_RETRY_INTERVAL).await;
+            self.runtime.sleep(MAX_RETRY_INTERVAL.max(self.transport.get_retry_delay())).await;
         }
     }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 use raftsearch_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
 
+use crate::congestion::MAX_HANDSHAKE_TIMEOUT;
 use crate::handshake::{Answer, Hello, receive_handshake, send_handshake};
 use crate::relay::start_relay;
 use crate::transport::Shared;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further connections wait in the listener's backlog.
 const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
 /// The pause after a failed `accept`, for example when no file descriptor is free.
@@ -31,7 +31,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
         };
         let task_shared = Arc::clone(&shared);
         shared.io_thread.spawn(async move {
-            let deadline = task_shared.runtime.now() + HANDSHAKE_TIMEOUT;
+            let deadline = task_shared.runtime.now() + MAX_HANDSHAKE_TIMEOUT;
             if let Ok(Err(error)) =
                 task_shared.runtime.timeout_at(deadline, answer_hello(&task_shared, connection)).await
             {

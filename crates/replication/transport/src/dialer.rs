@@ -53,10 +53,14 @@ pub(crate) async fn dial_address(
     deadline: Instant,
 ) -> io::Result<(Box<dyn Connection>, Answer)> {
     let runtime = &shared.runtime;
+    let start_time = runtime.now();
+    let min_deadline = start_time + shared.connect_times.get_min_timeout(start_time);
     let exchange = async {
         // TCP repeats an unanswered SYN after 1 s and then at doubling intervals, so a new attempt connects sooner.
-        let attempt = runtime.timeout_at(runtime.now() + MAX_DIAL_TIMEOUT, runtime.network.connect(&route.address));
+        let attempt = runtime
+            .timeout_at(min_deadline.max(start_time + MAX_DIAL_TIMEOUT), runtime.network.connect(&route.address));
         let mut connection = attempt.await.map_err(|_| io::ErrorKind::TimedOut)??;
+        shared.connect_times.record_connection(start_time, runtime.now());
         if let Some(recipient) = route.relay_to {
             let hello = Hello::Relay { cluster_id: shared.get_cluster_id()?, recipient };
             exchange_handshakes(&mut *connection, &hello).await?;
@@ -64,7 +68,10 @@ pub(crate) async fn dial_address(
         let answer = exchange_handshakes(&mut *connection, hello).await?;
         Ok((connection, answer))
     };
-    runtime.timeout_at(deadline, exchange).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
+    runtime
+        .timeout_at(deadline.max(min_deadline), exchange)
+        .await
+        .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
 /// Keeps every lane to `peer` connected until the peer is removed.
@@ -97,6 +104,7 @@ pub(crate) async fn maintain_connections(shared: Arc<Shared>, peer: Arc<Peer>) {
         if error.kind() == io::ErrorKind::TimedOut {
             dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
         }
+        runtime.sleep(shared.connect_times.get_retry_delay(runtime.now())).await;
         let is_changed = runtime.timeout_at(runtime.now() + retry_interval, peer.changed.notified()).await.is_ok();
         retry_interval = if is_changed { MIN_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL.min(retry_interval * 2) };
     }

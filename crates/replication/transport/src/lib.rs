@@ -20,6 +20,7 @@
 
 mod acceptor;
 mod channel;
+mod congestion;
 mod dialer;
 mod error;
 mod frame;

@@ -14,6 +14,7 @@ use raftsearch_runtime::{BoxFuture, HashMap, Instant, Runtime};
 use tokio::sync::oneshot;
 
 use crate::channel::{Channel, LaneMetrics, PendingCall};
+use crate::congestion::ConnectTimes;
 use crate::dialer::{self, Route};
 use crate::frame::{MessageHeader, MessageKind};
 use crate::handshake::{Answer, Hello};
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub process: u64,
     pub cluster_id: OnceLock<u64>,
     pub uses_relays: AtomicBool,
+    pub connect_times: ConnectTimes,
     pub io_thread: IoThread,
     pub peers: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
     /// Indexed by service id.
@@ -163,6 +165,7 @@ impl Transport {
             process: runtime.random.generate_u64(),
             cluster_id: OnceLock::new(),
             uses_relays: AtomicBool::new(false),
+            connect_times: ConnectTimes::default(),
             io_thread: IoThread::start(&runtime),
             peers: ArcSwap::default(),
             handlers: (0..=ServiceId::MAX).map(|_| ArcSwapOption::empty()).collect(),
@@ -340,6 +343,11 @@ impl Transport {
             (_, Answer::Response(response)) => Ok(response),
             _ => Err(io::ErrorKind::InvalidData.into()),
         }
+    }
+
+    /// Returns the pause that a caller adds before it dials an address again. It is long while connections open slowly.
+    pub fn get_retry_delay(&self) -> Duration {
+        self.shared.connect_times.get_retry_delay(self.shared.runtime.now())
     }
 
     /// Returns whether all lanes to `peer` are connected.

@@ -414,3 +414,18 @@ fn a_slow_relay_replaces_a_link_for_as_long_as_that_drops_large_frames() {
         assert!(cluster.simulation.wait_until(5 * SECOND, is_direct).await);
     });
 }
+
+#[test]
+fn handshakes_that_outlast_the_usual_timeout_complete_while_connections_open_slowly() {
+    let cluster = Cluster::new(1, 2);
+    let latency = SECOND * 3 / 4;
+    cluster
+        .simulation
+        .get_network()
+        .set_conditions(LinkConditions { latency: latency..=latency, ..Default::default() });
+    cluster.simulation.block_on(async {
+        let nodes = [cluster.start_node(0, CLUSTER_ID).await, cluster.start_node(1, CLUSTER_ID).await];
+        cluster.simulation.sleep(60 * SECOND).await;
+        assert_eq!(nodes[0].call(1, ECHO, b"abc").await.unwrap(), "abc");
+    });
+}

@@ -20,7 +20,7 @@ use super::framing::{FramedConnection, Stream};
 use super::resolver::connect_socket;
 use crate::{BoxFuture, Connection, Listener, Network};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further connections wait in the listener's backlog.
 const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 
