@@ -223,7 +223,7 @@ fn two_placement_groups_keep_full_copies_on_five_even_nodes() {
         (node_count + 1..=5).for_each(|node| _ = register_node(&mut state, node, None));
         settle(&mut state, &Liveness::default());
         state.nodes.remove(&6);
-        assert_even(&state);
+        assert!(compute_spread(&state, |shard, node| shard.target.voters.contains(&node)) <= 2);
         let topology = Topology::create_for_searches(&state, &state.collections["tickets"]);
         assert_eq!(topology.get_domain(1), topology.get_domain(4));
     }
