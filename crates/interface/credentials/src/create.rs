@@ -16,8 +16,6 @@ use time::{Duration, OffsetDateTime};
 
 use crate::{ADMIN_KEY_FILE, AUTHORITY_FILE, Credentials, HTTP_FILES, NODE_DIRECTORY, PEER_FILES};
 
-/// The default, P-384, makes each handshake about ten times as expensive.
-const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const AUTHORITY_KEY_FILE: &str = "authority-key.pem";
 const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 const AUTHORITY_VALIDITY: Duration = Duration::days(30 * 365);
@@ -61,7 +59,7 @@ pub fn create_credentials(directory: &Path, hosts: &[String]) -> Result<BTreeSet
     for (files, mut parameters) in [(PEER_FILES, peer), (HTTP_FILES, http)] {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
+        let key = KeyPair::generate()?;
         write_file(&node_directory.join(files.key), &key.serialize_pem(), SECRET_MODE)?;
         write_file(&node_directory.join(files.certificate), &parameters.signed_by(&key, &issuer)?.pem(), PUBLIC_MODE)?;
     }
@@ -83,7 +81,7 @@ fn open_authority(directory: &Path, certificate_path: &Path) -> Result<Issuer<'s
             certificate_path.display(),
             key_path.display(),
         );
-        write_file(&key_path, &KeyPair::generate_for(KEY_ALGORITHM)?.serialize_pem(), SECRET_MODE)?;
+        write_file(&key_path, &KeyPair::generate()?.serialize_pem(), SECRET_MODE)?;
     }
     let read_key = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(&key_path)?)?);
     let key = read_key().with_context(|| format!("cannot read a private key from {}", key_path.display()))?;
