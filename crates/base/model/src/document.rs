@@ -156,3 +156,12 @@ pub struct Document {
     /// The text, vector and metadata.
     pub content: Content,
 }
+
+impl Document {
+    /// Returns about how much memory the document takes, with its key and the names of its fields.
+    pub fn estimate_byte_count(&self) -> usize {
+        let fields = if let Some(Text::Fields(fields)) = &self.content.text { &fields[..] } else { &[] };
+        let name_bytes = size_of_val(fields) + fields.iter().map(|(name, _)| name.len()).sum::<usize>();
+        size_of::<Self>() + self.key.tenant.len() + self.key.id.len() + name_bytes + self.content.get_byte_count()
+    }
+}

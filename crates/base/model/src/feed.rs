@@ -76,8 +76,10 @@ impl DocumentChange {
 
     /// Returns about how much memory the change takes.
     pub fn estimate_byte_count(&self) -> usize {
-        let content_bytes = if let Self::Written(document) = self { document.content.get_byte_count() } else { 0 };
-        size_of::<Self>() + self.get_key().tenant.len() + self.get_key().id.len() + content_bytes
+        match self {
+            Self::Written(document) => document.estimate_byte_count(),
+            Self::Deleted { key, .. } => size_of::<Self>() + key.tenant.len() + key.id.len(),
+        }
     }
 }
 

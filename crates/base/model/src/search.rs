@@ -189,6 +189,19 @@ impl Hit {
     pub fn new(document: Document, score: f64, keyword_score: Option<f64>, vector_score: Option<f64>) -> Self {
         Self { document, score, keyword_score, vector_score, cursor: None, highlights: None }
     }
+
+    /// Returns about how much memory the hit takes.
+    pub fn estimate_byte_count(&self) -> usize {
+        let cursor_bytes = self.cursor.as_ref().map_or(0, |cursor| cursor.sort_key.len() + cursor.id.len());
+        let own_bytes = size_of::<Self>() - size_of::<Document>() + cursor_bytes + self.count_highlight_bytes();
+        own_bytes + self.document.estimate_byte_count()
+    }
+
+    /// Returns the memory of the highlights' fragments.
+    pub fn count_highlight_bytes(&self) -> usize {
+        let fragments = self.highlights.iter().flatten().flat_map(|(_, fragments)| fragments);
+        fragments.map(|fragment| size_of::<String>() + fragment.len()).sum()
+    }
 }
 
 /// The answer to a search.

@@ -7,6 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+/// A request whose reservation is at most its share divided by the first may exceed that share by the share divided by
+/// the second, so that a few large requests do not get all ordinary ones refused.
+const SMALL_RESERVATION_DIVISOR: u64 = 256;
+const HEADROOM_DIVISOR: u64 = 8;
+
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemoryUse {
@@ -190,9 +195,11 @@ impl Reservation {
     fn resize_or_fall_back(&mut self, byte_count: u64, refused_byte_count: u64) -> Result<(), MemoryError> {
         let (memory_use, account) = (self.memory_use, self.budget.get_account(self.memory_use));
         let (share_bytes, own_bytes) = (self.budget.get_share_bytes(memory_use), self.byte_count);
+        let is_small = matches!(memory_use, MemoryUse::Requests | MemoryUse::Searches)
+            && byte_count <= share_bytes / SMALL_RESERVATION_DIVISOR;
+        let max_bytes = share_bytes + if is_small { share_bytes / HEADROOM_DIVISOR } else { 0 };
         let fits = |used_bytes: u64| {
-            used_bytes == own_bytes
-                || (used_bytes - own_bytes).saturating_add(byte_count) <= share_bytes.max(used_bytes)
+            used_bytes == own_bytes || (used_bytes - own_bytes).saturating_add(byte_count) <= max_bytes.max(used_bytes)
         };
         let select_size = |used_bytes| if fits(used_bytes) { byte_count } else { refused_byte_count };
         let used_bytes =

@@ -21,6 +21,8 @@ pub enum Pool {
     Background,
     /// Searches that are too costly for the shared workers, at a slightly lower scheduling priority.
     Search,
+    /// Parsing and encoding of large bodies and peer messages, which must not wait for the application of log entries.
+    Encoding,
 }
 
 impl Pool {

@@ -31,7 +31,7 @@ use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, RecoveryConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
-pub use crate::api::RequestScope;
+pub use crate::api::{RequestProgress, RequestScope};
 pub use crate::config::{NodeConfig, Tuning};
 use crate::factory::Factory;
 use crate::member::Member;

@@ -59,19 +59,33 @@ async fn authenticate(parts: &Parts, state: &ServerState) -> Result<Caller> {
 /// Checks the header `Authorization`. A body can take minutes to arrive, so this is repeated after it.
 pub(crate) async fn authenticate_header(headers: &HeaderMap, state: &ServerState) -> Result<Caller> {
     let Security::Credentials { admin_keys, .. } = &state.config.security else { return Ok(Caller::Unrestricted) };
-    let (_, secret) = (headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' ')))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .ok_or_else(|| create_refusal("the header `Authorization: Bearer KEY` is missing"))?;
+    let secret =
+        find_secret(headers).ok_or_else(|| create_refusal("the header `Authorization: Bearer KEY` is missing"))?;
     // Only hashes are compared, so the time of a comparison says nothing about a secret.
-    let (secret, secret_hash) = (secret.trim(), hash_secret(secret.trim()));
+    let secret_hash = hash_secret(secret);
     if admin_keys.0.read().contains(&secret_hash) {
         return Ok(Caller::Unrestricted);
     }
-    let key = match secret.strip_prefix(SECRET_PREFIX).and_then(|rest| rest.split_once('_')) {
-        Some((id, _)) => state.node.find_key(id).await?,
+    let key = match find_key_id(secret) {
+        Some(id) => state.node.find_key(id).await?,
         None => None,
     };
     check_key(key.filter(|key| key.secret_hash == secret_hash)).map(Caller::Key)
+}
+
+/// Returns whether authenticating a request with `headers` has to wait for other nodes.
+pub(crate) fn needs_key_lookup(headers: &HeaderMap, state: &ServerState) -> bool {
+    matches!(state.config.security, Security::Credentials { .. })
+        && find_secret(headers).and_then(find_key_id).is_some_and(|id| !state.node.has_current_key(id))
+}
+
+fn find_secret(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, secret) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| secret.trim())
+}
+
+fn find_key_id(secret: &str) -> Option<&str> {
+    Some(secret.strip_prefix(SECRET_PREFIX)?.split_once('_')?.0)
 }
 
 fn check_key(key: Option<Arc<ApiKey>>) -> Result<Arc<ApiKey>> {

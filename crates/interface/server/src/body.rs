@@ -13,14 +13,16 @@ use flate2::bufread::MultiGzDecoder;
 use http_body_util::BodyExt;
 use raftsearch_model::limits::{MAX_BODY_BYTES, MAX_BULK_LINES, check_limit};
 use raftsearch_model::{Error, ErrorCode, Operation, Result, json};
+use raftsearch_node::RequestProgress;
 use raftsearch_runtime::{MemoryError, MemoryUse, Pool, Reservation, Runtime};
+use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::authentication::authenticate_header;
 use crate::config::Security;
 use crate::deadline::compute_transfer_timeout;
-use crate::response::{ApiError, ApiResult, JsonBody};
+use crate::response::ApiError;
 use crate::state::ServerState;
 
 /// A body up to this size counts as memory of its connection, and is parsed on the async worker, in about 0.1 ms at most.
@@ -31,52 +33,71 @@ pub(crate) const BODY_COPY_COUNT: usize = 4;
 const BULK_LINE_BYTES: usize = 96;
 /// The decompressed bytes that are reserved at a time.
 const GZIP_STEP_BYTES: usize = SMALL_BODY_BYTES;
+/// Finding `timeout_ms` in a body of this size takes about 1 ms.
+const MAX_PEEKED_BYTES: usize = 1 << 20;
 
 /// The memory and the threads that large bodies share.
 pub(crate) struct BodyPool {
-    /// The free threads of [`Pool::Compute`] and of [`Pool::Bulk`].
+    /// The free threads that parse, of [`Pool::Encoding`] and of [`Pool::Bulk`].
     threads: [Arc<Semaphore>; 2],
+    /// The free threads of [`Pool::Encoding`] that encode responses.
+    pub encoding_threads: Arc<Semaphore>,
     runtime: Runtime,
 }
 
 impl BodyPool {
     pub fn new(runtime: Runtime) -> Self {
         // Half of the cores stay free for searches and single writes.
-        let thread_count = runtime.tasks.get_parallelism().div_ceil(2);
-        Self { threads: std::array::from_fn(|_| Arc::new(Semaphore::new(thread_count))), runtime }
+        let create_permits = || Arc::new(Semaphore::new(runtime.tasks.get_parallelism().div_ceil(2)));
+        Self { threads: [create_permits(), create_permits()], encoding_threads: create_permits(), runtime }
     }
 
-    /// Runs `job`, whose cost is proportional to `byte_count`, on a thread of `pool` unless it is short.
-    pub async fn run_job<T: Send + 'static>(
+    /// Runs `job`, whose cost is proportional to `byte_count`, on a thread of `pool` unless it is short. It refuses a
+    /// request that waits for half of its time, or whose known timeout ends first.
+    async fn run_job<T: Send + 'static>(
         &self,
         pool: Pool,
         byte_count: usize,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         if byte_count <= SMALL_BODY_BYTES {
             return job();
         }
-        let permit = self.threads[usize::from(pool == Pool::Bulk)].clone().acquire_owned().await;
-        let job = move || {
+        let refuse =
+            |_| Error::new(ErrorCode::Overloaded, "the node could not parse the body in time for its deadline");
+        let (runtime, now) = (&self.runtime, self.runtime.now());
+        let progress = RequestProgress::get_current(now);
+        let permit = self.threads[usize::from(pool == Pool::Bulk)].clone().acquire_owned();
+        let permit = runtime.timeout_at(now + (progress.compute_deadline() - now) / 2, permit).await.map_err(refuse)?;
+        let result = runtime.run_blocking(pool, move || {
             let _permit = permit;
             job()
-        };
-        self.runtime.run_blocking(pool, job).await
-    }
-
-    /// Charges `byte_count` bytes of hits that wait to be encoded.
-    pub fn charge_hits(&self, byte_count: usize) -> Option<Reservation> {
-        (byte_count > SMALL_BODY_BYTES).then(|| self.runtime.memory.charge(MemoryUse::Searches, byte_count as u64))
-    }
-
-    /// Reserves the memory of the response to a read until it has been sent, or refuses the read.
-    pub fn reserve_response(&self, json: Vec<u8>) -> ApiResult<Bytes> {
-        if json.len() <= SMALL_BODY_BYTES {
-            return Ok(JsonBody(json.into()));
+        });
+        match progress.timeout {
+            Some(_) => runtime.timeout_at(progress.compute_deadline(), result).await.map_err(refuse)?,
+            None => result.await,
         }
-        let reservation = self.runtime.memory.try_reserve(MemoryUse::Searches, json.len() as u64);
-        let _reservation = reservation.map_err(create_overload_error)?;
-        Ok(JsonBody(Bytes::from_owner(ReservedResponse { json, _reservation })))
+    }
+}
+
+/// Applies the `timeout_ms` of the JSON in `body`, if it has one, to a request that must wait before it is parsed.
+pub(crate) fn peek_timeout(body: &[u8]) {
+    if body.len() <= MAX_PEEKED_BYTES {
+        json::decode(body).map(TimeoutField::apply_to_request).ok();
+    }
+}
+
+/// The `timeout_ms` of any body or query string.
+#[derive(Deserialize)]
+pub(crate) struct TimeoutField {
+    timeout_ms: Option<u64>,
+}
+
+impl TimeoutField {
+    pub fn apply_to_request(self) {
+        if let Some(Ok(timeout)) = self.timeout_ms.map(json::parse_timeout) {
+            RequestProgress::set_timeout(timeout);
+        }
     }
 }
 
@@ -111,17 +132,6 @@ fn is_gzipped(headers: &HeaderMap) -> Result<bool> {
     Ok(is_gzipped)
 }
 
-struct ReservedResponse {
-    json: Vec<u8>,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ReservedResponse {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
-    }
-}
-
 /// A request body that is still arriving.
 pub(crate) trait RequestStream: HttpBody<Data = Bytes, Error: std::fmt::Display> + Unpin {}
 
@@ -141,7 +151,10 @@ impl RequestBody {
     /// Parses the body with `decode`, and frees its bytes.
     pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
         let bytes = std::mem::take(&mut self.bytes);
-        pool.run_job(Pool::Compute, bytes.len(), move || {
+        if bytes.len() > SMALL_BODY_BYTES && pool.threads[0].available_permits() == 0 {
+            peek_timeout(&bytes);
+        }
+        pool.run_job(Pool::Encoding, bytes.len(), move || {
             json::check_value_count(&bytes).and_then(|()| decode(&json::replace_lone_surrogates(&bytes)))
         })
         .await
@@ -158,19 +171,15 @@ impl RequestBody {
         pool.run_job(Pool::Bulk, cost, move || json::decode_bulk_request(&bytes)).await
     }
 
-    /// Returns `json` as the response, which holds the body's reservation until it has been sent.
-    pub fn into_response(self, json: Vec<u8>) -> JsonBody<Bytes> {
-        let Some(mut reservation) = self.reservation else { return JsonBody(json.into()) };
-        reservation.resize(json.len() as u64);
-        JsonBody(Bytes::from_owner(ReservedResponse { json, _reservation: reservation }))
-    }
-
     /// Reads `body` to its end, checks that the API key is still valid, and decompresses the body as `headers` say.
     pub async fn receive(headers: HeaderMap, body: impl RequestStream, state: &ServerState) -> Result<Self, ApiError> {
         let is_gzipped = is_gzipped(&headers).map_err(ApiError::with_unread_body)?;
         let headers = matches!(state.config.security, Security::Credentials { .. }).then_some(headers);
         let pool = &state.bodies;
+        let read_start = pool.runtime.now();
         let body = Self::read(body, pool, state.config.client_timeout).await.map_err(ApiError::with_unread_body)?;
+        let upload_time = pool.runtime.now() - read_start;
+        RequestProgress::update_current(|progress| RequestProgress { start: progress.start + upload_time, ..progress });
         if let Some(headers) = headers {
             authenticate_header(&headers, state).await?;
         }
@@ -178,7 +187,7 @@ impl RequestBody {
             return Ok(body);
         }
         let runtime = pool.runtime.clone();
-        Ok(Box::pin(pool.run_job(Pool::Compute, MAX_BODY_BYTES, move || body.decompress(&runtime))).await?)
+        Ok(Box::pin(pool.run_job(Pool::Encoding, MAX_BODY_BYTES, move || body.decompress(&runtime))).await?)
     }
 
     fn decompress(mut self, runtime: &Runtime) -> Result<Self> {
@@ -238,7 +247,7 @@ mod tests {
 
     use super::*;
 
-    /// The share of requests, and that of responses.
+    /// The share of requests.
     const SHARE_BYTES: usize = 256 << 20;
 
     fn create_pool() -> BodyPool {
@@ -258,17 +267,8 @@ mod tests {
         let refused = read_body(large_body.clone()).await;
         assert_eq!(refused.err().map(|error| error.code), Some(ErrorCode::Overloaded));
         assert!(read_body("{}".into()).await.is_ok());
+        assert!(read_body(large_body.slice(..2 * SMALL_BODY_BYTES)).await.is_ok());
         bodies.pop();
         assert!(read_body(large_body).await.is_ok());
-    }
-
-    #[tokio::test]
-    async fn reads_are_refused_while_too_many_responses_are_unsent() {
-        let pool = create_pool();
-        let reserve = |length| pool.reserve_response(vec![0; length]).ok();
-        let unsent = reserve(SHARE_BYTES).unwrap();
-        assert!(reserve(SMALL_BODY_BYTES + 1).is_none() && reserve(SMALL_BODY_BYTES).is_some());
-        drop(unsent);
-        assert!(reserve(SMALL_BODY_BYTES + 1).is_some());
     }
 }

@@ -12,19 +12,22 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::HttpBody;
-use axum::http::HeaderValue;
-use axum::http::header::CONNECTION;
+use axum::extract::Query;
+use axum::http::header::{CONNECTION, EXPECT};
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use raftsearch_model::limits::check_limit;
 use raftsearch_model::{Error, ErrorCode};
-use raftsearch_node::Node;
+use raftsearch_node::{Node, RequestProgress};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
@@ -32,11 +35,12 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
-use crate::authentication::Encrypted;
-use crate::body::{BodyPool, create_overload_error};
+use crate::authentication::{Encrypted, needs_key_lookup};
+use crate::body::{BodyPool, SMALL_BODY_BYTES, TimeoutField, create_overload_error, peek_timeout};
 use crate::config::{Security, ServerConfig};
 use crate::connection_memory::{ConnectionMemory, MAX_BUFFER_BYTES};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
+use crate::delivery::LargeBody;
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
 use crate::request_log::{REQUEST_ID, RequestLog};
 use crate::response::ApiError;
@@ -55,6 +59,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long unread request bytes are discarded before a connection is closed.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a request whose API key needs a lookup waits for its body, whose `timeout_ms` limits that lookup.
+const PREFETCH_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Starts listening on `address`. Call it in a Tokio runtime.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -135,20 +141,35 @@ struct ConnectionState<'a> {
     is_encrypted: bool,
     /// It is an error for a connection past a limit, and answers all of its requests.
     memory: Result<ConnectionMemory<'a>, Error>,
-    deadline: ConnectionDeadline,
+    deadline: Arc<ConnectionDeadline>,
     has_unread_body: Arc<AtomicBool>,
 }
 
 /// A request body that records in `is_unread` whether it has bytes left.
 struct ObservedBody {
     body: Incoming,
+    /// What was read ahead of the route.
+    prefetched_bytes: Vec<u8>,
+    prefetch_error: Option<hyper::Error>,
     is_unread: Arc<AtomicBool>,
 }
 
 impl ObservedBody {
     fn new(body: Incoming, is_unread: Arc<AtomicBool>) -> Self {
         is_unread.store(!body.is_end_stream(), Ordering::Relaxed);
-        Self { body, is_unread }
+        Self { body, prefetched_bytes: Vec::new(), prefetch_error: None, is_unread }
+    }
+
+    /// Reads a body for which the connection has reserved memory already.
+    async fn prefetch_small_body(&mut self) {
+        while self.body.size_hint().exact().is_some_and(|length| (1..=SMALL_BODY_BYTES as u64).contains(&length))
+            && let Some(frame) = self.body.frame().await
+        {
+            match frame {
+                Ok(frame) => self.prefetched_bytes.extend_from_slice(&frame.into_data().unwrap_or_default()),
+                Err(error) => return self.prefetch_error = Some(error),
+            }
+        }
     }
 }
 
@@ -157,13 +178,17 @@ impl HttpBody for ObservedBody {
     type Error = hyper::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let frame = match self.prefetch_error.take() {
+            Some(error) => Some(Err(error)),
+            None if self.prefetched_bytes.is_empty() => ready!(Pin::new(&mut self.body).poll_frame(context)),
+            None => Some(Ok(Frame::data(std::mem::take(&mut self.prefetched_bytes).into()))),
+        };
         self.is_unread.store(frame.is_some() && !self.body.is_end_stream(), Ordering::Relaxed);
         Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.prefetched_bytes.is_empty() && self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
@@ -214,7 +239,7 @@ impl HttpServer {
         let mut connection = ConnectionState {
             is_encrypted: false,
             memory,
-            deadline: ConnectionDeadline::new(*client_timeout),
+            deadline: ConnectionDeadline::new(*client_timeout).into(),
             has_unread_body: Arc::default(),
         };
         // The same port serves health probes without TLS, and tells other plain clients what is wrong.
@@ -278,13 +303,11 @@ impl HttpServer {
         };
         let mut response = if let Err(error) = reservation {
             ApiError::with_unread_body(error).into_response()
-        } else if let Some(collection) = match_plain_search(&method, &uri) {
-            // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
-            Box::pin(serve_plain_search(&self.state, collection, request)).await.into_response()
-        } else if let Some(write) = PlainWrite::match_request(&method, &uri) {
-            Box::pin(write.serve(&self.state, request)).await.into_response()
+        } else if let Err(error) = check_header_size(&request) {
+            (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, ApiError::with_unread_body(error)).into_response()
         } else {
-            self.router.clone().call(request).await?
+            let response = self.route_request(request, &uri, connection);
+            RequestProgress::run_request(self.state.node.get_runtime().now(), response).await?
         };
         let elapsed = start.elapsed();
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
@@ -299,6 +322,40 @@ impl HttpServer {
         connection.deadline.begin_response(response_bytes);
         Ok(response)
     }
+
+    async fn route_request(
+        &self,
+        mut request: Request<ObservedBody>,
+        uri: &Uri,
+        connection: &ConnectionState<'_>,
+    ) -> Result<Response, Infallible> {
+        if needs_key_lookup(request.headers(), &self.state) {
+            Query::try_from_uri(uri).map(|Query(field)| TimeoutField::apply_to_request(field)).ok();
+            if !request.headers().contains_key(EXPECT) {
+                Box::pin(timeout(PREFETCH_TIMEOUT, request.body_mut().prefetch_small_body())).await.ok();
+                peek_timeout(&request.body().prefetched_bytes);
+            }
+        }
+        let mut response = if let Some(collection) = match_plain_search(request.method(), uri) {
+            // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
+            Box::pin(serve_plain_search(&self.state, collection, request)).await.into_response()
+        } else if let Some(write) = PlainWrite::match_request(request.method(), uri) {
+            Box::pin(write.serve(&self.state, request)).await.into_response()
+        } else {
+            self.router.clone().call(request).await?
+        };
+        Ok(match response.extensions_mut().remove::<LargeBody>() {
+            Some(body) => Box::pin(body.attach_to(response, &self.state, connection.deadline.clone())).await,
+            None => response,
+        })
+    }
+}
+
+/// hyper checks the size of its buffer only between two reads.
+fn check_header_size(request: &Request<ObservedBody>) -> Result<(), Error> {
+    let lines = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    check_limit("the byte length of the headers", target_bytes + lines.sum::<usize>(), MAX_BUFFER_BYTES)
 }
 
 async fn peek_byte(stream: &TcpStream) -> io::Result<u8> {

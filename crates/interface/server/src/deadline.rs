@@ -35,11 +35,14 @@ enum Phase {
 pub(crate) struct ConnectionDeadline {
     client_timeout: Duration,
     phase: Mutex<Phase>,
+    /// The start of the latest response, and its bytes so far.
+    response: Mutex<(Instant, usize)>,
 }
 
 impl ConnectionDeadline {
     pub fn new(client_timeout: Duration) -> Self {
-        Self { client_timeout, phase: Mutex::new(Phase::Idle(Instant::now() + IDLE_TIMEOUT)) }
+        let now = Instant::now();
+        Self { client_timeout, phase: Mutex::new(Phase::Idle(now + IDLE_TIMEOUT)), response: Mutex::new((now, 0)) }
     }
 
     pub fn begin_request(&self) {
@@ -47,8 +50,16 @@ impl ConnectionDeadline {
     }
 
     pub fn begin_response(&self, byte_count: usize) {
-        let timeout = compute_transfer_timeout(self.client_timeout, byte_count);
-        *self.phase.lock() = Phase::SendingResponse(Instant::now() + timeout);
+        *self.response.lock() = (Instant::now(), 0);
+        self.extend_response(byte_count);
+    }
+
+    /// Records a further chunk of `byte_count` bytes.
+    pub fn extend_response(&self, byte_count: usize) {
+        let (start, total_bytes) = &mut *self.response.lock();
+        *total_bytes += byte_count;
+        *self.phase.lock() =
+            Phase::SendingResponse(*start + compute_transfer_timeout(self.client_timeout, *total_bytes));
     }
 
     pub async fn wait_until_expired(&self) {

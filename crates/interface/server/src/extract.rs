@@ -6,6 +6,7 @@ use axum::http::request::Parts;
 use percent_encoding::percent_decode_str;
 use raftsearch_model::limits::{MAX_IDEMPOTENCY_KEY_BYTES, check_limit};
 use raftsearch_model::{Error, Result, WriteOptions, json};
+use raftsearch_node::RequestProgress;
 use serde::de::DeserializeOwned;
 use utoipa::openapi::{Object, ObjectBuilder, Type};
 
@@ -74,6 +75,7 @@ pub(crate) fn parse_write_options(timeout_ms: Option<u64>, headers: &HeaderMap) 
     if let Some(timeout_ms) = timeout_ms {
         options.timeout = json::parse_timeout(timeout_ms)?;
     }
+    RequestProgress::set_timeout(options.timeout);
     if let Some(value) = headers.get("idempotency-key") {
         check_limit("the byte length of `Idempotency-Key`", value.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
         let key = str::from_utf8(value.as_bytes()).ok().filter(|key| !key.is_empty()).ok_or_else(|| {

@@ -4,7 +4,9 @@
 //! - Every error response to a well-formed HTTP request has the JSON form of [`raftsearch_model::Error`].
 //! - A body is parsed as JSON whatever its `Content-Type`. A large one is parsed off the async workers.
 //! - The large requests and responses that are in progress have a bounded total size.
-//! - Every route under `/v1` authenticates its caller before it reads the body, and authorizes it before it acts.
+//! - No route encodes or sends a large response by itself: `delivery` does, whatever the route.
+//! - A request's deadline counts from its arrival, without the time that its client takes to send the body.
+//! - Every route under `/v1` authenticates its caller before it reads a large body, and authorizes it before it acts.
 //! - Each route is declared once, so the router and the OpenAPI document cannot differ.
 //!
 //! This crate is not simulated, so it uses Tokio directly.
@@ -16,6 +18,7 @@ mod config;
 mod connection;
 mod connection_memory;
 mod deadline;
+mod delivery;
 mod extract;
 mod monitoring;
 mod request_log;

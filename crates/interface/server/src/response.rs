@@ -1,34 +1,56 @@
 //! JSON responses.
 
-use axum::body::Body;
 use axum::http::header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use raftsearch_model::json::{self, ErrorResponseJson, SuccessJson};
+use parking_lot::Mutex;
+use raftsearch_model::json::{self, ErrorResponseJson, JsonChunks, SuccessJson};
 use raftsearch_model::{Error, ErrorCode};
 use serde::Serialize;
 
+use crate::body::SMALL_BODY_BYTES;
+use crate::delivery::LargeBody;
 use crate::request_log::LogEntry;
 
-/// What a handler returns.
-pub(crate) type ApiResult<B = Vec<u8>> = Result<JsonBody<B>, ApiError>;
+/// A response up to this size is encoded on the async worker, in about 0.1 ms, or 2 ms if it consists of vectors.
+const MAX_INLINE_BYTES: usize = 256 << 10;
 
-/// A response with status 200 and encoded JSON.
-pub(crate) struct JsonBody<B = Vec<u8>>(pub B);
+/// What a handler returns.
+pub(crate) type ApiResult = Result<JsonBody, ApiError>;
+
+/// A response with status 200 and JSON.
+pub(crate) enum JsonBody {
+    Encoded(Vec<u8>),
+    Pending(JsonChunks),
+}
 
 impl JsonBody {
-    pub fn encode(value: &impl Serialize) -> Self {
-        Self(json::encode(value))
+    pub fn encode(value: impl Serialize + Send + 'static) -> Self {
+        let json = json::encode_within(&value, MAX_INLINE_BYTES);
+        json.map_or_else(|| Self::Pending(JsonChunks::from_value(value, MAX_INLINE_BYTES)), Self::Encoded)
     }
 
     pub fn encode_success() -> Self {
-        Self::encode(&SuccessJson { ok: true })
+        Self::encode(SuccessJson { ok: true })
     }
 }
 
-impl<B: Into<Body>> IntoResponse for JsonBody<B> {
+impl From<JsonChunks> for JsonBody {
+    fn from(mut chunks: JsonChunks) -> Self {
+        match chunks.get_source_bytes() {
+            ..=MAX_INLINE_BYTES => Self::Encoded(chunks.encode_chunk(usize::MAX)),
+            _ => Self::Pending(chunks),
+        }
+    }
+}
+
+impl IntoResponse for JsonBody {
     fn into_response(self) -> Response {
-        let mut response = Response::new(self.0.into());
+        let mut response = Response::default();
+        match self {
+            Self::Encoded(json) if json.len() <= SMALL_BODY_BYTES => *response.body_mut() = json.into(),
+            body => drop(response.extensions_mut().insert(LargeBody(Mutex::new(Some(body)).into()))),
+        }
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         response
     }
@@ -57,7 +79,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = self.error.code;
         let log_entry = (code.get_http_status() >= 500).then(|| LogEntry::Failure(format!("{code}: {}", self.error)));
-        let mut response = JsonBody::encode(&ErrorResponseJson::from(self.error)).into_response();
+        let mut response = JsonBody::encode(ErrorResponseJson::from(self.error)).into_response();
         *response.status_mut() = StatusCode::from_u16(code.get_http_status()).expect("each code has a valid status");
         if code == ErrorCode::Overloaded {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));

@@ -18,7 +18,7 @@ const DEFAULT_POOL_LATENCY: RangeInclusive<Duration> = Duration::from_micros(100
 /// The faults of a host that outlast a process.
 pub(crate) struct Conditions {
     /// The time from the start of a job to its effect, indexed by [`Pool`].
-    pub(crate) pool_latencies: [RangeInclusive<Duration>; 6],
+    pub(crate) pool_latencies: [RangeInclusive<Duration>; 7],
     /// The probability that a ready task is delayed, and the longest delay.
     pub(crate) task_delay: (f64, Duration),
     pub(crate) wall_clock_offset_ms: i64,

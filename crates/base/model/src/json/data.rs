@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::document::DocumentJson;
+use super::JsonChunks;
+use super::document::{DocumentJson, split_documents};
 use super::parse::{decode, encode, parse_tenant, parse_timeout};
 use super::search::SearchRequestJson;
 use super::search_options::format_cursor;
@@ -88,13 +89,12 @@ pub struct ScrollPageJson<'a> {
     cursor: Option<String>,
 }
 
-/// Encodes the response to a scroll for `limit` documents.
-pub fn encode_scroll_page(response: &SearchResponse, limit: usize) -> Vec<u8> {
+/// Returns the chunks of the response to a scroll for `limit` documents.
+pub fn split_scroll_page(response: SearchResponse, limit: usize) -> JsonChunks {
     let last_hit = response.hits.last().filter(|_| response.hits.len() == limit);
-    encode(&ScrollPageJson {
-        documents: response.hits.iter().map(|hit| DocumentJson::new(&hit.document)).collect(),
-        cursor: last_hit.and_then(|hit| hit.cursor.as_ref()).map(format_cursor),
-    })
+    let cursor = last_hit.and_then(|hit| hit.cursor.as_ref()).map(format_cursor);
+    let documents = response.hits.into_iter().map(|hit| hit.document).collect();
+    split_documents(documents, 0, || encode(&ScrollPageJson { documents: Vec::new(), cursor }))
 }
 
 /// Decodes the response to a scroll into its documents and its cursor.
@@ -137,10 +137,15 @@ pub struct MultiGetResponseJson<'a> {
     documents: Vec<Option<DocumentJson<'a>>>,
 }
 
-/// Encodes the response to an `mget`.
-pub fn encode_multi_get_response(documents: &[Option<Document>]) -> Vec<u8> {
-    let documents = documents.iter().map(|document| document.as_ref().map(DocumentJson::new)).collect();
-    encode(&MultiGetResponseJson { documents })
+/// Returns the chunks of the response to an `mget`.
+pub fn split_multi_get_response(documents: Vec<Option<Document>>) -> JsonChunks {
+    JsonChunks::from_list(
+        documents,
+        |document| document.as_ref().map_or(size_of::<Document>(), Document::estimate_byte_count),
+        |document, output| super::parse::append(&document.as_ref().map(DocumentJson::new), output),
+        0,
+        || encode(&MultiGetResponseJson { documents: Vec::new() }),
+    )
 }
 
 /// Decodes the response to an `mget`.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use super::JsonChunks;
 use super::parse::{decode, encode, format_tenant};
 use super::text::{TextJson, TextSchema};
 use super::value::decode_bounded_object;
@@ -112,6 +113,25 @@ pub fn decode_content(body: &[u8]) -> Result<Content> {
 /// Encodes the response to a get.
 pub fn encode_document(document: &Document) -> Vec<u8> {
     encode(&DocumentJson::new(document))
+}
+
+/// Returns [`encode_document`] as one chunk.
+pub fn split_document(document: Document) -> JsonChunks {
+    JsonChunks::from_part(document.estimate_byte_count(), move |output| append_document(&document, output))
+}
+
+/// Returns the chunks of an envelope whose first array is `documents`.
+pub(super) fn split_documents(
+    documents: Vec<Document>,
+    envelope_bytes: usize,
+    encode_envelope: impl FnOnce() -> Vec<u8> + Send + 'static,
+) -> JsonChunks {
+    let append_item = |document, output: &mut _| append_document(&document, output);
+    JsonChunks::from_list(documents, Document::estimate_byte_count, append_item, envelope_bytes, encode_envelope)
+}
+
+fn append_document(document: &Document, output: &mut Vec<u8>) {
+    super::parse::append(&DocumentJson::new(document), output);
 }
 
 /// Decodes the response to a get.

@@ -5,7 +5,8 @@ use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::document::DocumentJson;
+use super::JsonChunks;
+use super::document::{DocumentJson, split_documents};
 use super::parse::{decode, encode};
 use crate::{Error, ExportPage, ExportedDocuments, Result};
 
@@ -29,16 +30,22 @@ pub struct ExportPageJson<'a> {
     is_since_unrelated: bool,
 }
 
-/// Encodes the response to an export.
-pub fn encode_export_page(page: &ExportPage) -> Vec<u8> {
-    encode(&ExportPageJson {
-        position: page.position.to_string(),
-        document_count: page.document_count,
-        documents: page.documents.changed.iter().map(DocumentJson::new).collect(),
-        unchanged: STANDARD.encode(page.documents.unchanged.as_flattened()),
-        next: page.next.clone(),
-        is_since_unrelated: page.is_since_unrelated,
-    })
+/// Returns the chunks of the response to an export.
+pub fn split_export_page(mut page: ExportPage) -> JsonChunks {
+    split_documents(
+        std::mem::take(&mut page.documents.changed),
+        size_of_val(&page.documents.unchanged[..]),
+        move || {
+            encode(&ExportPageJson {
+                position: page.position.to_string(),
+                document_count: page.document_count,
+                documents: Vec::new(),
+                unchanged: STANDARD.encode(page.documents.unchanged.as_flattened()),
+                next: page.next,
+                is_since_unrelated: page.is_since_unrelated,
+            })
+        },
+    )
 }
 
 /// Decodes the response to an export.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, Value};
 use utoipa::{IntoParams, ToSchema};
 
+use super::JsonChunks;
 use super::document::ContentJson;
 use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
 use super::text::{TextJson, TextSchema};
@@ -161,10 +162,15 @@ pub fn decode_changes_request(body: &[u8]) -> Result<ChangesRequest> {
     decode::<ChangesRequestJson>(body)?.try_into()
 }
 
-/// Encodes a page of changes.
-pub fn encode_changes_page(page: &ChangesPage) -> Vec<u8> {
-    let changes = page.changes.iter().map(DocumentChangeJson::new).collect();
-    encode(&ChangesPageJson { changes, cursor: page.cursor.to_string(), has_more: page.has_more })
+/// Returns the chunks of a page of changes.
+pub fn split_changes_page(ChangesPage { changes, cursor, has_more }: ChangesPage) -> JsonChunks {
+    JsonChunks::from_list(
+        changes,
+        DocumentChange::estimate_byte_count,
+        |change, output| super::parse::append(&DocumentChangeJson::new(&change), output),
+        size_of_val(&cursor.positions[..]),
+        move || encode(&ChangesPageJson { changes: Vec::new(), cursor: cursor.to_string(), has_more }),
+    )
 }
 
 /// Decodes a page of changes.

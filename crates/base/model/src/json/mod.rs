@@ -6,6 +6,7 @@
 
 mod access;
 mod boost;
+mod chunks;
 mod cluster;
 mod data;
 mod deletion;
@@ -29,6 +30,7 @@ mod vector;
 mod write;
 
 pub use access::*;
+pub use chunks::*;
 pub use cluster::*;
 pub use data::*;
 pub use deletion::*;

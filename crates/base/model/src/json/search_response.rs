@@ -11,17 +11,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use super::JsonChunks;
 use super::document::ContentJson;
 use super::parse::{append, decode};
 use super::search_options::{FacetCountJson, FacetsJson, format_cursor, format_facets, parse_cursor, parse_facets};
 use super::text::{TextJson, TextSchema, append_string, append_text, load_into_cache};
 use super::vector::VectorJson;
-use crate::{Content, Document, DocumentKey, Highlights, Hit, Result, SearchResponse};
+use crate::{Content, Document, DocumentKey, Highlights, Hit, Result, Scalar, SearchResponse};
 
-/// The buffer space that is reserved for a hit's keys, id, scores and escapes, and for the fields after the hits.
-const HIT_OVERHEAD_BYTES: usize = 256;
-/// The buffer space that is reserved for each component of a vector.
-const COMPONENT_BYTES: usize = 12;
+/// The usual size of the fields after the hits.
+const ENVELOPE_BYTES: usize = 256;
 
 /// A document that a search found.
 #[derive(Debug, Deserialize, ToSchema)]
@@ -103,23 +102,26 @@ pub struct SearchResponseJson<'a> {
 
 /// Encodes the response to a search that took `elapsed`.
 pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
-    let SearchResponse { hits, total_shards, unreachable_shards, total_hits, facets, positions, cursor } = response;
-    let estimate_bytes = |content: &Content| {
-        HIT_OVERHEAD_BYTES + content.get_byte_count() + content.vector.as_ref().map_or(0, Vec::len) * COMPONENT_BYTES
-    };
-    let hit_bytes: usize = hits.iter().map(|hit| estimate_bytes(&hit.document.content)).sum();
+    split_search_response(response.clone(), elapsed).encode_chunk(usize::MAX)
+}
+
+/// Returns the chunks of [`encode_search_response`].
+pub fn split_search_response(mut response: SearchResponse, elapsed: Duration) -> JsonChunks {
+    let hits = std::mem::take(&mut response.hits);
     // The texts were read before the wait for the votes, usually on another core.
-    hits.iter().flat_map(|hit| &hit.document.content.text).for_each(load_into_cache);
-    let mut body = Vec::with_capacity(hit_bytes + HIT_OVERHEAD_BYTES);
+    hits.iter().take(128).flat_map(|hit| &hit.document.content.text).for_each(load_into_cache);
+    let count_bytes =
+        |count: &(Scalar, u64)| size_of_val(count) + if let Scalar::String(value) = &count.0 { value.len() } else { 0 };
+    let facet_bytes: usize = response.facets.iter().flat_map(|facet| &facet.counts).map(count_bytes).sum();
+    let encode = move || encode_envelope(&response, elapsed);
+    JsonChunks::from_list(hits, Hit::estimate_byte_count, append_hit, ENVELOPE_BYTES + facet_bytes, encode)
+}
+
+fn encode_envelope(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
+    let SearchResponse { hits: _, total_shards, unreachable_shards, total_hits, facets, positions, cursor } = response;
+    let mut body = Vec::with_capacity(ENVELOPE_BYTES);
     let output = &mut body;
-    output.extend_from_slice(br#"{"hits":["#);
-    for (index, hit) in hits.iter().enumerate() {
-        if index > 0 {
-            output.push(b',');
-        }
-        append_hit(hit, output);
-    }
-    append_field(r#"],"total_shards":"#, Some(total_shards), output);
+    append_field(r#"{"hits":[],"total_shards":"#, Some(total_shards), output);
     append_field(r#","unreachable_shards":"#, Some(unreachable_shards), output);
     append_field(r#","took_ms":"#, Some(elapsed.as_micros() as f64 / 1000.0), output);
     let positions = positions.as_ref().map(|positions| BTreeMap::from_iter(positions.iter().copied()));
@@ -131,8 +133,8 @@ pub fn encode_search_response(response: &SearchResponse, elapsed: Duration) -> V
     body
 }
 
-fn append_hit(hit: &Hit, output: &mut Vec<u8>) {
-    let Hit { document, score, keyword_score, vector_score, cursor, highlights } = hit;
+fn append_hit(hit: Hit, output: &mut Vec<u8>) {
+    let Hit { document, score, keyword_score, vector_score, cursor, highlights } = &hit;
     let Document { key, version, content: Content { text, vector, metadata } } = document;
     output.extend_from_slice(br#"{"id":"#);
     append_string(&key.id, output);

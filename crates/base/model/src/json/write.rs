@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use super::JsonChunks;
 use super::error::ErrorResponseJson;
 use super::parse::{append, decode, format_tenant, parse_tenant, strip_byte_order_mark};
 use super::patch::PatchJson;
@@ -204,6 +205,11 @@ pub fn decode_bulk_request(body: &[u8]) -> Result<Vec<Result<Operation>>> {
 
 /// Encodes the response to a bulk request from the outcomes of its lines.
 pub fn encode_bulk_response(outcomes: Vec<Result<WriteResult>>) -> Vec<u8> {
+    split_bulk_response(outcomes).encode_chunk(usize::MAX)
+}
+
+/// Returns the chunks of [`encode_bulk_response`].
+pub fn split_bulk_response(outcomes: Vec<Result<WriteResult>>) -> JsonChunks {
     let mut newest_tokens = BTreeMap::new();
     for WriteResult { token, .. } in outcomes.iter().flatten() {
         // Across a reindex or a forced recovery, one shard number has tokens that do not stand for each other.
@@ -211,20 +217,15 @@ pub fn encode_bulk_response(outcomes: Vec<Result<WriteResult>>) -> Vec<u8> {
         newest.index = newest.index.max(token.index);
     }
     let errors = outcomes.iter().any(Result::is_err);
-    // This writes a `BulkResponseJson` without holding all of its items at once.
-    let mut output = format!(r#"{{"errors":{errors},"items":["#).into_bytes();
-    for (index, outcome) in outcomes.into_iter().enumerate() {
-        output.extend((index > 0).then_some(b','));
-        let item = match outcome {
-            Ok(result) => BulkItemJson::Committed(result.into()),
-            Err(error) => BulkItemJson::Failed(error.into()),
-        };
-        append(&item, &mut output);
-    }
-    output.extend(br#"],"tokens":"#);
-    append(&newest_tokens.values().map(ToString::to_string).collect::<Vec<_>>(), &mut output);
-    output.push(b'}');
-    output
+    let tokens = newest_tokens.values().map(ToString::to_string).collect();
+    let append_item = |outcome: Result<WriteResult>, output: &mut _| match outcome {
+        Ok(result) => append(&BulkItemJson::Committed(result.into()), output),
+        Err(error) => append(&BulkItemJson::Failed(error.into()), output),
+    };
+    let count_bytes =
+        |outcome: &Result<_>| size_of_val(outcome) + outcome.as_ref().err().map_or(0, |error| error.message.len());
+    let envelope = BulkResponseJson { errors, items: Vec::new(), tokens };
+    JsonChunks::from_list(outcomes, count_bytes, append_item, 0, move || super::encode(&envelope))
 }
 
 /// Decodes the response to a bulk request into the outcomes of its lines.

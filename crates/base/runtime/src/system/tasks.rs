@@ -20,6 +20,8 @@ use crate::{BoxFuture, Pool, Tasks};
 const DISK_THREAD_COUNT: usize = 8;
 /// With one thread, the seals that writes wait for would queue behind a merge of many seconds.
 const MIN_BACKGROUND_THREAD_COUNT: usize = 2;
+/// HTTP bodies take about one thread of [`Pool::Encoding`] per core, and peer messages have these besides.
+const PEER_ENCODING_THREAD_COUNT: usize = 2;
 
 static CORE_COUNT: OnceLock<usize> = OnceLock::new();
 /// The shared worker threads of the process, which start with its first task.
@@ -55,6 +57,7 @@ pub(super) struct SystemTasks {
     log_jobs: flume::Sender<Job>,
     disk_jobs: flume::Sender<Job>,
     compute_jobs: flume::Sender<Job>,
+    encoding_jobs: flume::Sender<Job>,
     bulk_jobs: flume::Sender<Job>,
     background_jobs: flume::Sender<Job>,
     /// Started by the worker that submits the first job.
@@ -69,6 +72,7 @@ impl SystemTasks {
             log_jobs: start_pool("log", 1, || ()),
             disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
             compute_jobs: start_pool("compute", parallelism, || ()),
+            encoding_jobs: start_pool("encoding", parallelism + PEER_ENCODING_THREAD_COUNT, || ()),
             bulk_jobs: start_pool("bulk", parallelism, || lower_thread_priority(10)),
             background_jobs: start_pool("background", parallelism.max(MIN_BACKGROUND_THREAD_COUNT), || {
                 lower_thread_priority(10)
@@ -189,6 +193,7 @@ impl Tasks for SystemTasks {
             Pool::Log => &self.log_jobs,
             Pool::Disk => &self.disk_jobs,
             Pool::Compute => &self.compute_jobs,
+            Pool::Encoding => &self.encoding_jobs,
             Pool::Bulk => &self.bulk_jobs,
             Pool::Background => &self.background_jobs,
             Pool::Search => &self.search_jobs,

@@ -9,8 +9,9 @@ use raftsearch_model::{
     ChangesPage, ChangesRequest, Document, DocumentKey, Error, ErrorCode, ExportPage, FeedStart, FormatVersion, Result,
     ShardId, Token,
 };
+use raftsearch_runtime::MemoryUse;
 
-use super::{ADMINISTRATION_TIMEOUT, Access, Context};
+use super::{ADMINISTRATION_TIMEOUT, Access, Context, RequestProgress};
 use crate::Node;
 use crate::catalog::CollectionEntry;
 
@@ -63,6 +64,11 @@ impl Node {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         let _permit = member.admission.admit_bulk_request()?;
+        // The last page ends the export, so its response must not be refused.
+        if member.runtime.memory.is_exceeded(MemoryUse::Requests) {
+            return Err(Error::new(ErrorCode::Overloaded, "the node's memory for requests is exhausted"));
+        }
+        RequestProgress::update_current(|progress| RequestProgress { may_have_effect: true, ..progress });
         let export = |entry: Arc<CollectionEntry>| async move {
             member.coordinator.export_shard(&entry.routes, shard, since, cursor, deadline).await
         };

@@ -7,7 +7,7 @@ use raftsearch_columns::DocumentFilter;
 use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Action, ApiKey, Error, ErrorCode, Filter, FormatVersion, Result};
 
-use super::{ADMINISTRATION_TIMEOUT, Access};
+use super::{ADMINISTRATION_TIMEOUT, Access, RequestProgress};
 use crate::Node;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,17 +41,27 @@ impl Node {
     /// a new key works at once on every node, and known keys work while that group has no majority. A
     /// node that may have missed a revocation returns an error.
     pub async fn find_key(&self, id: &str) -> Result<Option<Arc<ApiKey>>> {
-        let context = self.begin_request(Access::Read, LOOKUP_TIMEOUT).await?;
+        let (runtime, now) = (&self.0.runtime, self.0.runtime.now());
+        let deadline = RequestProgress::get_current(now).compute_deadline().min(now + LOOKUP_TIMEOUT);
+        let context = self.create_context(Access::Read, deadline).await?;
         let find_locally = || context.member.catalog.snapshot.load().state.api_keys.get(id).cloned();
         // The lease is read first, so that the key comes from a catalog that is as new as the lease.
         let has_lease = context.member.key_lease.is_valid(context.member.runtime.now());
         match find_locally() {
             Some(key) if has_lease => return Ok(Some(key)),
-            Some(_) if context.member.renew_key_lease().await => {}
+            Some(_) if runtime.timeout_at(deadline, context.member.renew_key_lease()).await == Ok(true) => {}
             Some(_) => return Err(context.create_metadata_error()),
             None => context.sync_catalog().await?,
         }
         Ok(find_locally())
+    }
+
+    /// Returns whether [`Node::find_key`] would find the key `id` without waiting.
+    pub fn has_current_key(&self, id: &str) -> bool {
+        self.0.member.get().is_some_and(|member| {
+            member.key_lease.is_valid(member.runtime.now())
+                && member.catalog.snapshot.load().state.api_keys.contains_key(id)
+        })
     }
 
     /// Returns whether `key`, which may just have been revoked, was created at cluster version 3 or later.

@@ -9,6 +9,7 @@ mod deleted_versions;
 mod deletions;
 mod documents;
 mod keys;
+mod progress;
 mod reindex;
 mod requests;
 mod synonyms;
@@ -24,6 +25,7 @@ use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, Result};
 use raftsearch_runtime::Instant;
 
+pub use self::progress::RequestProgress;
 pub use self::requests::RequestScope;
 use crate::Node;
 use crate::catalog::CollectionEntry;
@@ -55,11 +57,22 @@ struct Context<'a> {
 }
 
 impl Node {
-    /// Waits until the node has joined its cluster. The deadline leaves time for the response to go out in `timeout`.
+    /// Sets the `timeout` of the current request, and waits until the node has joined its cluster.
     async fn begin_request(&self, access: Access, timeout: Duration) -> Result<Context<'_>> {
-        const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(20);
+        let (now, is_write) = (self.0.runtime.now(), matches!(access, Access::Write));
+        let mut progress = RequestProgress { timeout: Some(timeout), ..RequestProgress::get_current(now) };
+        progress.may_have_effect |= is_write;
+        RequestProgress::update_current(|_| progress);
+        let context = self.create_context(access, progress.compute_deadline()).await?;
+        if is_write && now >= context.deadline {
+            let message = "the deadline passed before the write could start; it was not applied";
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        Ok(context)
+    }
+
+    async fn create_context(&self, access: Access, deadline: Instant) -> Result<Context<'_>> {
         let runtime = &self.0.runtime;
-        let deadline = runtime.now() + (timeout - (timeout / 10).min(MAX_RESPONSE_MARGIN));
         match runtime.timeout_at(deadline, self.0.member.wait()).await {
             Ok(member) => Ok(Context { member, scope: &self.1, access, deadline }),
             Err(_) => Err(create_unavailable_error(access, "the node has not joined its cluster yet")),

@@ -24,7 +24,7 @@ pub(super) struct AliasPath {
     responses((status = 200, description = "The aliases.", body = AliasListJson)))]
 pub(super) async fn list_aliases(State(state): SharedState, caller: Caller) -> ApiResult {
     caller.authorize_cluster(DESCRIPTION)?;
-    Ok(JsonBody::encode(&AliasListJson { aliases: state.node.list_aliases().await? }))
+    Ok(JsonBody::encode(AliasListJson { aliases: state.node.list_aliases().await? }))
 }
 
 /// Creates an alias, or moves it to another collection atomically.

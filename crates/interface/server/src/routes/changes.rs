@@ -1,7 +1,6 @@
 //! The change feed.
 
 use axum::extract::State;
-use bytes::Bytes;
 use raftsearch_model::json::{self, ChangesPageJson, ChangesRequestJson};
 use raftsearch_model::{Action, ChangesRequest, DocumentChange};
 
@@ -23,7 +22,7 @@ pub(super) async fn get_changes(
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<ChangesRequestJson>,
-) -> ApiResult<Bytes> {
+) -> ApiResult {
     caller.authorize_collection(&[Action::Search], &collection)?;
     read_changes(&state, &caller, &collection, query.try_into()?).await
 }
@@ -32,17 +31,12 @@ pub(super) async fn get_changes(
 #[utoipa::path(post, path = "/v1/collections/{collection}/changes", tag = "documents",
     params(CollectionPath), request_body = ChangesRequestJson,
     responses((status = 200, description = "The page.", body = ChangesPageJson)))]
-pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult<Bytes> {
+pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult {
     let request = body.parse(&state.bodies, json::decode_changes_request).await?;
     read_changes(&state, &caller, &collection, request).await
 }
 
-async fn read_changes(
-    state: &ServerState,
-    caller: &Caller,
-    collection: &str,
-    request: ChangesRequest,
-) -> ApiResult<Bytes> {
+async fn read_changes(state: &ServerState, caller: &Caller, collection: &str, request: ChangesRequest) -> ApiResult {
     let request = caller.restrict_changes(request)?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     let mut page = state.node.read_changes(collection, request).await?;
@@ -51,7 +45,5 @@ async fn read_changes(
         DocumentChange::Written(document) => restrict_document(document),
         DocumentChange::Deleted { .. } => true,
     });
-    let byte_count = page.changes.iter().map(DocumentChange::estimate_byte_count).sum();
-    let encode_page = move || json::encode_changes_page(&page);
-    state.bodies.reserve_response(state.bodies.run_job(raftsearch_runtime::Pool::Bulk, byte_count, encode_page).await)
+    Ok(json::split_changes_page(page).into())
 }

@@ -13,14 +13,14 @@ use crate::response::{ApiResult, JsonBody};
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster",
     responses((status = 200, description = "The nodes.", body = ClusterJson)))]
 pub(super) async fn get_cluster(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
-    Ok(JsonBody::encode(&ClusterJson { nodes: state.node.get_nodes().await? }))
+    Ok(JsonBody::encode(ClusterJson { nodes: state.node.get_nodes().await? }))
 }
 
 /// Returns the cluster's status with its reasons. The HTTP status is 200 whatever the cluster's is.
 #[utoipa::path(get, path = "/v1/cluster/health", tag = "cluster",
     responses((status = 200, description = "The status.", body = ClusterHealth)))]
 pub(super) async fn get_cluster_health(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
-    Ok(JsonBody::encode(&state.node.get_health().await?))
+    Ok(JsonBody::encode(state.node.get_health().await?))
 }
 
 /// Returns whether every shard and the metadata group keep a ready majority if this one node stops now.
@@ -31,7 +31,7 @@ pub(super) async fn get_stop_safety(
     ClusterMonitor(state): ClusterMonitor,
     PathParameters(id): PathParameters<u64>,
 ) -> ApiResult {
-    Ok(JsonBody::encode(&state.node.get_stop_safety(id).await?))
+    Ok(JsonBody::encode(state.node.get_stop_safety(id).await?))
 }
 
 /// Starts draining a node. It leaves the cluster and exits once it holds no replica.
@@ -53,5 +53,5 @@ pub(super) async fn drain_node(
     responses((status = 200, description = "The affected groups, and what each may lose.", body = RecoveryReport)))]
 pub(super) async fn force_recovery(ClusterAdmin(state): ClusterAdmin, mut body: RequestBody) -> ApiResult {
     let request: RecoveryRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
-    Ok(JsonBody::encode(&state.node.force_recovery(&request).await?))
+    Ok(JsonBody::encode(state.node.force_recovery(&request).await?))
 }

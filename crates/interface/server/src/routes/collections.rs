@@ -33,7 +33,7 @@ pub(super) struct ShardsQuery {
 pub(super) async fn list_collections(State(state): SharedState, caller: Caller) -> ApiResult {
     let mut collections = state.node.list_collections().await?;
     collections.retain(|name| caller.may_list_collection(name));
-    Ok(JsonBody::encode(&CollectionListJson { collections }))
+    Ok(JsonBody::encode(CollectionListJson { collections }))
 }
 
 /// Creates a collection, and returns once every shard accepts writes. Repeating it with equal settings succeeds.
@@ -51,7 +51,7 @@ pub(super) async fn create_collection(
     let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     request.check()?;
     let settings = node.create_collection(&collection, request).await?;
-    Ok(JsonBody::encode(&CollectionJson {
+    Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,
         document_count: None,
@@ -70,7 +70,7 @@ pub(super) async fn get_collection(
 ) -> ApiResult {
     caller.authorize_collection(DESCRIPTION, &collection)?;
     let CollectionInfo { settings, document_count, reindex, restore } = state.node.get_collection(&collection).await?;
-    Ok(JsonBody::encode(&CollectionJson {
+    Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,
         document_count: Some(document_count),
@@ -105,7 +105,7 @@ pub(super) async fn get_shards(
     QueryParameters(query): QueryParameters<ShardsQuery>,
 ) -> ApiResult {
     caller.authorize_collection(INSPECTION, &collection)?;
-    Ok(JsonBody::encode(&ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
+    Ok(JsonBody::encode(ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
 }
 
 /// Records that the restore of a collection has finished, so that backups include it.

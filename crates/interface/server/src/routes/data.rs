@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use bytes::Bytes;
 use raftsearch_model::json::{
     self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, DeletionJson, DeletionRequestJson,
     MultiGetRequestJson, MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson,
@@ -76,14 +75,14 @@ impl DeletionQuery {
 #[utoipa::path(post, path = "/v1/collections/{collection}/mget", tag = "documents",
     params(CollectionPath), request_body = MultiGetRequestJson,
     responses((status = 200, description = "The documents.", body = MultiGetResponseJson)))]
-pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult<Bytes> {
+pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult {
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_read(&key.tenant))?;
     let mut documents = state.node.get_documents(&collection, keys, timeout).await?;
     caller.confirm_key(&state.node).await?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     documents.iter_mut().for_each(|document| drop(document.take_if(|document| !restrict_document(document))));
-    state.bodies.reserve_response(json::encode_multi_get_response(&documents))
+    Ok(json::split_multi_get_response(documents).into())
 }
 
 /// Counts the documents that match a text and a filter. It is linearizable by default.
@@ -95,7 +94,7 @@ pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body
     responses((status = 200, description = "The count.", body = CountJson)))]
 pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
     let request = call.parse_search(json::decode_count_request).await?;
-    Ok(JsonBody::encode(&CountJson::from(call.run_search(request).await?)))
+    Ok(JsonBody::encode(CountJson::from(call.run_search(request).await?)))
 }
 
 /// Returns a page of documents in order of id. Each page is linearizable by default, and a cursor never expires.
@@ -105,11 +104,11 @@ pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
 #[utoipa::path(post, path = "/v1/collections/{collection}/scroll", tag = "search",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The page.", body = ScrollPageJson)))]
-pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult<Bytes> {
+pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult {
     let request = call.parse_search(json::decode_scroll_request).await?;
     let limit = request.limit;
     let response = call.run_search(request).await?;
-    call.state.bodies.reserve_response(json::encode_scroll_page(&response, limit))
+    Ok(json::split_scroll_page(response, limit).into())
 }
 
 /// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.
@@ -127,7 +126,7 @@ pub(super) async fn delete_by_query(
     let mut request = body.parse(&state.bodies, json::decode_deletion_request).await?;
     caller.authorize_tenant(&request.selection.tenant)?;
     request.selection = caller.restrict_search(request.selection)?;
-    Ok(JsonBody::encode(&DeletionJson::from(node.delete_by_query(&collection, request).await?)))
+    Ok(JsonBody::encode(DeletionJson::from(node.delete_by_query(&collection, request).await?)))
 }
 
 /// Lists the tenants that have documents, with their sizes. It is linearizable.
@@ -149,7 +148,7 @@ pub(super) async fn list_tenants(
     let tenants = state.node.list_tenants(&collection, &query.after.unwrap_or_default(), limit, timeout).await?;
     let next = tenants.get(limit - 1).map(|(tenant, _)| tenant.clone());
     let tenants = tenants.into_iter().map(|(tenant, document_count)| TenantJson { tenant, document_count }).collect();
-    Ok(JsonBody::encode(&TenantListJson { tenants, next }))
+    Ok(JsonBody::encode(TenantListJson { tenants, next }))
 }
 
 /// Deletes all documents and the synonyms of a tenant. It is not atomic; after an error, a retry continues it.
@@ -166,7 +165,7 @@ pub(super) async fn delete_tenant(
     caller.authorize_tenant(&tenant)?;
     check_empty_body(&body)?;
     let deletion = node.delete_tenant(&collection, tenant, query.parse_timeout()?).await?;
-    Ok(JsonBody::encode(&DeletionJson::from(deletion)))
+    Ok(JsonBody::encode(DeletionJson::from(deletion)))
 }
 
 /// Deletes a tenant as `DELETE` does. Its name may have characters that a proxy would change in a path, such as `/`.

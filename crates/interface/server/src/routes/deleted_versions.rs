@@ -28,7 +28,7 @@ pub(super) async fn export_deleted_versions(
     if !page.versions.is_empty() {
         caller.authorize_deleted_versions()?;
     }
-    Ok(JsonBody::encode(&page))
+    Ok(JsonBody::encode(page))
 }
 
 /// Keeps exported versions like those of the collection's own deletions. It lowers no version and changes no document.
@@ -45,5 +45,5 @@ pub(super) async fn import_deleted_versions(
     caller.authorize_deleted_versions()?;
     let VersionImport { versions } = body.parse(&state.bodies, |body| json::decode(body)).await?;
     state.node.import_deleted_versions(&collection, &versions).await?;
-    Ok(JsonBody(b"{}".to_vec()))
+    Ok(JsonBody::Encoded(b"{}".to_vec()))
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, Request, Uri};
-use bytes::Bytes;
 use raftsearch_model::json::{
     self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, PatchJson, WriteResultJson,
 };
@@ -14,7 +13,6 @@ use raftsearch_model::{
     Action, Change, DocumentKey, Error, ErrorCode, FeedCursor, Operation, Result, WriteOptions, WriteResult,
 };
 use raftsearch_node::Access;
-use raftsearch_runtime::Pool;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -27,8 +25,6 @@ use crate::response::{ApiError, ApiResult, JsonBody};
 use crate::state::{ServerState, SharedState};
 
 const DEFAULT_READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// The approximate size of one item of a bulk response.
-const BULK_ITEM_BYTES: usize = 100;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -165,7 +161,7 @@ impl WriteTarget {
         check_dot_segments(&operation)?;
         state.suspension.check_write()?;
         let result = state.node.write(&self.collection, operation, self.options).await?;
-        Ok(JsonBody::encode(&WriteResultJson::from(result)))
+        Ok(JsonBody::encode(WriteResultJson::from(result)))
     }
 }
 
@@ -207,7 +203,7 @@ pub(super) async fn get_document(
     caller: Caller,
     PathParameters(DocumentPath { collection, id }): PathParameters<DocumentPath>,
     QueryParameters(query): QueryParameters<ReadQuery>,
-) -> ApiResult<Bytes> {
+) -> ApiResult {
     caller.authorize_collection(&[Action::Search], &collection)?;
     let key = DocumentKey::new(json::parse_tenant(query.tenant)?, id);
     let timeout = query.timeout_ms.map_or(Ok(DEFAULT_READ_TIMEOUT), json::parse_timeout)?;
@@ -218,7 +214,7 @@ pub(super) async fn get_document(
         Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
     let result = state.node.get_document(&collection, key, timeout).await;
     match result.map(|mut document| restrict_document(&mut document).then_some(document)) {
-        Ok(Some(document)) => state.bodies.reserve_response(json::encode_document(&document)),
+        Ok(Some(document)) => Ok(json::split_document(document).into()),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
         _ => Err(not_found.into()),
     }
@@ -238,7 +234,7 @@ pub(super) async fn write_bulk(
     QueryParameters(query): QueryParameters<BulkQuery>,
     headers: HeaderMap,
     mut body: RequestBody,
-) -> ApiResult<Bytes> {
+) -> ApiResult {
     caller.authorize_collection(&[Action::Write], &collection)?;
     let options = parse_write_options(query.timeout_ms, &headers)?;
     let lines = body.parse_lines(&state.bodies).await?;
@@ -270,14 +266,9 @@ pub(super) async fn write_bulk(
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
     }
-    let byte_count = line_errors.len() * BULK_ITEM_BYTES;
-    let encode_response = move || {
-        let mut outcomes = outcomes.into_iter();
-        let items =
-            line_errors.into_iter().filter_map(|error| error.map(|error| Err(*error)).or_else(|| outcomes.next()));
-        json::encode_bulk_response(items.collect())
-    };
-    Ok(body.into_response(state.bodies.run_job(Pool::Bulk, byte_count, encode_response).await))
+    let mut outcomes = outcomes.into_iter();
+    let items = line_errors.into_iter().filter_map(|error| error.map(|error| Err(*error)).or_else(|| outcomes.next()));
+    Ok(json::split_bulk_response(items.collect()).into())
 }
 
 /// Refuses to store a document whose later deletion a client or a proxy could send to another route.

@@ -56,7 +56,7 @@ pub(super) async fn export_synonyms(
     QueryParameters(query): QueryParameters<SynonymExportQuery>,
 ) -> ApiResult {
     authorize_export(&caller, &collection)?;
-    Ok(JsonBody::encode(&state.node.export_synonyms(&collection, query.after.as_deref()).await?))
+    Ok(JsonBody::encode(state.node.export_synonyms(&collection, query.after.as_deref()).await?))
 }
 
 /// Returns a page of a shard's documents, of all tenants. All pages reflect one position of the shard's log, which
@@ -75,5 +75,5 @@ pub(super) async fn export_shard(
         shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
     let since = query.since.map(|token| token.parse()).transpose()?;
     let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
-    Ok(JsonBody(json::encode_export_page(&page)))
+    Ok(json::split_export_page(page).into())
 }

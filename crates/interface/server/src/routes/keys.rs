@@ -24,7 +24,7 @@ pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller
     // A retry could not return the first attempt's secret, so the request takes no idempotency key.
     let scope = RequestScope { request_id: None, api_key_id: caller.get_key_id().map(str::to_owned) };
     state.node.with_scope(scope).create_key(&key).await?;
-    Ok(JsonBody::encode(&KeyJson::new(&key, Some(secret))))
+    Ok(JsonBody::encode(KeyJson::new(&key, Some(secret))))
 }
 
 /// Lists all API keys, without their secrets.
@@ -32,7 +32,7 @@ pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller
     responses((status = 200, description = "The keys.", body = KeyListJson)))]
 pub(super) async fn list_keys(ClusterAdmin(state): ClusterAdmin) -> ApiResult {
     let keys = state.node.list_keys().await?.iter().map(|key| KeyJson::new(key, None)).collect();
-    Ok(JsonBody::encode(&KeyListJson { keys }))
+    Ok(JsonBody::encode(KeyListJson { keys }))
 }
 
 /// Revokes an API key.

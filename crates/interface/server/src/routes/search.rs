@@ -7,20 +7,16 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
-use raftsearch_model::{Action, Consistency, Hit, SearchRequest};
+use raftsearch_model::{Action, Consistency, SearchRequest};
 use raftsearch_node::Access;
-use raftsearch_runtime::Pool;
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::body::{RequestBody, RequestStream};
 use crate::extract::PathParameters;
 use crate::request_log::LogEntry;
-use crate::response::ApiError;
+use crate::response::{ApiError, JsonBody};
 use crate::state::{ServerState, SharedState};
-
-/// Encoding this many bytes of documents takes about as long as parsing one byte of a request.
-const ENCODED_BYTES_PER_PARSED_BYTE: usize = 8;
 
 /// Runs a keyword, vector or hybrid search over all shards.
 #[utoipa::path(post, path = "/v1/collections/{collection}/search", tag = "search",
@@ -73,25 +69,13 @@ async fn run_search(
     caller.confirm_key(&state.node).await?;
     let elapsed = start.elapsed();
     let mut response = match result {
-        Ok(response) => {
-            let byte_count: usize = response.hits.iter().map(count_hit_bytes).sum();
-            let hit_memory = state.bodies.charge_hits(byte_count);
-            let encode = move || json::encode_search_response(&response, elapsed);
-            let json = state.bodies.run_job(Pool::Compute, byte_count / ENCODED_BYTES_PER_PARSED_BYTE, encode).await;
-            drop(hit_memory);
-            state.bodies.reserve_response(json).into_response()
-        }
+        Ok(response) => JsonBody::from(json::split_search_response(response, elapsed)).into_response(),
         Err(error) => ApiError::from(error).into_response(),
     };
     if elapsed >= state.config.slow_search_threshold {
         response.extensions_mut().insert(LogEntry::SlowSearch { tenant, description: format!("{shape:?}") });
     }
     Ok(response)
-}
-
-fn count_hit_bytes(hit: &Hit) -> usize {
-    let fragments = hit.highlights.iter().flatten().flat_map(|(_, fragments)| fragments);
-    hit.document.content.get_byte_count() + fragments.map(String::len).sum::<usize>()
 }
 
 /// What the log says about a slow search. It leaves out the text, which may be personal data.

@@ -40,7 +40,7 @@ pub(super) async fn get_synonyms(
     QueryParameters(query): QueryParameters<SynonymQuery>,
 ) -> ApiResult {
     let tenant = query.authorize(&caller, Action::Search, &collection)?;
-    Ok(JsonBody::encode(&*state.node.get_synonyms(&collection, &tenant).await?))
+    Ok(JsonBody::encode(state.node.get_synonyms(&collection, &tenant).await?))
 }
 
 /// Replaces a tenant's synonyms. No document is indexed again.

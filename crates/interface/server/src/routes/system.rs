@@ -44,5 +44,5 @@ pub(super) async fn get_metrics(ClusterMonitor(state): ClusterMonitor) -> Result
     responses((status = 200, description = "The document.", body = Object)))]
 pub(super) async fn get_openapi() -> JsonBody {
     static DOCUMENT: LazyLock<Vec<u8>> = LazyLock::new(|| json::encode(&super::generate_openapi()));
-    JsonBody(DOCUMENT.clone())
+    JsonBody::Encoded(DOCUMENT.clone())
 }

@@ -11,7 +11,7 @@ use crate::response::{ApiResult, JsonBody};
 #[utoipa::path(get, path = "/v1/cluster/upgrade", tag = "cluster",
     responses((status = 200, description = "The versions.", body = UpgradeStatus)))]
 pub(super) async fn get_upgrade_status(ClusterMonitor(state): ClusterMonitor) -> ApiResult {
-    Ok(JsonBody::encode(&state.node.get_upgrade_status().await?))
+    Ok(JsonBody::encode(state.node.get_upgrade_status().await?))
 }
 
 /// Raises the cluster version although nodes hold it. Every node must run this release, and none can be rolled back afterwards.
@@ -19,5 +19,5 @@ pub(super) async fn get_upgrade_status(ClusterMonitor(state): ClusterMonitor) ->
     responses((status = 200, description = "The versions after the change.", body = UpgradeStatus)))]
 pub(super) async fn finish_upgrade(ClusterAdmin(state): ClusterAdmin, body: RequestBody) -> ApiResult {
     check_empty_body(&body)?;
-    Ok(JsonBody::encode(&state.node.finish_upgrade().await?))
+    Ok(JsonBody::encode(state.node.finish_upgrade().await?))
 }
