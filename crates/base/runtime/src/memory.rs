@@ -198,8 +198,12 @@ impl Reservation {
         let is_small = matches!(memory_use, MemoryUse::Requests | MemoryUse::Searches)
             && byte_count <= share_bytes / SMALL_RESERVATION_DIVISOR;
         let max_bytes = share_bytes + if is_small { share_bytes / HEADROOM_DIVISOR } else { 0 };
+        // At most one read is this large. The replies that it receives are other reservations, which must not refuse it.
+        let is_largest = memory_use == MemoryUse::Searches && own_bytes > share_bytes / 2;
         let fits = |used_bytes: u64| {
-            used_bytes == own_bytes || (used_bytes - own_bytes).saturating_add(byte_count) <= max_bytes.max(used_bytes)
+            is_largest
+                || used_bytes == own_bytes
+                || (used_bytes - own_bytes).saturating_add(byte_count) <= max_bytes.max(used_bytes)
         };
         let select_size = |used_bytes| if fits(used_bytes) { byte_count } else { refused_byte_count };
         let used_bytes =

@@ -91,18 +91,18 @@ impl<'a> StepRunner<'a> {
         result.inspect_err(record_interruption).ok()
     }
 
-    /// Runs `step` on [`Pool::Search`], and charges it for `input_bytes` and for its allocations. Dropping the future
-    /// interrupts it.
+    /// Runs `step` on [`Pool::Search`], and charges it for `input_bytes` and for its allocations, unless the former is
+    /// `None`. Dropping the future interrupts it.
     pub async fn offload<T: Send + 'static>(
         self,
-        input_bytes: usize,
+        input_bytes: Option<usize>,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ExecutionError> {
         let _slot = self.acquire_slot(&self.executor.offloaded).await?;
         let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
         let (deadline, cancellation) = (Some(self.deadline), Some(guard.create_token()));
         let job = move || {
-            let limits = JobLimits { deadline, cancellation, time_slice: None, input_bytes: Some(input_bytes) };
+            let limits = JobLimits { deadline, cancellation, time_slice: None, input_bytes };
             let result = runtime.run_interruptible(limits, || (!should_stop(usize::MAX)).then(step));
             result.inspect_err(record_interruption)?.ok_or(ExecutionError::Deadline)
         };

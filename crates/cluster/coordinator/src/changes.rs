@@ -135,12 +135,14 @@ impl Coordinator {
         select_reply: fn(Response) -> Option<T>,
         deadline: Instant,
     ) -> Result<T> {
+        let mut was_refused = false;
         loop {
             let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
             nodes.sort_by_key(|&node| node != self.node_id);
             for node in nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)) {
                 match self.supervise_call(node, request.clone(), deadline, || false).await {
                     Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
+                    Ok(Response::Overloaded) => was_refused = true,
                     result => {
                         if let Some(reply) = result.ok().and_then(select_reply) {
                             return Ok(reply);
@@ -149,6 +151,9 @@ impl Coordinator {
                 }
             }
             if self.runtime.now() + RETRY_BACKOFF >= deadline {
+                if was_refused {
+                    return Err(Error::new(ErrorCode::Overloaded, format!("a replica of shard {shard} is overloaded")));
+                }
                 return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard]));
             }
             self.runtime.sleep(RETRY_BACKOFF).await;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
 use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, Result};
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, MemoryUse};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
@@ -41,30 +41,49 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Vec<Option<Document>>> {
         const MAX_CONCURRENT_READS: usize = 64;
+        const UNRESERVED_BYTES: u64 = 64 << 10;
         let (mut documents, mut byte_count, mut shards) = (vec![None; keys.len()], 0, BTreeSet::new());
+        let mut memory = self.runtime.memory.charge(MemoryUse::Searches, 0);
         // The first reads cover each shard once, so that an error lists all unreachable ones.
-        let (first_indexes, later_indexes): (Vec<_>, Vec<_>) = (0..keys.len()).partition(|&index| {
+        let (mut indexes, mut later_indexes): (Vec<_>, Vec<_>) = (0..keys.len()).partition(|&index| {
             shards.insert(keys[index].compute_shard(routes.settings.shards)) || keys.len() <= MAX_CONCURRENT_READS
         });
-        for indexes in std::iter::once(&first_indexes[..]).chain(later_indexes.chunks(MAX_CONCURRENT_READS)) {
-            let results =
-                join_all(indexes.iter().map(|&index| self.get_document(routes, &keys[index], deadline))).await;
-            let mut unreachable_shards = BTreeSet::new();
-            for (&index, result) in indexes.iter().zip(results) {
+        let (mut memory_bytes, mut concurrency) = (0, MAX_CONCURRENT_READS);
+        while !indexes.is_empty() {
+            let read = |index| async move { (index, self.get_document(routes, &keys[index], deadline).await) };
+            let mut reads = FuturesUnordered::from_iter(indexes.iter().copied().map(read));
+            let (mut unreachable_shards, mut refusal_count) = (BTreeSet::new(), 0);
+            while let Some((index, result)) = reads.next().await {
                 match result {
                     Err(error) if error.code == ErrorCode::NotFound => {}
                     Err(error) if error.code == ErrorCode::ShardsUnreachable => {
                         unreachable_shards.extend(error.unreachable_shards)
                     }
-                    result => byte_count += documents[index].insert(result?).content.get_byte_count(),
+                    // The request's own reads of large documents may be what overloads a leader.
+                    Err(error) if error.code == ErrorCode::Overloaded && refusal_count + 1 < indexes.len() => {
+                        refusal_count += 1;
+                        concurrency = concurrency.min(indexes.len() - refusal_count);
+                        later_indexes.push(index);
+                    }
+                    result => {
+                        let document = documents[index].insert(result?);
+                        byte_count += document.content.get_byte_count();
+                        memory_bytes += document.estimate_byte_count() as u64;
+                    }
+                }
+                if byte_count > MAX_RESPONSE_BYTES {
+                    return Err(create_response_size_error());
+                }
+                if memory_bytes > UNRESERVED_BYTES {
+                    memory
+                        .resize_or_release(memory_bytes)
+                        .map_err(|error| Error::new(ErrorCode::Overloaded, error.to_string()))?;
                 }
             }
             if !unreachable_shards.is_empty() {
                 return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, Vec::from_iter(unreachable_shards)));
             }
-            if byte_count > MAX_RESPONSE_BYTES {
-                return Err(create_response_size_error());
-            }
+            indexes = later_indexes.drain(..concurrency.min(later_indexes.len())).collect();
         }
         Ok(documents)
     }

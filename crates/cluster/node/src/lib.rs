@@ -17,6 +17,7 @@ mod metadata_client;
 mod peers;
 mod recovery;
 mod removal_marker;
+mod replies;
 mod revocation;
 mod service;
 mod upgrade;

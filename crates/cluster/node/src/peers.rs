@@ -14,18 +14,17 @@ use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_servic
 use raftsearch_protocol::{
     CallTimes, ForwardCall, LeaderAction, Request, Response, SearchCall, decode_message, encode_message,
 };
-use raftsearch_runtime::{BoxFuture, Instant, Pool, Runtime};
-use raftsearch_transport::{Lane, Responder};
+use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Runtime};
+use raftsearch_transport::Lane;
 
 use crate::member::Member;
+use crate::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
 use crate::service::{Origin, Service};
 
 /// A larger proposal takes the bulk lane, so that searches do not queue behind it.
 const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;
 /// A call for more documents leaves the task that reads its connection.
 const MAX_INLINE_DOCUMENTS: usize = 16;
-/// A larger response is encoded and decoded outside the workers that serve connections.
-const MAX_INLINE_RESPONSE_BYTES: usize = 512 << 10;
 /// A larger result of a forwarded search is not returned, because no memory budget of the caller would cover it.
 const MAX_FORWARDED_RESPONSE_BYTES: usize = 2 << 20;
 
@@ -43,16 +42,7 @@ impl Cluster for Peers {
         if node == service.multiraft.get_node_id() {
             return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, times.deadline).await) });
         }
-        let lane = match &request {
-            Request::Leader { action: LeaderAction::Propose(entry), .. }
-            | Request::Relay { action: LeaderAction::Propose(entry), .. }
-                if entry.len() > MAX_SMALL_PROPOSAL_BYTES =>
-            {
-                Lane::Bulk
-            }
-            Request::Export(_) | Request::Changes(_) | Request::DeletedVersions { .. } => Lane::Bulk,
-            _ => Lane::Request,
-        };
+        let lane = select_lane(&request);
         let version = self.get_version();
         let Some(payload) = encode_message(version, &request) else {
             tracing::error!("a request cannot be encoded at version {version}");
@@ -123,6 +113,20 @@ impl Cluster for Peers {
     }
 }
 
+/// Returns the lane of `request` and of its response.
+fn select_lane(request: &Request) -> Lane {
+    match request {
+        Request::Leader { action: LeaderAction::Propose(entry), .. }
+        | Request::Relay { action: LeaderAction::Propose(entry), .. }
+            if entry.len() > MAX_SMALL_PROPOSAL_BYTES =>
+        {
+            Lane::Bulk
+        }
+        Request::Export(_) | Request::Changes(_) | Request::DeletedVersions { .. } => Lane::Bulk,
+        _ => Lane::Request,
+    }
+}
+
 fn convert_error(error: raftsearch_transport::CallError) -> CallError {
     match error {
         raftsearch_transport::CallError::NotSent(_) => CallError::NotSent,
@@ -131,28 +135,13 @@ fn convert_error(error: raftsearch_transport::CallError) -> CallError {
 }
 
 async fn decode_response(runtime: &Runtime, version: FormatVersion, payload: Bytes) -> Result<Response, CallError> {
-    let is_small = payload.len() <= MAX_INLINE_RESPONSE_BYTES;
+    let byte_count = payload.len();
     let decode = move || decode_message(version, &payload).ok_or(CallError::NoResponse);
-    if is_small { decode() } else { runtime.run_blocking(Pool::Compute, decode).await }
-}
-
-/// Sends `response`, and leaves its pin to the caller's lease.
-fn answer_call(runtime: &Runtime, responder: Responder, version: FormatVersion, mut response: Response) {
-    if let Response::Search(reply) = &mut response
-        && let Some(lease) = reply.pin.lease.take()
-    {
-        responder.attach_resource(lease);
+    if byte_count <= MAX_INLINE_RESPONSE_BYTES {
+        return decode();
     }
-    let is_small = response.estimate_byte_count() <= MAX_INLINE_RESPONSE_BYTES;
-    let send = move || send_response(responder, version, &response);
-    if is_small { send() } else { runtime.tasks.spawn_blocking(Pool::Compute, Box::new(send)) }
-}
-
-fn send_response(responder: Responder, version: FormatVersion, response: &Response) {
-    match encode_message(version, response) {
-        Some(payload) => responder.respond(&payload),
-        None => tracing::error!("a response cannot be encoded at version {version}"),
-    }
+    let reservation = runtime.memory.charge(MemoryUse::Searches, byte_count as u64);
+    runtime.run_blocking(Pool::Encoding, move || (decode(), reservation)).await.0
 }
 
 /// Answers peers. The handlers hold weak references, because the member owns the transport.
@@ -176,25 +165,27 @@ async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: I
 
 fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
     let weak_member = Arc::downgrade(member);
-    member.multiraft.get_transport().register_service(get_coordinator_service(version), move |mut call| {
+    member.multiraft.get_transport().register_service(get_coordinator_service(version), move |call| {
         let (Some(member), Some(deadline)) = (weak_member.upgrade(), call.responder.get_deadline()) else { return };
         let service = &member.service;
         let Some(request) = decode_message(version, &call.payload) else {
             return tracing::warn!(peer = call.sender, "cannot decode a request of version {version}");
         };
+        let (responder, peer, lane) = (call.responder, call.sender, select_lane(&request));
+        let mut target = ReplyTarget { responder, peer, lane, version, deadline };
         // Votes and a few documents cost less than a task would.
         if let Request::Confirm(confirm) = &request
             && confirm.count_documents() <= MAX_INLINE_DOCUMENTS
             && let Some(response) = service.try_confirm_hits(confirm, deadline)
         {
-            return send_response(call.responder, version, &response);
+            return target.answer_call(service, response);
         }
         if matches!(&request, Request::Search(search) if search.is_batched && service.has_reached_indexes(search)) {
-            call.responder.join_batch();
+            target.responder.join_batch();
             service.runtime.tasks.expect_bursts();
         }
         let is_search = matches!(request, Request::Search(_) | Request::Forward(_) | Request::ForwardAfter(..));
-        let cancellation = OptionFuture::from(is_search.then(|| call.responder.watch_lease(service.runtime.now())));
+        let cancellation = OptionFuture::from(is_search.then(|| target.responder.watch_lease(service.runtime.now())));
         member.clone().runtime.spawn(async move {
             let handle_request = async {
                 match request {
@@ -216,7 +207,7 @@ fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
                 Some(()) = cancellation => return,
                 response = handle_request => response,
             };
-            answer_call(&member.runtime, call.responder, version, response);
+            target.answer_call(&member.service, response);
         });
     });
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress};
 use raftsearch_model::{
-    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, LogIndex,
+    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, Hit, LogIndex,
     NodeId, SearchRequest, SearchResponse, ShardChanges, ShardId,
 };
 use raftsearch_transport::Resource;
@@ -112,18 +112,15 @@ pub enum Response {
 }
 
 impl Response {
-    /// Returns about how much memory the candidates or the documents of a search's response take.
+    /// Returns about how much memory the candidates or the documents take. It is 0 for the response to a write.
     pub fn estimate_byte_count(&self) -> usize {
-        let count_bytes =
-            |document: &Document| size_of::<Document>() + document.key.id.len() + document.content.get_byte_count();
         match self {
             Self::Search(reply) => reply.candidates.estimate_byte_count(),
-            Self::Confirm(reply) => reply.documents.iter().flatten().map(count_bytes).sum(),
+            Self::Confirm(reply) => reply.documents.iter().flatten().map(Document::estimate_byte_count).sum(),
+            Self::Leader(Ok(reply)) => reply.document.as_deref().map_or(0, Document::estimate_byte_count),
+            Self::Export(Some(reply)) => reply.documents.changed.iter().map(Document::estimate_byte_count).sum(),
             Self::Forward(reply) => {
-                let hits = reply.result.iter().flat_map(|response| &response.hits);
-                let fragments =
-                    hits.clone().flat_map(|hit| hit.highlights.iter().flatten()).flat_map(|(_, texts)| texts);
-                hits.map(|hit| count_bytes(&hit.document)).chain(fragments.map(String::len)).sum()
+                reply.result.iter().flat_map(|response| &response.hits).map(Hit::estimate_byte_count).sum()
             }
             Self::Changes(Some(Ok(reply))) => reply.changes.iter().map(DocumentChange::estimate_byte_count).sum(),
             _ => 0,

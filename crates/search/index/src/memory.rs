@@ -62,7 +62,17 @@ impl Snapshot {
     }
 }
 
+/// Returns about the stored size of the document with `key_hash` among `snapshots`, which are ordered by age.
+pub(crate) fn estimate_document_bytes(snapshots: &[Snapshot], key_hash: u64) -> u64 {
+    snapshots.iter().rev().find_map(|snapshot| snapshot.estimate_document_bytes(key_hash)).unwrap_or(0)
+}
+
 impl View {
+    /// Returns about the stored size of the document whose key has `key_hash`.
+    pub fn estimate_document_bytes(&self, key_hash: u64) -> u64 {
+        estimate_document_bytes(&self.snapshots, key_hash)
+    }
+
     /// Returns the heap bytes of the memtables, which a compaction frees.
     pub fn count_memtable_bytes(&self) -> u64 {
         self.snapshots.iter().filter(|snapshot| snapshot.as_memtable().is_some()).map(Snapshot::count_heap_bytes).sum()

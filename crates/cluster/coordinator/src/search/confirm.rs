@@ -1,7 +1,7 @@
 //! Confirms a page: gets its documents and, in the same round trip, a majority's vote on each of its shards.
 
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
-use raftsearch_model::{Consistency, Hit, Result, ShardId};
+use raftsearch_model::{Consistency, ErrorCode, Hit, Result, ShardId};
 use smallvec::SmallVec;
 
 use super::Search;
@@ -12,13 +12,44 @@ use crate::protocol::Omission;
 
 impl Search<'_> {
     /// Returns the hits of `page`, or `None` after discarding the parts that are stale or lost.
+    ///
+    /// A page that exceeds one reply is confirmed in batches, each of which loses its omitted fields before the next arrives.
     pub(super) async fn confirm_page(&mut self, page: &[PageEntry]) -> Result<Option<Vec<Hit>>> {
-        let PageContents { documents, shards, mut lost_parts } = self.fetch_page(page, self.group_hits(page)).await?;
-        if documents.iter().flatten().map(|document| document.content.get_byte_count()).sum::<usize>()
-            > MAX_RESPONSE_BYTES
-        {
-            return Err(create_response_size_error());
+        let (mut hits, mut batch_size, mut free_bytes) = (Vec::new(), page.len(), MAX_RESPONSE_BYTES);
+        let candidate_bytes = self.resources.get_memory_bytes();
+        let mut memory_bytes = candidate_bytes;
+        loop {
+            let entries = &page[hits.len()..page.len().min(hits.len() + batch_size)];
+            match self.confirm_batch(entries).await {
+                Err(error) if error.code == ErrorCode::TooLarge && entries.len() > 1 => {
+                    batch_size = entries.len().div_ceil(4);
+                }
+                Err(error) => return Err(error),
+                Ok(None) => return self.resources.set_memory(candidate_bytes).map(|()| None),
+                Ok(Some(batch)) => {
+                    let batch = self.present_hits(batch, free_bytes).await?;
+                    let sizes =
+                        batch.iter().map(|hit| hit.document.content.get_byte_count() + hit.count_highlight_bytes());
+                    free_bytes = free_bytes.checked_sub(sizes.sum()).ok_or_else(create_response_size_error)?;
+                    if batch.len() == page.len() {
+                        return Ok(Some(batch));
+                    }
+                    memory_bytes += batch.iter().map(Hit::estimate_byte_count).sum::<usize>();
+                    hits.extend(batch);
+                }
+            }
+            self.resources.set_memory(memory_bytes)?;
+            if hits.len() == page.len() {
+                return Ok(Some(hits));
+            }
         }
+    }
+
+    /// The parts are unchanged unless this returns `None`.
+    async fn confirm_batch(&mut self, page: &[PageEntry]) -> Result<Option<Vec<Hit>>> {
+        let PageContents { documents, shards, mut lost_parts, was_refused } =
+            self.fetch_page(page, self.group_hits(page)).await?;
+        self.was_refused |= was_refused;
         let part_count = self.parts.len();
         lost_parts.sort_unstable();
         lost_parts.dedup();

@@ -58,6 +58,8 @@ pub(super) struct PageContents {
     pub shards: Vec<ShardHits>,
     /// The parts of which some document could not be fetched.
     pub lost_parts: Vec<usize>,
+    /// Whether a node has refused a call as overloaded.
+    pub was_refused: bool,
 }
 
 /// Indexes into [`PageContents::shards`].
@@ -91,7 +93,12 @@ impl Search<'_> {
         let mut fetching = Fetching {
             search: self,
             page,
-            contents: PageContents { documents: vec![None; page.len()], shards, lost_parts: Vec::new() },
+            contents: PageContents {
+                documents: vec![None; page.len()],
+                shards,
+                lost_parts: Vec::new(),
+                was_refused: false,
+            },
             calls: HedgedCalls::new(self.coordinator, self.routes, now, CallTimes::new(self.deadline)),
             planned: Vec::new(),
         };
@@ -303,6 +310,7 @@ impl Fetching<'_, '_> {
             Ok(Response::TooLarge) => return Err(create_response_size_error()),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             _ => {
+                self.contents.was_refused |= matches!(response, Ok(Response::Overloaded));
                 coordinator.health.penalize(node, now);
                 return Ok(());
             }

@@ -232,8 +232,7 @@ fn collect_minimum_indexes(
 
 impl Search<'_> {
     async fn build_response(&mut self) -> Result<SearchResponse> {
-        let mut response = self.find_hits().await.map_err(|error| self.attribute_to_overload(error))?;
-        response.hits = self.present_hits(response.hits).await?;
+        let response = self.find_hits().await.map_err(|error| self.attribute_to_overload(error))?;
         Ok(self.describe_coverage(response))
     }
 

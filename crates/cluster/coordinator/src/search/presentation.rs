@@ -1,7 +1,6 @@
 //! Highlights hits, and removes the fields that a search did not ask for.
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Content, HighlightOptions, Hit, JsonTree, Metadata, Result, SearchRequest, Text};
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
@@ -10,7 +9,8 @@ use super::Search;
 use super::query::select_analyzer;
 
 impl Search<'_> {
-    pub(super) async fn present_hits(&mut self, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
+    /// Fails as soon as the highlights exceed `max_bytes`.
+    pub(super) async fn present_hits(&self, mut hits: Vec<Hit>, max_bytes: usize) -> Result<Vec<Hit>> {
         if !self.request.hidden_fields.is_empty() {
             let remove_hidden_fields = |hits: &mut Vec<Hit>, request: &SearchRequest| {
                 let contents = hits.iter_mut().map(|hit| &mut hit.document.content);
@@ -23,8 +23,10 @@ impl Search<'_> {
         }
         if let Some(options) = self.request.highlight.clone() {
             let (analyzer, query) =
-                (select_analyzer(self.routes, self.request)?, self.queries.text.take().unwrap_or_default());
-            self.resources.run_step(&mut hits, move |hits, _| highlight_hits(analyzer, &query, &options, hits)).await?;
+                (select_analyzer(self.routes, self.request)?, self.queries.text.clone().unwrap_or_default());
+            self.resources
+                .run_step(&mut hits, move |hits, _| highlight_hits(analyzer, &query, &options, max_bytes, hits))
+                .await?;
         }
         if let Some(paths) = self.request.include_fields.clone() {
             let remove_fields = move |hits: &mut Vec<Hit>, _: &_| {
@@ -41,9 +43,14 @@ impl Search<'_> {
     }
 }
 
-fn highlight_hits(analyzer: Analyzer, query: &TextQuery, options: &HighlightOptions, hits: &mut [Hit]) -> Result<()> {
-    let document_bytes = hits.iter().map(|hit| hit.document.content.get_byte_count()).sum();
-    let mut highlighter = Highlighter::new(analyzer, query, options, MAX_RESPONSE_BYTES.saturating_sub(document_bytes));
+fn highlight_hits(
+    analyzer: Analyzer,
+    query: &TextQuery,
+    options: &HighlightOptions,
+    max_bytes: usize,
+    hits: &mut [Hit],
+) -> Result<()> {
+    let mut highlighter = Highlighter::new(analyzer, query, options, max_bytes);
     for hit in hits.iter_mut().take_while(|_| !should_stop(500)) {
         let language = analyzer.find_document_language(&hit.document.content.metadata);
         highlighter.set_analyzer(language.map_or(analyzer, |language| language.analyzer));

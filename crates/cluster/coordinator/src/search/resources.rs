@@ -47,8 +47,9 @@ impl<'a> SearchResources<'a> {
         // The job takes over the reservation, because only a search with a single one may exceed the share.
         let held_bytes = std::mem::take(&mut *self.memory.lock()).get_byte_count();
         let result;
-        (result, *state) =
-            Box::pin(self.runner.offload(held_bytes, job)).await.map_err(|error| self.describe_step_error(error))?;
+        (result, *state) = Box::pin(self.runner.offload(Some(held_bytes), job))
+            .await
+            .map_err(|error| self.describe_step_error(error))?;
         self.set_memory(held_bytes).and(result)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
 use raftsearch_index::{Candidates, HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
+use raftsearch_model::{Document, DocumentKey, FormatVersion, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_shard::may_write_key;
@@ -15,6 +15,9 @@ use smallvec::SmallVec;
 use super::pins::PinTable;
 use super::{DroppedError, Service, describe_execution_error};
 use crate::catalog::{LocalReplica, LocalReplicas};
+
+/// The coordinator fetches a larger page in batches.
+const MAX_REPLY_BYTES: usize = 16 << 20;
 
 /// A document that a call asks for.
 struct RequestedDocument<'a> {
@@ -26,8 +29,13 @@ struct RequestedDocument<'a> {
     max_version: LogIndex,
 }
 
-/// Returns the documents that `call` asks for, or `None` if they exceed the size of a response.
-fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Option<Vec<Option<Document>>> {
+/// Returns the documents that `call` asks for, or `None` if they exceed `max_bytes`.
+fn fetch_documents(
+    replicas: &LocalReplicas,
+    pins: &PinTable,
+    call: &ConfirmCall,
+    max_bytes: usize,
+) -> Option<Vec<Option<Document>>> {
     let pinned_views: Vec<_> = call.fetches.iter().map(|fetch| pins.get_views(&fetch.pin)).collect();
     let checks = call.checks.iter().filter(|check| check.returns_documents);
     let checked_views: Vec<_> = checks.clone().map(|check| find_checked_view(replicas, check)).collect();
@@ -56,9 +64,9 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
             replica.report_error(error);
         }
         let document = result.ok().flatten().filter(|document| document.version <= max_version);
-        let document_bytes = document.as_ref().map_or(0, |document| document.content.get_byte_count());
+        let document_bytes = document.as_ref().map_or(0, Document::estimate_byte_count);
         byte_count += document_bytes;
-        if byte_count > MAX_RESPONSE_BYTES || should_stop(500 + document_bytes) {
+        if byte_count > max_bytes || should_stop(500 + document_bytes) {
             return None;
         }
         documents.push(document);
@@ -74,9 +82,14 @@ fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View
 }
 
 impl Service {
+    /// The coordinator of an earlier release fails a search whose documents exceed one reply.
+    fn get_reply_limit(&self) -> usize {
+        if self.catalog.get_cluster_version() >= FormatVersion::V3 { MAX_REPLY_BYTES } else { MAX_RESPONSE_BYTES }
+    }
+
     /// Answers `call` on the calling thread, unless that takes more than a time slice.
     pub fn try_confirm_hits(&self, call: &ConfirmCall, deadline: Instant) -> Option<Response> {
-        let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call);
+        let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call, self.get_reply_limit());
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
         Some(runner.try_inline(confirm)?.unwrap_or(Response::Dropped))
     }
@@ -86,20 +99,29 @@ impl Service {
             return Ok(response);
         }
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
-        let (replicas, pins) = (self.get_replicas(call.collection)?, self.pins.clone());
-        let result = Box::pin(runner.offload(0, move || build_reply(&replicas, &pins, &call))).await;
+        let (replicas, pins, max_bytes) =
+            (self.get_replicas(call.collection)?, self.pins.clone(), self.get_reply_limit());
+        // A batch is reserved by its recipient, whose earlier batches may fill the share.
+        let input_bytes = (max_bytes > MAX_REPLY_BYTES).then_some(0);
+        let result =
+            Box::pin(runner.offload(input_bytes, move || build_reply(&replicas, &pins, &call, max_bytes))).await;
         result.unwrap_or_else(|error| Ok(describe_execution_error(error)))
     }
 }
 
-fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Response, DroppedError> {
+fn build_reply(
+    replicas: &LocalReplicas,
+    pins: &PinTable,
+    call: &ConfirmCall,
+    max_bytes: usize,
+) -> Result<Response, DroppedError> {
     let checks = call.checks.iter().take_while(|check| !should_stop(100 * check.ids.len()));
     let votes = checks.map(|check| match replicas.find_replica(check.shard) {
         Some(replica) => cast_vote(replica, call, check),
         None => Ok(Vote::Abstain),
     });
     let votes = votes.collect::<Result<_, _>>()?;
-    let documents = fetch_documents(replicas, pins, call);
+    let documents = fetch_documents(replicas, pins, call, max_bytes);
     Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
 }
 

@@ -12,6 +12,9 @@ use raftsearch_shard::{RetiredAnswer, writes_documents};
 use super::{DroppedError, Service};
 use crate::catalog::{LocalReplica, get_shard_reader, has_disputed_results};
 
+/// A document of a larger stored size is read outside the workers that serve connections.
+const MAX_INLINE_DOCUMENT_BYTES: u64 = 128 << 10;
+
 impl Service {
     pub(super) async fn act_as_leader(
         &self,
@@ -37,7 +40,7 @@ impl Service {
                     None => Ok(Err(Refusal::NotLeader(None))),
                 },
                 LeaderAction::ReadIndex => Ok(get_read_index(&handle).await.map(create_reply)),
-                LeaderAction::Get(key) => get_document(handle, &key).await,
+                LeaderAction::Get(key) => self.get_document(handle, key, deadline).await,
             }
         };
         let result = self.runtime.timeout_at(deadline, response).await.unwrap_or(Ok(Err(Refusal::Unknown)));
@@ -68,6 +71,37 @@ impl Service {
             Err(ProposeError::DiskFull) => Err(Refusal::DiskFull),
             Err(ProposeError::Unknown) => Err(Refusal::Unknown),
         }
+    }
+
+    async fn get_document(
+        &self,
+        handle: Arc<ReplicaHandle>,
+        key: DocumentKey,
+        deadline: Instant,
+    ) -> Result<Result<LeaderReply, Refusal>, DroppedError> {
+        let (replica, index) = match reach_read_index(handle).await {
+            Ok(current) => current,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let view = replica.reader.get_view();
+        if replica.reader.is_dropped() {
+            return Err(DroppedError);
+        }
+        let result = if view.estimate_document_bytes(key.compute_hash()) <= MAX_INLINE_DOCUMENT_BYTES {
+            Ok(view.get_document(&key))
+        } else {
+            let first_group = replica.handle.get_group().0 - u64::from(replica.reader.get_descriptor().shard);
+            let runner = self.executor.create_runner(first_group, &key.tenant, deadline);
+            Box::pin(runner.offload(None, move || view.get_document(&key))).await
+        };
+        Ok(match result {
+            Ok(Ok(document)) => Ok(LeaderReply { document: document.map(Box::new), ..create_reply(index) }),
+            Ok(Err(error)) => {
+                replica.report_error(&error);
+                Err(Refusal::NotLeader(None))
+            }
+            Err(_) => Err(Refusal::Overloaded),
+        })
     }
 }
 
@@ -113,26 +147,5 @@ async fn get_read_index(handle: &ReplicaHandle) -> Result<LogIndex, Refusal> {
     handle.read_index().await.map_err(|error| match error {
         ReadError::NotLeader { hint } => Refusal::NotLeader(hint),
         ReadError::NoQuorum => Refusal::NoQuorum,
-    })
-}
-
-async fn get_document(
-    handle: Arc<ReplicaHandle>,
-    key: &DocumentKey,
-) -> Result<Result<LeaderReply, Refusal>, DroppedError> {
-    let (replica, index) = match reach_read_index(handle).await {
-        Ok(current) => current,
-        Err(refusal) => return Ok(Err(refusal)),
-    };
-    let view = replica.reader.get_view();
-    if replica.reader.is_dropped() {
-        return Err(DroppedError);
-    }
-    Ok(match view.get_document(key) {
-        Ok(document) => Ok(LeaderReply { document: document.map(Box::new), ..create_reply(index) }),
-        Err(error) => {
-            replica.report_error(&error);
-            Err(Refusal::NotLeader(None))
-        }
     })
 }

@@ -26,6 +26,7 @@ use self::export::ExportTable;
 use self::pins::PinTable;
 use crate::catalog::{Catalog, LocalReplicas};
 use crate::member::Member;
+use crate::replies::ReplyLocks;
 
 /// Where a request comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +42,7 @@ pub(crate) struct Service {
     pub multiraft: MultiRaft,
     pub pins: Arc<PinTable>,
     pub exports: ExportTable,
+    pub reply_locks: ReplyLocks,
     pub stamper: Stamper,
     pub catalog: Arc<Catalog>,
     pub executor: SearchExecutor,
@@ -69,6 +71,7 @@ impl Service {
         Self {
             pins: PinTable::new(&runtime),
             exports: ExportTable::default(),
+            reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),
             executor,
             start_time: runtime.now(),

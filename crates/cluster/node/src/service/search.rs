@@ -112,7 +112,7 @@ impl Service {
         let (eviction_signal, eviction) = oneshot::channel();
         let _pin = self.pin_views(call.collection, views.clone(), Some(eviction_signal), deadline);
         let (replicas, views, call, omissions) = (replicas.clone(), views.clone(), call.clone(), omissions.clone());
-        let search = runner.offload(0, move || run_search(&replicas, &views, &call, &omissions, u64::MAX));
+        let search = runner.offload(Some(0), move || run_search(&replicas, &views, &call, &omissions, u64::MAX));
         tokio::select! {
             biased;
             result = search => result.map_err(SearchError::Execution)?,

@@ -198,13 +198,7 @@ impl Index {
     /// Returns about how many bytes the document with the [`DocumentKey::compute_hash`] `key_hash` is stored in. Replicas
     /// may differ in the result.
     pub fn estimate_document_bytes(&self, key_hash: u64) -> u64 {
-        self.state
-            .lock()
-            .snapshots
-            .iter()
-            .rev()
-            .find_map(|snapshot| snapshot.estimate_document_bytes(key_hash))
-            .unwrap_or(0)
+        crate::memory::estimate_document_bytes(&self.state.lock().snapshots, key_hash)
     }
 
     /// Deletes the document with `key` in constant time. Returns whether it existed.
