@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::format::EXTENT_BYTES;
-use crate::pins::{HAS_PROCESS_BARRIER, Slot, is_pinned_by_any_thread, is_pinned_by_this_thread};
+use crate::pins::{HAS_PROCESS_BARRIER, Slot, count_pinned_slots, is_pinned_by_any_thread, is_pinned_by_this_thread};
 use crate::residency::{Eviction, Priority, Residency};
 use crate::spare_pages::SparePages;
 
@@ -238,6 +238,12 @@ impl CacheState {
             scanned_extents.pop_front();
         }
         scanned_extents.push_back(extent);
+    }
+
+    /// Returns about how far the calling thread's pins keep the cache above its capacity.
+    pub fn estimate_pinned_excess(&self) -> usize {
+        let excess_bytes = self.used_bytes.load(Relaxed).saturating_sub(self.capacity_bytes.load(Relaxed));
+        (excess_bytes as usize).min(count_pinned_slots() * EXTENT_BYTES)
     }
 
     /// Evicts extents until the used memory is within the capacity, or the rest is in use.

@@ -136,6 +136,10 @@ pub(crate) fn is_pinned_by_this_thread(slot: Slot) -> bool {
     word.load(Relaxed) & bit != 0
 }
 
+pub(crate) fn count_pinned_slots() -> usize {
+    PINS.with_borrow(|pins| pins.slots.len())
+}
+
 pub(crate) fn is_pinned_by_any_thread(slot: Slot) -> bool {
     let is_pinned =
         || BITMAPS.read().iter().map(|bitmap| bitmap.locate_slot(slot)).any(|(word, bit)| word.load(SeqCst) & bit != 0);

@@ -127,6 +127,7 @@ impl Residency {
         let page_blocks = PAGE_BYTES.div_ceil(BLOCK_BYTES);
         for extent in blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS) {
             self.cache.evict_excess();
+            raftsearch_runtime::set_pinned_bytes(self.cache.estimate_pinned_excess());
             let (bounds, state) = (self.get_blocks(extent), &mut *self.extents[extent].state.lock());
             let round_end = |end: usize| end.next_multiple_of(page_blocks).min(bounds.end);
             let requested = blocks.start.max(bounds.start) / page_blocks * page_blocks..round_end(blocks.end);

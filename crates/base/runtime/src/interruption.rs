@@ -19,6 +19,8 @@ const CHECK_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_millis(1);
 /// The least that one interval counts, so that time slices also expire in the simulator, where jobs take no time.
 const MIN_COUNTED_INTERVAL: Duration = Duration::from_micros(2);
+/// A full cache is always a few extents above its capacity, which must not get an ordinary search refused.
+const UNRESERVED_PINNED_BYTES: usize = 32 << 20;
 
 /// Why a job was stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,6 +89,7 @@ struct MemoryMeter {
     usage: WorkingMemory,
     /// The result of [`get_allocated_bytes`] at which the usage is 0.
     origin: usize,
+    pinned_bytes: usize,
 }
 
 thread_local! {
@@ -110,6 +113,15 @@ pub fn should_stop(cost_ns: usize) -> bool {
     check_current_job(cost_ns)
 }
 
+/// Charges the thread's job for `byte_count` bytes of a cache that it keeps from being evicted.
+pub fn set_pinned_bytes(byte_count: usize) {
+    CURRENT_JOB.with_borrow_mut(|job| {
+        if let Some(meter) = job.as_mut().and_then(|job| job.memory.as_mut()) {
+            meter.pinned_bytes = byte_count;
+        }
+    });
+}
+
 #[cold]
 fn check_current_job(cost_ns: usize) -> bool {
     let remaining_ns = CURRENT_JOB.with_borrow_mut(|job| {
@@ -130,9 +142,9 @@ impl Job {
         if self.limits.cancellation.as_ref().is_some_and(|token| token.0.load(Relaxed)) {
             return Err(Interruption::Cancelled);
         }
-        if let Some(MemoryMeter { budget, usage, origin }) = self.memory.as_deref_mut() {
-            usage
-                .try_resize(budget, get_allocated_bytes().wrapping_sub(*origin).cast_signed().max(0).cast_unsigned())?;
+        if let Some(MemoryMeter { budget, usage, origin, pinned_bytes }) = self.memory.as_deref_mut() {
+            let heap_bytes = get_allocated_bytes().wrapping_sub(*origin).cast_signed().max(0).cast_unsigned();
+            usage.try_resize(budget, heap_bytes + pinned_bytes.saturating_sub(UNRESERVED_PINNED_BYTES))?;
         }
         if let Some(time_slice) = &mut self.limits.time_slice {
             let elapsed = now - self.last_check.replace(now).unwrap_or(now);
@@ -176,7 +188,12 @@ impl Runtime {
         let first_interval = limits.time_slice.map_or(CHECK_INTERVAL, |time_slice| time_slice.min(CHECK_INTERVAL));
         let memory = limits.input_bytes.map(|input_bytes| {
             let origin = get_allocated_bytes().wrapping_sub(input_bytes);
-            Box::new(MemoryMeter { budget: self.memory.clone(), usage: WorkingMemory::default(), origin })
+            Box::new(MemoryMeter {
+                budget: self.memory.clone(),
+                usage: WorkingMemory::default(),
+                origin,
+                pinned_bytes: 0,
+            })
         });
         let state = Job { clock: self.clock.clone(), limits, last_check: None, interruption: None, memory };
         let _scope = JobScope::enter(Some(state), first_interval.as_nanos() as usize);

@@ -23,7 +23,9 @@ use std::sync::Arc;
 pub use clock::{Clock, Instant, TimeoutError};
 pub use disk::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
-pub use interruption::{CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, should_stop};
+pub use interruption::{
+    CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, set_pinned_bytes, should_stop,
+};
 pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
 pub use space::{DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};

@@ -38,7 +38,7 @@ impl View {
                 let version = snapshot.read_version(row)?;
                 if version <= since {
                     let (id, _) = snapshot.read_id_and_length(row)?;
-                    documents.unchanged.push(compute_fingerprint(snapshot.read_tenant(row)?, id, version));
+                    documents.unchanged.push(compute_fingerprint(snapshot.read_tenant(row)?, &id, version));
                     continue;
                 }
                 let document = snapshot.read_document(row, true)?;

@@ -50,7 +50,7 @@ impl View {
         let mut rows = Vec::with_capacity(candidates.len());
         for (version, address @ RowAddress { source, row }) in candidates {
             let (snapshot, _scope) = (&self.snapshots[source as usize], ReadScope::enter());
-            let key_hash = DocumentKey::hash_parts(snapshot.read_tenant(row)?, snapshot.read_id_and_length(row)?.0);
+            let key_hash = DocumentKey::hash_parts(snapshot.read_tenant(row)?, &snapshot.read_id_and_length(row)?.0);
             rows.extend(((version, key_hash) > after).then_some(((version, key_hash), address)));
         }
         rows.sort_unstable();
@@ -60,7 +60,7 @@ impl View {
     /// Returns what `test` makes of the id and the metadata of a row that [`View::list_changed_rows`] returned.
     pub fn test_changed_row(&self, address: RowAddress, test: impl FnOnce(&str, &Metadata) -> bool) -> Result<bool> {
         let (snapshot, _scope) = (&self.snapshots[address.source as usize], ReadScope::enter());
-        Ok(test(snapshot.read_id_and_length(address.row)?.0, &*snapshot.read_metadata(address.row)?))
+        Ok(test(&snapshot.read_id_and_length(address.row)?.0, &*snapshot.read_metadata(address.row)?))
     }
 
     /// Returns the document of a row that [`View::list_changed_rows`] returned.

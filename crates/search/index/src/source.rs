@@ -67,7 +67,7 @@ pub(crate) enum Lookup {
 
 /// A row without its vector.
 pub(crate) struct StoredRow<'a> {
-    pub id: &'a str,
+    pub id: Cow<'a, str>,
     pub version: LogIndex,
     /// The text's tokens.
     pub length: u32,
@@ -242,12 +242,11 @@ impl Snapshot {
     }
 
     pub fn read_metadata(&self, row: u32) -> Result<Cow<'_, Metadata>, Corruption> {
-        let _scope = ReadScope::enter();
         Ok(match (self.get_patch(row), &self.source) {
             (Some(patch), _) => Cow::Borrowed(&patch.metadata),
             (None, Source::Memtable(memtable)) => Cow::Borrowed(&memtable.rows.get_row(row).metadata),
             (None, Source::Segment(segment)) => {
-                Cow::Owned(segment.rows.decode_metadata(&segment.rows.read_record(row)?)?)
+                Cow::Owned(ReadScope::run_step(|| segment.rows.decode_metadata(&segment.rows.read_record(row)?))?)
             }
         })
     }
@@ -271,9 +270,11 @@ impl Snapshot {
 
     /// Returns the id of `row` and its length in tokens.
     #[inline]
-    pub fn read_id_and_length(&self, row: u32) -> Result<(&str, u32), Corruption> {
+    pub fn read_id_and_length(&self, row: u32) -> Result<(Cow<'_, str>, u32), Corruption> {
         match &self.source {
-            Source::Memtable(memtable) => Ok((&memtable.rows.get_row(row).id, memtable.rows.get_length(row))),
+            Source::Memtable(memtable) => {
+                Ok((Cow::Borrowed(&memtable.rows.get_row(row).id), memtable.rows.get_length(row)))
+            }
             Source::Segment(segment) => {
                 let header = segment.rows.read_row_header(row)?;
                 Ok((segment.rows.read_id(row, header)?, header.length))
@@ -293,7 +294,9 @@ impl Snapshot {
     pub fn read_layout(&self, row: u32) -> Result<Cow<'_, TextLayout>, Corruption> {
         match &self.source {
             Source::Memtable(memtable) => Ok(Cow::Borrowed(&memtable.rows.get_row(row).layout)),
-            Source::Segment(segment) => Ok(segment.rows.read_record(row)?.header.layout),
+            Source::Segment(segment) => {
+                ReadScope::run_step(|| Ok(segment.rows.read_record(row)?.header.layout.into_owned())).map(Cow::Owned)
+            }
         }
     }
 

@@ -76,13 +76,13 @@ impl<'a> RowsWriter<'a> {
                 stored.layout.to_mut().remove_text();
                 stored.text = Cow::Borrowed("");
             }
-            let id = InlineString::new(stored.id);
+            let id = InlineString::new(&stored.id);
             let row_header =
                 RowHeader::new(stored.version, writer.get_section_length(), partition.index, stored.length, id);
             self.headers.push(row_header);
             partition.total_length += u64::from(stored.length);
 
-            let long_id = if id.get_inline().is_some() { "" } else { stored.id };
+            let long_id = if id.get_inline().is_some() { "" } else { &*stored.id };
             let parts = [stored.metadata.as_json().as_bytes(), stored.text.as_bytes()];
             let [metadata, text] = [0, 1].map(|part| match &self.compressors {
                 Some(compressors) => Cow::Owned(compressors[part].compress(parts[part])),
@@ -98,7 +98,7 @@ impl<'a> RowsWriter<'a> {
 
             self.columns.push_row(&stored.metadata, snapshot.get_parsed_metadata(input_row));
             self.column_bytes += estimate_column_bytes(&stored.metadata);
-            let hash = HashedKey::new(tenant, stored.id).hash;
+            let hash = HashedKey::new(tenant, &stored.id).hash;
             insert_slot(&mut self.key_slots, hash, tagged_slot::encode(hash, row), |&slot| slot == 0);
         }
         Ok(())

@@ -102,7 +102,7 @@ impl Evaluation<'_> {
     fn retain_by_id(&self, filter: &IdFilter, mask: &mut [u64]) -> Result<(), Corruption> {
         let Scope { snapshot, rows, .. } = self.scope;
         let Some(ids) = filter.list_ids().filter(|ids| ids.len() < count_bits(mask) as usize) else {
-            return self.retain_rows(mask, |row| Ok(filter.contains(snapshot.read_id_and_length(row)?.0)));
+            return self.retain_rows(mask, |row| Ok(filter.contains(&snapshot.read_id_and_length(row)?.0)));
         };
         let mut found = vec![0; mask.len()];
         for id in ids.take_while(|_| !should_stop(ROW_COST_NS)) {

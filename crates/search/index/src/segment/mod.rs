@@ -15,6 +15,7 @@ pub(crate) mod record;
 mod varint;
 pub(crate) mod vocabulary;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -225,7 +226,7 @@ impl Segment {
                 let tenant = HashedTenant::new(self.read_tenant_name(partition)?);
                 for row in partition.get_tenant_rows() {
                     let id = self.read_id(row, self.read_row_header(row)?)?;
-                    shards[row as usize] = HashedKey::new(tenant, id).compute_shard(shard_count);
+                    shards[row as usize] = HashedKey::new(tenant, &id).compute_shard(shard_count);
                 }
             }
             Ok(shards.into())
@@ -266,11 +267,12 @@ impl Segment {
         Ok(header)
     }
 
+    /// A long id is copied, so that a scan of ids does not pin every record.
     #[inline]
-    pub fn read_id<'a>(&'a self, row: u32, header: &'a RowHeader) -> Result<&'a str, Corruption> {
+    pub fn read_id<'a>(&'a self, row: u32, header: &'a RowHeader) -> Result<Cow<'a, str>, Corruption> {
         match header.id.get_inline() {
-            Some(id) => decode_string(id, &self.rows),
-            None => Ok(self.read_record(row)?.header.long_id),
+            Some(id) => decode_string(id, &self.rows).map(Cow::Borrowed),
+            None => ReadScope::run_step(|| Ok(self.read_record(row)?.header.long_id.to_owned())).map(Cow::Owned),
         }
     }
 

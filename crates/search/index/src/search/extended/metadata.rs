@@ -1,5 +1,6 @@
 //! Filters, facets and sort keys of rows whose metadata is in columns, or parsed in a memtable or a patch.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
@@ -21,7 +22,7 @@ const SORT_BLOCK_WORDS: usize = 32;
 const KEY_COST_NS: usize = 300;
 
 /// A row by its sort key, id, view, address and the bits of its score.
-type SortedRow<'a> = (Vec<u8>, &'a str, u32, RowAddress, u64);
+type SortedRow<'a> = (Vec<u8>, Cow<'a, str>, u32, RowAddress, u64);
 
 /// Returns the live rows of `scope` that satisfy the filter.
 pub(in crate::search) fn compute_filter_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
@@ -136,11 +137,11 @@ impl MetadataReader {
         self.read_sort_key(scope, scope.rows.start, 0.0, &mut key)?;
         let read_id = |row: u32| scope.snapshot.read_id_and_length(row).map(|(id, _)| id);
         let start = find_partition_point(0..id_order.len() as u32, |index| {
-            Ok((&key, read_id(id_order[index as usize])?) <= (&after.sort_key, after.id.as_str()))
+            Ok((&key, &*read_id(id_order[index as usize])?) <= (&after.sort_key, after.id.as_str()))
         })?;
         for &row in id_order[start as usize..].iter().filter(|&&row| get_bit(mask, row - scope.rows.start)) {
             let id = read_id(row)?;
-            if first_rows.get_cutoff().is_some_and(|&(_, cutoff_id, ..)| id > cutoff_id) || should_stop(KEY_COST_NS) {
+            if first_rows.get_cutoff().is_some_and(|(_, cutoff_id, ..)| id > *cutoff_id) || should_stop(KEY_COST_NS) {
                 break;
             }
             first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row), 0));
@@ -170,12 +171,12 @@ impl MetadataReader {
         for row in iterate_bits(&mask).map(|bit| first_row + bit).take_while(|_| !should_stop(KEY_COST_NS)) {
             let score = scores.get((row - scope.rows.start) as usize).copied().unwrap_or_default();
             self.read_sort_key(scope, row, score, &mut key)?;
-            let cutoff = first_rows.get_cutoff().map(|(key, id, ..)| (key.as_slice(), *id));
+            let cutoff = first_rows.get_cutoff().map(|(key, id, ..)| (key.as_slice(), &**id));
             if cutoff.is_some_and(|(cutoff_key, _)| key.as_slice() > cutoff_key) {
                 continue;
             }
             let id = scope.snapshot.read_id_and_length(row)?.0;
-            let position = (key.as_slice(), id);
+            let position = (key.as_slice(), &*id);
             if after.is_none_or(|after| position > after) && cutoff.is_none_or(|cutoff| position < cutoff) {
                 first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row), score.to_bits()));
             }
@@ -184,7 +185,7 @@ impl MetadataReader {
     }
 
     fn read_sort_key(&self, scope: &Scope<'_>, row: u32, score: f64, key: &mut Vec<u8>) -> Result<(), Corruption> {
-        let id = if self.order.reads_id() { scope.snapshot.read_id_and_length(row)?.0 } else { "" };
+        let id = &*if self.order.reads_id() { scope.snapshot.read_id_and_length(row)?.0 } else { "".into() };
         if let Some(parsed) = scope.snapshot.get_parsed_metadata(row) {
             self.order.compute_key(parsed, SortInputs { id, score }, key);
         } else if let Some(columns) = get_columns(scope) {

@@ -122,7 +122,7 @@ impl<'a> Matches<'a> {
         for (scope, mask) in self.iterate_masks(masks) {
             for row in iterate_bits(mask).map(|offset| scope.rows.start + offset).take_while(|_| !should_stop(100)) {
                 let (id, length) = scope.snapshot.read_id_and_length(row)?;
-                if !scored_ids.contains(id) {
+                if !scored_ids.contains(&*id) {
                     first_rows.push_item((id, scope.view, scope.get_address(row), length));
                 }
             }
