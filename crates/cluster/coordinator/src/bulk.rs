@@ -4,7 +4,7 @@
 //! committed in parts, one after another, because applying a large entry takes a core of each replica for too long.
 //! From format version 2 on, a shard also ends an entry at a bound on its work, and the next part begins there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -25,6 +25,10 @@ const MIN_PART_OPERATIONS: usize = 32;
 const MAX_PART_COUNT: usize = 32;
 /// Deletions count as no work, but each replica decodes all of an entry's operations at once.
 const MAX_ENTRY_OPERATIONS: usize = 32 << 10;
+/// The work of an entry omits the names of the fields that its patches copy, which take up to 19 KiB for each document.
+const MAX_PATCHED_DOCUMENTS: usize = 2048;
+/// An entry of version 1 has no bound on its work, and a document may have 5 MiB.
+const MAX_VERSION_1_PATCHED_DOCUMENTS: usize = 64;
 /// A request with less time may not have enough for one commit after another.
 const MIN_SPLITTING_TIME: Duration = Duration::from_secs(2);
 
@@ -125,6 +129,15 @@ fn count_fitting_operations(operations: &[&Operation], dimensions: u32) -> usize
     last_index.map_or(operations.len(), |index| index + 1)
 }
 
+/// Returns the length of the longest prefix of `operations` that patches at most `max_count` documents.
+fn limit_patched_documents(operations: &[&Operation], max_count: usize) -> usize {
+    let mut keys = BTreeSet::new();
+    let is_excess = |&index: &usize| {
+        operations[index].change.is_patch() && keys.insert(&operations[index].key) && keys.len() > max_count
+    };
+    (0..operations.len()).find(is_excess).unwrap_or(operations.len())
+}
+
 /// Returns the idempotency key that a shard stores. A retry of only the lines that failed has the same `last_line`.
 fn create_shard_key(key: &str, last_line: &Operation) -> String {
     let tenant = &last_line.key.tenant;
@@ -190,6 +203,12 @@ impl BulkWrite<'_> {
             let mut end = if is_split || offset > 0 { total_count.min(offset + part_size) } else { total_count };
             if coordinator.get_cluster_version() > FormatVersion::V1 {
                 end = offset + count_fitting_operations(&operations[offset..end], routes.settings.dimensions);
+                end = offset + limit_patched_documents(&operations[offset..end], MAX_PATCHED_DOCUMENTS);
+            } else if let count = limit_patched_documents(&operations[offset..end], MAX_VERSION_1_PATCHED_DOCUMENTS)
+                && offset + count < end
+            {
+                // The first release can continue a keyed request only at the start of a part.
+                end = end.min(offset + if self.idempotency_key.is_some() { part_size } else { count });
             }
             let idempotency = self.idempotency_key.map(|key| {
                 let mut get_fingerprint = || *fingerprint.get_or_insert_with(|| compute_fingerprint(&operations));

@@ -54,7 +54,7 @@ impl Snapshot {
         let row_bytes = match &self.source {
             Source::Memtable(memtable) => {
                 let row = memtable.rows.get_row(row);
-                row.text.len() + row.metadata.as_json().len()
+                row.text.len() + row.layout.count_heap_bytes() + row.metadata.as_json().len()
             }
             Source::Segment(segment) => segment.rows.read_record_range(row).ok()?.1,
         };

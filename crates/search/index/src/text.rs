@@ -53,6 +53,12 @@ impl TextLayout {
         }
     }
 
+    /// Returns the memory of the fields and their names.
+    pub fn count_heap_bytes(&self) -> usize {
+        let Self::Fields(fields) = self else { return 0 };
+        fields.iter().map(|field| size_of::<Field>() + field.name.len()).sum()
+    }
+
     /// Makes the layout fit an empty text. The fields keep their positions, which searches need.
     pub fn remove_text(&mut self) {
         if let Self::Fields(fields) = self {

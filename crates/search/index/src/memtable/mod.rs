@@ -176,6 +176,7 @@ impl Memtable {
             + key.id.len()
             + text.len()
             + content.metadata.as_json().len()
+            + layout.count_heap_bytes()
             + parsed.get_heap_bytes();
         self.parsed_bytes.store(self.parsed_bytes.load(Relaxed) + parsed.get_heap_bytes() as u64, Relaxed);
         self.row_bytes.store(self.row_bytes.load(Relaxed) + row_bytes as u64, Relaxed);
