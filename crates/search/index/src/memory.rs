@@ -35,6 +35,13 @@ impl Snapshot {
         heap_bytes
     }
 
+    /// Charges what a search has added to the source, which may get no further write.
+    pub fn extend_charge(&self) {
+        if let Some(reservation) = &mut *self.get_charge().reservation.lock() {
+            reservation.resize(self.count_heap_bytes().max(reservation.get_byte_count()));
+        }
+    }
+
     /// Moves the charge of a source that has left its index to [`MemoryUse::Views`], so that its holders delay no write.
     pub fn charge_as_replaced(&self, budget: &MemoryBudget) {
         if let Some(reservation) = &mut *self.get_charge().reservation.lock() {

@@ -139,6 +139,7 @@ impl Memtable {
         let table_bytes = self.tenant_rows.get_heap_bytes()
             + self.postings.get_heap_bytes()
             + self.vectors.get_heap_size()
+            + self.vocabulary.get_heap_bytes()
             + self.summaries.len() * TABLE_ROW_BYTES;
         table_bytes as u64 + self.row_bytes.load(Relaxed)
     }

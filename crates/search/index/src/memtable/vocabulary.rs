@@ -5,27 +5,43 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use compact_str::CompactString;
 use parking_lot::Mutex;
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_runtime::should_stop;
+use raftsearch_runtime::{run_uninterrupted, should_stop};
 
-use super::Memtable;
+use super::{Memtable, MemtableRow};
 use crate::bitmap::{clear_trailing_bits, iterate_bits};
+
+/// The memory of a term in a half-full tree, besides its text.
+const TERM_BYTES: usize = 2 * size_of::<CompactString>();
+const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 struct TenantTerms {
     /// The rows before this one have been analyzed.
     row_count: u32,
+    /// Whether a search was interrupted within the tenant's next row.
+    has_incomplete_row: bool,
     terms: BTreeSet<CompactString>,
 }
 
-/// The terms of each tenant that was searched. The writer never takes the lock.
+/// The terms of each tenant that was searched. The writer takes none of the locks.
 #[derive(Default)]
-pub(crate) struct LazyVocabulary(Mutex<BTreeMap<u32, TenantTerms>>);
+pub(crate) struct LazyVocabulary {
+    tenants: Mutex<BTreeMap<u32, Arc<Mutex<TenantTerms>>>>,
+    heap_bytes: AtomicUsize,
+}
 
 impl LazyVocabulary {
+    pub fn get_heap_bytes(&self) -> usize {
+        self.heap_bytes.load(Relaxed)
+    }
+
     /// Calls `visit` in ascending order for each term that starts with `prefix` and occurs in a row of `tenant` among
     /// the first `row_count` of `memtable`. It may also visit terms of later rows.
     pub fn visit_prefix(
@@ -37,26 +53,53 @@ impl LazyVocabulary {
         prefix: &str,
         mut visit: impl FnMut(&str),
     ) {
-        let mut tenants = self.0.lock();
-        let known = tenants.entry(tenant).or_default();
+        let terms = self.tenants.lock().entry(tenant).or_default().clone();
+        let mut known = loop {
+            match terms.try_lock_for(LOCK_TIMEOUT) {
+                Some(known) => break known,
+                None if should_stop(LOCK_TIMEOUT.as_nanos() as usize) => return,
+                None => {}
+            }
+        };
         if known.row_count < row_count {
             let mut mask = vec![u64::MAX; row_count.div_ceil(64) as usize];
             memtable.retain_tenant_rows(tenant, &mut mask);
             clear_trailing_bits(&mut mask, row_count);
             let mut scratch = Scratch::default();
-            for row in iterate_bits(&mask).filter(|&row| row >= known.row_count).map(|row| memtable.get_row(row)) {
-                row.layout.clone().analyze(analyzer, &row.text, &row.metadata, &mut scratch, |term, _| {
-                    if !should_stop(200) {
-                        known.terms.insert(term.into());
-                    }
-                });
+            let first_row = known.row_count;
+            for row in iterate_bits(&mask).filter(|&row| row >= first_row) {
+                // The cost keeps a long row off the workers that serve connections.
+                if should_stop(100 * memtable.get_row(row).text.len()) {
+                    return;
+                }
+                self.add_row(&mut known, memtable.get_row(row), analyzer, &mut scratch);
+                if known.has_incomplete_row {
+                    return;
+                }
+                known.row_count = row + 1;
             }
-            // An interrupted analysis leaves out terms.
-            if !should_stop(0) {
-                known.row_count = row_count;
-            }
+            known.row_count = row_count;
         }
         let later_terms = known.terms.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         later_terms.take_while(|term| term.starts_with(prefix)).for_each(|term| visit(term));
+    }
+
+    /// Adds the terms of `row`, or only some if the search is interrupted.
+    fn add_row(&self, known: &mut TenantTerms, row: &MemtableRow, analyzer: Analyzer, scratch: &mut Scratch) {
+        let was_attempted = std::mem::replace(&mut known.has_incomplete_row, true);
+        let mut add_terms = || {
+            row.layout.clone().analyze(analyzer, &row.text, &row.metadata, scratch, |term, _| {
+                if !should_stop(200) && known.terms.insert(term.into()) {
+                    self.heap_bytes.fetch_add(TERM_BYTES + term.len(), Relaxed);
+                }
+            });
+        };
+        // A row that takes longer than the timeout of every search would never be added.
+        if was_attempted {
+            run_uninterrupted(add_terms)
+        } else {
+            add_terms()
+        }
+        known.has_incomplete_row = !was_attempted && should_stop(0);
     }
 }

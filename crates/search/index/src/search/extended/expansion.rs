@@ -52,7 +52,12 @@ impl<'q> Expander<'q> {
                 Ok(Expansion::Segment(segment, partition, pattern.find_entries(segment, partition)?))
             }
             TenantRows::Memtable(memtable, tenant) => {
-                Ok(Expansion::Memtable(memtable, pattern.list_hashes(memtable, tenant, scope.rows.end, self.analyzer)))
+                let earlier_bytes = memtable.vocabulary.get_heap_bytes();
+                let hashes = pattern.list_hashes(memtable, tenant, scope.rows.end, self.analyzer);
+                if memtable.vocabulary.get_heap_bytes() > earlier_bytes {
+                    scope.snapshot.extend_charge();
+                }
+                Ok(Expansion::Memtable(memtable, hashes))
             }
         };
         self.patterns.iter_mut().map(expand_pattern).collect()
