@@ -3,6 +3,7 @@
 //! A step starts on the worker that polls it. If it uses up its time slice there, it is interrupted and starts again on
 //! [`Pool::Search`], where it stops at its deadline or when its future is dropped.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
@@ -39,7 +40,7 @@ pub struct SearchExecutor {
     time_slice: Duration,
     /// Costly steps have slots of their own, so that they never delay the cheap ones.
     inline: Scheduler,
-    offloaded: Scheduler,
+    offloaded: Arc<Scheduler>,
     refusals: Counter,
 }
 
@@ -64,7 +65,8 @@ impl SearchExecutor {
             time_slice,
             inline: Scheduler::new(core_count * INLINE_SLOTS_PER_CORE, MAX_INLINE_WAIT, MIN_REFUSING_INLINE_LENGTH),
             offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0)
-                .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT),
+                .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT)
+                .into(),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
         }
     }
@@ -98,10 +100,12 @@ impl<'a> StepRunner<'a> {
         input_bytes: Option<usize>,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ExecutionError> {
-        let _slot = self.acquire_slot(&self.executor.offloaded).await?;
+        // A step that stops late keeps its slot, so that its tenant cannot take further threads.
+        let slot = self.acquire_slot(&self.executor.offloaded).await?.into_owned(self.executor.offloaded.clone());
         let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
         let (deadline, cancellation) = (Some(self.deadline), Some(guard.create_token()));
         let job = move || {
+            let _slot = slot;
             let limits = JobLimits { deadline, cancellation, time_slice: None, input_bytes };
             let result = runtime.run_interruptible(limits, || (!should_stop(usize::MAX)).then(step));
             result.inspect_err(record_interruption)?.ok_or(ExecutionError::Deadline)

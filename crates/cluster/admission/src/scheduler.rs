@@ -3,6 +3,7 @@
 //! Without it, excess searches would wait in socket buffers and executor queues, where nothing can see or refuse them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -148,6 +149,14 @@ impl Scheduler {
         Ok(self.enqueue(&mut queue, tenant, now))
     }
 
+    fn release_slot(&self, kind: SlotKind) {
+        let mut queue = self.queue.lock();
+        match kind {
+            SlotKind::Shared => queue.pass_on_shared_slot(),
+            SlotKind::Reserve(tenant) => queue.pass_on_reserve_slot(tenant),
+        }
+    }
+
     fn enqueue(&self, queue: &mut Queue, tenant: u64, now: Instant) -> Slot<'_> {
         let (grant, receiver) = oneshot::channel();
         let tenant_queue = queue.waiters.entry(tenant).or_default();
@@ -195,6 +204,11 @@ impl Queue {
 }
 
 impl Slot<'_> {
+    /// `scheduler` is the one that has granted the slot.
+    pub(crate) fn into_owned(self, scheduler: Arc<Scheduler>) -> OwnedSlot {
+        OwnedSlot(scheduler, std::mem::ManuallyDrop::new(self).kind)
+    }
+
     /// Returns whether the search arrived at a queue that no short burst explains.
     pub fn has_met_backlog(&self) -> bool {
         self.backlog_time >= MIN_BACKLOG_TIME
@@ -209,11 +223,16 @@ impl Drop for Slot<'_> {
             let Ok(kind) = grant.try_recv() else { return };
             self.kind = kind;
         }
-        let mut queue = self.scheduler.queue.lock();
-        match self.kind {
-            SlotKind::Shared => queue.pass_on_shared_slot(),
-            SlotKind::Reserve(tenant) => queue.pass_on_reserve_slot(tenant),
-        }
+        self.scheduler.release_slot(self.kind);
+    }
+}
+
+/// A [`Slot`] that can move to another thread.
+pub(crate) struct OwnedSlot(Arc<Scheduler>, SlotKind);
+
+impl Drop for OwnedSlot {
+    fn drop(&mut self) {
+        self.0.release_slot(self.1);
     }
 }
 

@@ -7,10 +7,14 @@ use std::ops::Range;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
+use raftsearch_runtime::should_stop;
 use unicode_segmentation::UnicodeSegmentation;
 
 use crate::matcher::{FieldMatcher, FieldMatches, list_fields};
 use crate::{Clause, Role, TextQuery};
+
+/// A fragment cuts graphemes that are longer on average, because each match in one would otherwise scan all of its rest.
+const MAX_GRAPHEME_BYTES: usize = 64;
 
 /// Highlights the hits of one search.
 pub struct Highlighter<'a> {
@@ -130,7 +134,7 @@ fn merge_ranges(ranges: &mut Vec<Range<usize>>) {
 /// Covers the ascending, disjoint `matches` with disjoint fragments.
 fn create_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], fragment_size: usize) -> Vec<Fragment<'a>> {
     let mut fragments: Vec<Fragment<'_>> = Vec::new();
-    while let Some(first) = matches.first() {
+    while let Some(first) = matches.first().filter(|_| !should_stop(2000)) {
         let previous_end = fragments.last().map_or(0, |fragment| fragment.range.end);
         let mut range = match fragment_size {
             0 => 0..text.len(),
@@ -179,8 +183,9 @@ fn find_context(text: &str, minimum_start: usize, found: &Range<usize>, size: us
         before = before.split_once(char::is_whitespace).map_or(before, |(_, words)| words);
     }
     let start = found.start - before.trim_start().len();
-    let mut after = &text[found.end..];
     let remaining_size = size.saturating_sub(text[start..found.end].graphemes(true).count());
+    let max_end = found.end.saturating_add(remaining_size.saturating_add(1).saturating_mul(MAX_GRAPHEME_BYTES));
+    let mut after = &text[found.end..text.floor_char_boundary(max_end)];
     if let Some((offset, _)) = after.grapheme_indices(true).nth(remaining_size) {
         after = &after[..offset];
         after = after.rsplit_once(char::is_whitespace).map_or(after, |(words, _)| words);
