@@ -22,6 +22,7 @@ mod scheduler;
 mod throttle;
 mod tuning;
 mod write_limiter;
+mod write_quotas;
 
 pub use controller::Access;
 pub use credits::Credits;
@@ -33,3 +34,4 @@ pub use requests::{Admission, Permit};
 pub use scheduler::Slot;
 pub use throttle::{Throttle, ThrottlePermit};
 pub use tuning::search_cost;
+pub use write_quotas::WriteQuotas;

@@ -60,6 +60,15 @@ pub(crate) mod write_limiter {
     pub const OVERFLOW_TIME: Duration = Duration::from_millis(500);
 }
 
+pub(crate) mod write_quotas {
+    pub const TENANT_BYTES_PER_SECOND: u64 = 128 << 10;
+    /// It is far below what one core indexes, so a backlog still shrinks.
+    pub const NODE_BYTES_PER_SECOND: u64 = 1 << 20;
+    /// The time for which an unused quota accumulates.
+    pub const BURST_TIME: super::Duration = super::Duration::from_secs(2);
+    pub use super::controller::TENANT_BUCKET_COUNT;
+}
+
 pub(crate) mod throttle {
     use super::Duration;
 

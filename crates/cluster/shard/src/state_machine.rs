@@ -25,7 +25,7 @@ use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_dele
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
 use crate::idempotency::{self, Retention, TableManifest};
 use crate::key_table::KeyTable;
-use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES};
+use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES, count_work_bytes};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
 use crate::reindex::{Fence, ReindexState, RetiredAnswer, RetiredTables};
@@ -147,8 +147,8 @@ impl ShardReader {
     }
 
     /// Returns whether the leader must refuse `entry`: it would add to a use of `memory` that exceeds its share, and of
-    /// which this replica can free some.
-    pub fn lacks_memory(&self, entry: &[u8], memory: &MemoryBudget) -> bool {
+    /// which this replica can free some. If `is_exempt`, the memtables may take twice their share.
+    pub fn lacks_memory(&self, entry: &[u8], is_exempt: bool, memory: &MemoryBudget) -> bool {
         let lacks = |memory_use, is_affected: &dyn Fn() -> bool| {
             memory.is_exceeded(memory_use) && is_affected() && memory.try_reserve(memory_use, 1).is_err()
         };
@@ -158,9 +158,26 @@ impl ShardReader {
                 && view.count_memtable_bytes() + view.count_patch_bytes() >= MIN_RECLAIMED_BYTES
         };
         let has_many_versions = || self.deleted_versions.lock().0.estimate_byte_count() >= MIN_RECLAIMED_BYTES;
-        lacks(MemoryUse::Memtables, &fills_memtables)
+        let has_headroom =
+            || memory.get_used_bytes(MemoryUse::Memtables) <= 2 * memory.get_share_bytes(MemoryUse::Memtables);
+        lacks(MemoryUse::Memtables, &|| !(is_exempt && has_headroom()) && fills_memtables())
             || lacks(MemoryUse::IdempotencyKeys, &|| self.has_key_memory() && has_idempotency_key(entry))
             || lacks(MemoryUse::Replicas, &|| has_many_versions() && has_versioned_deletion(entry))
+    }
+
+    /// If `entry` writes the documents of one tenant, returns that and about the bytes that applying it handles.
+    pub fn estimate_tenant_work(&self, entry: &[u8]) -> Option<(String, u64)> {
+        let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+        let (operations, view) = (write.decode().ok()?.operations, self.get_view());
+        let tenant = &operations.first()?.key.tenant;
+        let estimate_bytes = |operation: &Operation| {
+            let read_bytes =
+                operation.change.is_patch().then(|| view.estimate_document_bytes(operation.key.compute_hash()));
+            let work_bytes = count_work_bytes(operation, self.descriptor.settings.dimensions) as u64;
+            (operation.key.tenant == *tenant).then_some(work_bytes + read_bytes.unwrap_or(0))
+        };
+        let byte_count = operations.iter().map(estimate_bytes).sum::<Option<u64>>()?;
+        Some((tenant.clone(), byte_count.max(entry.len() as u64)))
     }
 
     /// Returns the memory of the deletions that the change feed and external versions retain.

@@ -288,17 +288,31 @@ impl ReplicaHandle {
     /// The proposal is enqueued before the future is polled, and is never forwarded. Dropping the future leaves the
     /// outcome unknown.
     pub fn propose(&self, data: Bytes) -> impl Future<Output = Result<Applied, ProposeError>> + Send + use<> {
-        let receiver = self.enqueue_proposal(data);
+        self.propose_with_exemption(data, false)
+    }
+
+    /// Like [`Self::propose`]. If `is_exempt`, backpressure refuses the entry only at twice the usual backlog or for lack of
+    /// disk space. The caller limits the rate of such entries.
+    pub fn propose_with_exemption(
+        &self,
+        data: Bytes,
+        is_exempt: bool,
+    ) -> impl Future<Output = Result<Applied, ProposeError>> + Send + use<> {
+        let receiver = self.enqueue_proposal(data, is_exempt);
         async move { receiver?.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 
-    fn enqueue_proposal(&self, data: Bytes) -> Result<oneshot::Receiver<Result<Applied, ProposeError>>, ProposeError> {
+    fn enqueue_proposal(
+        &self,
+        data: Bytes,
+        is_exempt: bool,
+    ) -> Result<oneshot::Receiver<Result<Applied, ProposeError>>, ProposeError> {
         if data.is_empty() || data.len() > MAX_ENTRY_BYTES {
             return Err(ProposeError::InvalidSize);
         }
         let reservation = self.shared.queued_proposals.reserve(data.len()).ok_or(ProposeError::Overloaded)?;
         let (sender, receiver) = oneshot::channel();
-        let proposal = Proposal { group: self.group, data, sender, _reservation: reservation };
+        let proposal = Proposal { group: self.group, data, is_exempt, sender, _reservation: reservation };
         self.shared.proposals.send(proposal).map_err(|_| ProposeError::NotLeader { hint: None })?;
         Ok(receiver)
     }

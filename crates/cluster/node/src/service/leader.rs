@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use raftsearch_admission::WriteQuotas;
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{RetiredAnswer, writes_documents};
+use raftsearch_shard::{RetiredAnswer, ShardReader, writes_documents};
 
 use super::{DroppedError, Service};
 use crate::catalog::{LocalReplica, get_shard_reader, has_disputed_results};
@@ -47,11 +48,30 @@ impl Service {
         result.map(Response::Leader)
     }
 
+    /// A write that backpressure has refused is proposed again if it is within the quota of its tenant.
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
+        match self.try_propose(handle, entry.clone(), false).await {
+            Err(Refusal::Overloaded) if self.try_charge_quota(handle, &entry) => {
+                Box::pin(self.try_propose(handle, entry, true)).await
+            }
+            result => result,
+        }
+    }
+
+    fn try_charge_quota(&self, handle: &ReplicaHandle, entry: &[u8]) -> bool {
+        let reader = get_shard_reader(handle).filter(|_| entry.len() <= WriteQuotas::MAX_WRITE_BYTES);
+        reader.is_some_and(|reader| {
+            reader.estimate_tenant_work(entry).is_some_and(|(tenant, byte_count)| {
+                self.write_quotas.try_charge(get_first_group(handle, &reader), &tenant, byte_count, self.runtime.now())
+            })
+        })
+    }
+
+    async fn try_propose(&self, handle: &ReplicaHandle, entry: Bytes, is_exempt: bool) -> Result<LeaderReply, Refusal> {
         if has_disputed_results(handle) && writes_documents(&entry) {
             return Err(Refusal::NoQuorum);
         }
-        if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, &self.runtime.memory)) {
+        if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, is_exempt, &self.runtime.memory)) {
             return Err(Refusal::Overloaded);
         }
         let entry = match handle.get_group() {
@@ -62,7 +82,7 @@ impl Service {
         };
         // An entry of an unknown format comes from a later release, and another replica may lead with that.
         let entry = entry.ok_or(Refusal::NoQuorum)?;
-        match handle.propose(entry).await {
+        match handle.propose_with_exemption(entry, is_exempt).await {
             Ok(applied) => Ok(LeaderReply { output: applied.output, ..create_reply(applied.index) }),
             Err(ProposeError::NotLeader { hint }) => Err(Refusal::NotLeader(hint)),
             Err(ProposeError::Dropped) => Err(Refusal::NotLeader(handle.get_leader())),
@@ -90,7 +110,7 @@ impl Service {
         let result = if view.estimate_document_bytes(key.compute_hash()) <= MAX_INLINE_DOCUMENT_BYTES {
             Ok(view.get_document(&key))
         } else {
-            let first_group = replica.handle.get_group().0 - u64::from(replica.reader.get_descriptor().shard);
+            let first_group = get_first_group(&replica.handle, &replica.reader);
             let runner = self.executor.create_runner(first_group, &key.tenant, deadline);
             Box::pin(runner.offload(None, move || view.get_document(&key))).await
         };
@@ -103,6 +123,11 @@ impl Service {
             Err(_) => Err(Refusal::Overloaded),
         })
     }
+}
+
+/// Returns the group that names the collection of a replica.
+fn get_first_group(handle: &ReplicaHandle, reader: &ShardReader) -> u64 {
+    handle.get_group().0 - u64::from(reader.get_descriptor().shard)
 }
 
 /// Answers a write if the replica is retired.

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_admission::{ExecutionError, SearchExecutor};
+use raftsearch_admission::{ExecutionError, SearchExecutor, WriteQuotas};
 use raftsearch_coordinator::protocol::{Request, Response};
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, Runtime};
@@ -47,6 +47,7 @@ pub(crate) struct Service {
     pub catalog: Arc<Catalog>,
     pub executor: SearchExecutor,
     pub search_call_count: AtomicU64,
+    write_quotas: WriteQuotas,
     start_time: Instant,
     /// The owner of this service, through which a purge reaches the metadata leader.
     pub member: OnceLock<Weak<Member>>,
@@ -74,6 +75,7 @@ impl Service {
             reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),
             executor,
+            write_quotas: WriteQuotas::default(),
             start_time: runtime.now(),
             search_call_count: AtomicU64::new(0),
             member: OnceLock::new(),

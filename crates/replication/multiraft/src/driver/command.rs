@@ -27,6 +27,7 @@ pub(crate) struct Inbox {
 pub(crate) struct Proposal {
     pub group: GroupId,
     pub data: Bytes,
+    pub is_exempt: bool,
     pub sender: ProposalSender,
     pub _reservation: Reservation,
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use raftsearch_model::NodeId;
+use raftsearch_runtime::SpaceLevel;
 
 use super::{Context, Group};
 use crate::driver::{Proposal, ReadSender};
@@ -47,7 +48,7 @@ impl Group {
             Some(ProposeError::NoQuorum)
         } else if !self.is_leader() || self.handle.is_damaged() {
             Some(ProposeError::NotLeader { hint: self.get_leader_hint() })
-        } else if self.is_backlogged(context, 1) {
+        } else if self.is_backlogged(context, if self.handle.is_commit_stalled() { 1 } else { 2 }) {
             Some(ProposeError::Overloaded)
         } else if self.handle.is_commit_stalled() {
             Some(ProposeError::NoQuorum)
@@ -66,10 +67,15 @@ impl Group {
         if let Some(error) = self.find_refusal(context) {
             return refuse_proposals(context, self.proposals.drain(..), error);
         }
+        let is_exempt = |proposal: &Proposal| proposal.is_exempt && context.space.level < SpaceLevel::Throttled;
+        if self.is_backlogged(context, 1) {
+            let proposals = self.proposals.extract_if(.., |proposal| !is_exempt(proposal));
+            refuse_proposals(context, proposals, ProposeError::Overloaded);
+        }
         if self.handle.is_under_pressure.load(Relaxed) {
             // Deletions add nothing to the backlog, and may be what lets its builds fit on the disk.
             let adds_data = |proposal: &mut Proposal| {
-                context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance
+                !is_exempt(proposal) && context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance
             };
             refuse_proposals(context, self.proposals.extract_if(.., adds_data), ProposeError::Overloaded);
         }

@@ -94,6 +94,15 @@ fn deletes_are_accepted_while_the_memtables_exceed_their_share() {
         let _reservations = fill_share(harness, MemoryUse::Memtables, 0);
         let members = harness.cluster.list_members();
         let _excess = Vec::from_iter(members.iter().map(|member| get_budget(member).charge(MemoryUse::Memtables, 1)));
+        // It exceeds the quota that is exempt from backpressure.
+        let large_put = create_put(3, &"a".repeat(300_000));
+        let refusal = harness.write(&member, large_put, WriteOptions::default()).await.unwrap().unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
+        harness.commit(&member, [create_put(4, "open")]).await;
+        // Only a delete is accepted beyond twice the share.
+        let charge_share =
+            |budget: &MemoryBudget| budget.charge(MemoryUse::Memtables, budget.get_share_bytes(MemoryUse::Memtables));
+        let _second_share = Vec::from_iter(members.iter().map(|member| charge_share(&get_budget(member))));
         let refusal =
             harness.write(&member, create_put(3, "open"), WriteOptions::default()).await.unwrap().unwrap_err();
         assert_eq!(refusal.code, ErrorCode::Overloaded);
