@@ -150,6 +150,10 @@ class Cluster:
     def read_log(self, node):
         return (self.directory / f"node{node}.log").read_text(errors="replace")
 
+    def read_cpu_ticks(self, node):
+        """Return the user and system time of `node`, in units of 10 ms."""
+        return sum(map(int, Path(f"/proc/{self.processes[node].pid}/stat").read_text().split()[13:15]))
+
     def read_memory_mib(self, node, field="RssAnon"):
         status = Path(f"/proc/{self.processes[node].pid}/status").read_text()
         return sum(int(line.split()[1]) // 1024 for line in status.splitlines() if line.startswith(f"{field}:"))

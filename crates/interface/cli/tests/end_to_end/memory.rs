@@ -69,6 +69,33 @@ fn patches_of_many_large_documents_span_entries_and_apply_once() {
 }
 
 #[test]
+fn an_entry_patches_a_bounded_number_of_documents() {
+    for (version, document_count) in [(1, 65), (2, 2049)] {
+        let cluster = start_node(&[&format!("--hold-cluster-version={version}")]);
+        let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+        collection.load((0..document_count).map(|id| json!({"id": id})));
+        let patches = format_lines((0..document_count).map(|id| json!({"op": "patch", "id": id, "text": "edit"})));
+        let path = format!("/bulk?timeout_ms={}", TIMEOUT.as_millis());
+        let response = collection.send_with_key(Method::POST, &path, "key", &patches).expect_success();
+        assert_eq!(response["errors"], false);
+        assert_ne!(response["items"][0]["version"], response["items"][document_count - 1]["version"]);
+        assert_eq!(collection.send_with_key(Method::POST, &path, "key", &patches).expect_success(), response);
+    }
+}
+
+#[test]
+fn the_vocabulary_of_a_prefix_search_counts_toward_the_memtables() {
+    let cluster = start_node(&[]);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    collection
+        .load([json!({"id": 1, "text": Vec::from_iter((0..50_000).map(|number| format!("w{number}"))).join(" ")})]);
+    let read_bytes = || read_metric(&cluster, r#"raftsearch_memory_reserved_bytes{use="memtables"}"#);
+    let earlier_bytes = read_bytes();
+    wait_for_success(|| collection.post("/search", json!({"text": "w4999", "prefix": true})));
+    assert!(read_bytes() > earlier_bytes + 1e6);
+}
+
+#[test]
 fn collections_are_refused_past_their_share_of_memory() {
     let mut cluster = start_node(&["--memory-limit=256MiB"]);
     let create_collection = |number: &usize| {

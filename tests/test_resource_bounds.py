@@ -1,4 +1,4 @@
-"""Open bugs of the bounds on memory, time and size, and of the isolation between tenants."""
+"""The bounds on memory, time and size, and the isolation between tenants."""
 
 import contextlib
 import http.client
@@ -34,16 +34,10 @@ def wait_for_headers(cluster, path, body):
     return time.monotonic() - start
 
 
-def read_cpu_ticks(cluster):
-    """Return the user and system time of node 1, in units of 10 ms."""
-    return sum(map(int, Path(f"/proc/{cluster.processes[1].pid}/stat").read_text().split()[13:15]))
-
-
 def has_exceeded_memory_limit(cluster):
     return bool(cluster.get_exit_codes()) or cluster.read_memory_mib(1, "VmHWM") > MEMORY_LIMIT_MIB
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="mget reserves no memory for its documents")
 def test_concurrent_mget_requests_stay_within_the_memory_limit():
     with ThreadPoolExecutor(30) as pool, Cluster(1, arguments=LIMITED_ARGUMENTS) as cluster:
         collection, ids = cluster.create_collection(), [str(index) for index in range(600)]
@@ -54,7 +48,6 @@ def test_concurrent_mget_requests_stay_within_the_memory_limit():
         assert not has_exceeded_memory_limit(cluster)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the names of text fields count toward no budget")
 def test_patches_of_documents_with_long_field_names_stay_within_the_memory_limit():
     with Cluster(1, arguments=LIMITED_ARGUMENTS) as cluster:
         collection = cluster.create_collection(shards=20)
@@ -70,7 +63,6 @@ def test_patches_of_documents_with_long_field_names_stay_within_the_memory_limit
         assert not poll_until(send_patches, 20)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the vocabulary's build restarts after each deadline")
 def test_repeated_prefix_search_finishes_in_a_large_memtable():
     line = "2024-03-15 14:05:11 ERROR com.example.RefundService: retrying https://example.com/orders/48213?attempt=2\n"
     with Cluster(1) as cluster:
@@ -81,7 +73,6 @@ def test_repeated_prefix_search_finishes_in_a_large_memtable():
         assert poll_until(lambda: cluster.send(1, "POST", f"{collection}/search", request).status == 200, 10)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="highlighting is quadratic and ignores the deadline")
 def test_highlighting_stops_at_the_deadline():
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
@@ -91,14 +82,13 @@ def test_highlighting_stops_at_the_deadline():
         cluster.send(1, "POST", f"{collection}/search", request, timeout=5)
 
         def is_idle():
-            ticks = read_cpu_ticks(cluster)
+            ticks = cluster.read_cpu_ticks(1)
             time.sleep(1)
-            return read_cpu_ticks(cluster) - ticks < 15
+            return cluster.read_cpu_ticks(1) - ticks < 15
 
         assert poll_until(is_idle, 3)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a shard's backpressure ignores the tenant")
 def test_write_flood_of_one_tenant_refuses_no_write_of_another():
     generator = random.Random(1)
     document = json.dumps({"text": " ".join(generator.randbytes(4).hex() for _ in range(50_000))}).encode()
@@ -109,26 +99,28 @@ def test_write_flood_of_one_tenant_refuses_no_write_of_another():
         assert not poll_until(lambda: cluster.send(1, "PUT", f"{path}/1?tenant=other", {}).status == 429, 15)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="with its ids, the page exceeds the transport's 128 MiB")
-def test_page_within_the_response_limit_crosses_the_network():
-    with Cluster(2) as cluster:
+@pytest.mark.parametrize("version", ["2", "3"])
+def test_page_within_the_response_limit_crosses_the_network(version):
+    with Cluster(2, arguments=("--cores", "2", "--memory-limit", "2GiB", "--hold-cluster-version", version)) as cluster:
         collection = cluster.create_collection(replicas=1)
         leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
-        write_documents(cluster, collection, [f"{index:0200}" for index in range(10_000)], 13_300, leader)
-        request = {"text": "refund", "limit": 10_000, "timeout_ms": 5000}
-        assert cluster.send(3 - leader, "POST", f"{collection}/search", request).status in (200, 413)
+        ids = [f"{index:0200}" for index in range(10_000)]
+        write_documents(cluster, collection, ids, 13_300, leader)
+        request = {"text": "refund", "limit": 10_000, "timeout_ms": 30_000}
+        hits = cluster.send_checked(3 - leader, "POST", f"{collection}/search", request)["hits"]
+        assert [hit["id"] for hit in hits] == ids
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="fields that `include_fields` omits count toward the 128 MiB")
 def test_search_for_only_the_ids_of_large_documents_succeeds():
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
         write_documents(cluster, collection, range(140), 1_000_000)
-        request = {"text": "refund", "limit": 140, "include_fields": [], "timeout_ms": 20_000}
-        assert cluster.send(1, "POST", f"{collection}/search", request).status == 200
+        request = {"text": "refund", "limit": 140, "highlight": {}, "timeout_ms": 20_000}
+        hits = cluster.send_checked(1, "POST", f"{collection}/search", request | {"include_fields": []})["hits"]
+        assert len({hit["id"] for hit in hits if hit["highlights"]}) == 140
+        assert cluster.send(1, "POST", f"{collection}/search", request).status == 413
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a response is encoded outside its deadline")
 def test_large_response_leaves_by_its_deadline():
     generator = random.Random(1)
     vector = json.dumps([round(generator.random(), 4) for _ in range(3072)])
@@ -142,14 +134,12 @@ def test_large_response_leaves_by_its_deadline():
             assert wait_for_headers(cluster, f"{collection}/search", request) * 1000 < timeout_ms + 150
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the limit applies only between reads of the socket")
 def test_headers_above_128_kib_are_refused():
     with Cluster(1) as cluster:
         headers = {"X-Padding": "a" * (130 << 10)}
         assert 200 not in [cluster.send(1, "GET", "/ready", headers=headers).status for _ in range(10)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the deadline starts after the lookup of a stored API key")
 def test_lookup_of_an_api_key_ends_by_the_deadline():
     with Cluster(use_tls=True) as cluster:
         path = f"{cluster.create_collection()}/search"
@@ -164,14 +154,46 @@ def test_lookup_of_an_api_key_ends_by_the_deadline():
         assert min(cluster.send(3, "POST", path, request, api_key=secret).seconds for _ in range(3)) < 0.5
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="appends coalesce only within an entry of 8 MiB")
-def test_interleaved_appends_cost_no_more_than_grouped_ones():
-    with Cluster(1) as cluster:
-        collection, ids, ticks = cluster.create_collection(), list(range(12)), []
-        cluster.write_bulk(collection, [{"id": id, "text": "refund " * 120_000} for id in ids])
-        for order in (sorted(ids * 20), ids * 20):
-            start = read_cpu_ticks(cluster)
-            body = encode_lines({"op": "patch", "id": id, "append": "sent"} for id in order)
-            cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=10000", body)
-            ticks.append(read_cpu_ticks(cluster) - start)
-        assert ticks[1] < 3 * ticks[0]
+def test_unread_feed_pages_stay_within_the_memory_limit():
+    with contextlib.ExitStack() as stack, Cluster(1, arguments=LIMITED_ARGUMENTS) as cluster:
+        collection = cluster.create_collection()
+        # JSON takes six bytes for a control character.
+        for id in range(2):
+            cluster.write_bulk(collection, [{"id": id, "text": "\x01" * 3_000_000}])
+        connections = [http.client.HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=60) for _ in range(400)]
+        for connection in connections:
+            stack.callback(connection.close)
+            connection.request("GET", f"{collection}/changes")
+        assert not poll_until(lambda: has_exceeded_memory_limit(cluster), 8)
+        assert 200 in [connection.getresponse().status for connection in connections]
+
+
+def test_sort_by_long_ids_pins_no_records():
+    with Cluster(1, arguments=(*LIMITED_ARGUMENTS, "--max-cache-mib", "8")) as cluster:
+        collection = cluster.create_collection()
+        write_documents(cluster, collection, [f"{index:036}" for index in range(1500)], 100_000)
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        Path(f"/proc/{cluster.processes[1].pid}/clear_refs").write_text("5")
+        resident_mib = cluster.read_memory_mib(1, "VmHWM")
+        page = cluster.send_checked(1, "POST", f"{collection}/scroll", {"limit": 1, "timeout_ms": 30_000})
+        assert page["documents"][0]["id"] == "0" * 36
+        assert cluster.read_memory_mib(1, "VmHWM") - resident_mib < 60
+
+
+def test_large_reads_through_another_node_succeed_or_are_refused():
+    with ThreadPoolExecutor(200) as pool, Cluster(2, arguments=LIMITED_ARGUMENTS) as cluster:
+        collection, ids = cluster.create_collection(replicas=1), [str(index) for index in range(30)]
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        write_documents(cluster, collection, ids, 4_000_000, leader)
+
+        def read_document(_):
+            return cluster.send(3 - leader, "GET", f"{collection}/documents/0?timeout_ms=30000").status
+
+        def read_documents(ids):
+            return cluster.send(3 - leader, "POST", f"{collection}/mget", {"ids": ids, "timeout_ms": 30_000})
+
+        assert [document["id"] for document in read_documents(ids).require_success()["documents"]] == ids
+        wait_until(lambda: read_documents(ids * 3).status == 413)
+        assert set(pool.map(read_document, range(200))) - {429} == {200}
+        metrics = cluster.send_checked(leader, "GET", "/metrics")
+        assert 'raftsearch_transport_refused_messages_total{lane="request"} 0' in metrics
