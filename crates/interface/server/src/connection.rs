@@ -36,7 +36,7 @@ use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 use crate::authentication::{Encrypted, needs_key_lookup};
-use crate::body::{BodyPool, SMALL_BODY_BYTES, TimeoutField, create_overload_error, peek_timeout};
+use crate::body::{BODY_COPY_COUNT, BodyPool, SMALL_BODY_BYTES, TimeoutField, create_overload_error, peek_timeout};
 use crate::config::{Security, ServerConfig};
 use crate::connection_memory::{ConnectionMemory, MAX_BUFFER_BYTES};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
@@ -162,7 +162,8 @@ impl ObservedBody {
 
     /// Reads a body for which the connection has reserved memory already.
     async fn prefetch_small_body(&mut self) {
-        while self.body.size_hint().exact().is_some_and(|length| (1..=SMALL_BODY_BYTES as u64).contains(&length))
+        const MAX_BYTES: u64 = (SMALL_BODY_BYTES * BODY_COPY_COUNT) as u64;
+        while self.body.size_hint().exact().is_some_and(|length| (1..=MAX_BYTES).contains(&length))
             && let Some(frame) = self.body.frame().await
         {
             match frame {
