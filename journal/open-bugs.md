@@ -5,11 +5,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 
 | Bug | Found by a model that | Cause | Test in `tests/known_issues` |
 |---|---|---|---|
-| Requests exceed the memory limit | Stressed the limits | `mget`, feed pages, pinned cache blocks and field names are not counted | `test_resource_bounds.py` |
-| One tenant fails the others' requests | Stressed the limits, or tested searches | Backpressure ignores the tenant, a memtable's vocabulary is lost at a deadline, and highlighting is never interrupted | The same |
-| A page near 128 MiB gets 503 or 413 | Stressed the limits | Its size omits ids, which the transport counts, and includes omitted fields | The same |
-| Late responses, and large headers | Tested searches, the limits or histories | Parsing, encoding and the lookup of an API key are outside the deadline | The same |
-| Interleaved appends are costly, and the limits test's CPU bound was raised for them | Reviewed the tests' history | Edits coalesce only within one entry. That test also cannot see resident memory | The same |
 | Scores reveal hidden documents; a filtered feed has no deletions | Reviewed the manual's caveats | Statistics cover the tenant, and a deletion has no metadata | `test_hidden_documents.py` |
 | A keyed retry applies again after an alias moves | The same | Idempotency keys belong to one collection's shards | `test_repeated_writes.py` |
 | Racing appends leave one vector; `--no-overwrite` restores a deleted document | The same | Neither has a precondition that detects it | `test_repeated_writes.py`, `test_file_transfers.py` |
@@ -21,8 +16,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 |---|---|---|
 | Stalls and failed requests after a sudden start or in a drain | Ran the [benchmarks](moves-under-load.md) | It did not reproduce at a test's size: 32 clients began at once during a drain from six nodes, and all 3,141 searches succeeded |
 | On an overloaded machine, joining nodes' handshakes time out again and again | Wrote these tests | It took 70 nodes with TLS on 4 cores. One join had not ended after 60 s; the cause was not examined |
-| A search pins more blocks than the memory limit | Stressed the limits | It reproduces, but took 43 s and 1.1 GB of documents |
-| Feed pages exceed the memory limit; a large scroll page or a busy compute pool delays responses | The same | Only other triggers of these bugs have tests |
 | `recover` keeps a removed replica; a start loads all entries after failed checkpoints; disputed segments and metadata keep serving | Read the code or the simulator's results | No trigger for real processes was written |
 | The cache runs out of mappings with `vm.overcommit_memory=2` | Read the code | The setting affects the whole machine |
 | A block-level clone replaces its original; an export of only `shared_tenants` follows a moved alias | Fixed related bugs | Only the sole founder's clone, and the export at version 1, have tests |

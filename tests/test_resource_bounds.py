@@ -140,7 +140,11 @@ def test_headers_above_128_kib_are_refused():
         assert 200 not in [cluster.send(1, "GET", "/ready", headers=headers).status for _ in range(10)]
 
 
-def test_lookup_of_an_api_key_ends_by_the_deadline():
+LARGE_BODY_MARK = pytest.mark.xfail(raises=AssertionError, reason="a body above 256 KiB is read after the lookup")
+
+
+@pytest.mark.parametrize("text_bytes", [100_000, pytest.param(300_000, marks=LARGE_BODY_MARK)])
+def test_lookup_of_an_api_key_ends_by_the_deadline(text_bytes):
     with Cluster(use_tls=True) as cluster:
         path = f"{cluster.create_collection()}/search"
         secret = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"]})["secret"]
@@ -150,7 +154,7 @@ def test_lookup_of_an_api_key_ends_by_the_deadline():
             cluster.signal_node(node, signal.SIGSTOP)
         cluster.start_node(3)
         wait_until(lambda: cluster.send(3, "GET", "/health").status == 200)
-        request = {"text": "refund", "timeout_ms": 100}
+        request = {"text": "refund".ljust(text_bytes), "timeout_ms": 100}
         assert min(cluster.send(3, "POST", path, request, api_key=secret).seconds for _ in range(3)) < 0.5
 
 

@@ -1,4 +1,4 @@
-"""The open bug of the bounds on CPU time."""
+"""Open bugs of the bounds on memory and time."""
 
 import pytest
 
@@ -17,3 +17,15 @@ def test_interleaved_appends_cost_no_more_than_grouped_ones():
             cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=10000", body)
             ticks.append(cluster.read_cpu_ticks(1) - start)
         assert ticks[1] < 3 * ticks[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the first release continues a keyed request only at its 32 parts")
+def test_keyed_entry_of_version_1_patches_at_most_64_documents():
+    with Cluster(1, arguments=("--hold-cluster-version", "1")) as cluster:
+        collection = cluster.create_collection(shards=1)
+        cluster.write_bulk(collection, [{"id": id} for id in range(4096)])
+        body = encode_lines({"op": "patch", "id": id, "text": "edit"} for id in range(4096))
+        response = cluster.send(
+            1, "POST", f"{collection}/bulk?timeout_ms=30000", body, headers={"Idempotency-Key": "1"}
+        )
+        assert len({item["version"] for item in response.require_success()["items"]}) >= 64

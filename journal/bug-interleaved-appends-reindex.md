@@ -1,0 +1,20 @@
+# Interleaved appends index a document again for each line
+
+**Found by** a model that reviewed the tests' history, and wrote none of the code.
+
+**How it shows.** 20 appends to each of 12 documents of 840 KB take over three times the CPU time if the lines alternate between the documents.
+The limits test's bound was raised for this case, to the size of the document for each line.
+
+**Cause.** Edits coalesce only within an entry, whose work ends at 8 MiB.
+
+**Not fixed, because it contradicts two promises.** A shard's lines apply in order, and a request can be refused after any entry, so each entry must leave a prefix of the
+lines applied and searchable. It therefore indexes every document that it has changed. Memory bounds the size of those documents. If the lines cycle
+through more than that bound, no entry has two lines of one document, and each line indexes its document once.
+
+| Option | Why not |
+|---|---|
+| Group the lines by id in the coordinator | A later line would apply, and be visible, while an earlier one is refused |
+| Raise the bound | It moves the threshold only. One `dutch` document of 4 MiB already takes 120 MiB in a memtable |
+| Index only the appended text | A document would span several rows, which changes the segment format, phrases and BM25's lengths |
+
+**Test.** `tests/known_issues/test_remaining_bounds.py`. The limits test does check each node's peak resident size, but sends one request at a time.
