@@ -113,6 +113,14 @@ impl State {
         founders.filter(|node| !self.bootstrap.reports.contains_key(node)).collect()
     }
 
+    /// Returns the proposer of the genesis with its address, if every founder has left the cluster and stopped.
+    pub fn find_departed_proposer(&self) -> Option<(NodeId, String)> {
+        let founders = &self.identity.get_confirmed_genesis()?.founders;
+        let (&node, Founder { address, .. }) = founders.first_key_value()?;
+        let has_left = |node| self.departed_peers.contains(node) && !self.peers.contains_key(node);
+        (founders.keys().all(has_left) && !self.original_addresses.contains(address)).then(|| (node, address.clone()))
+    }
+
     fn list_founders(&self) -> Vec<NodeId> {
         let is_founding = self.config.get_proposer().is_some() && self.identity.may_found;
         self.config.initial_cluster.keys().copied().filter(|_| is_founding).collect()

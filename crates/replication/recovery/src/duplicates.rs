@@ -1,6 +1,6 @@
 //! Keeps a second process with a node's id, such as a clone in a restore drill, from harming the running one.
 
-use crate::greeting::{ClusterStatus, Greeting};
+use crate::greeting::Greeting;
 use crate::history::Watermark;
 use crate::state::State;
 
@@ -14,8 +14,7 @@ impl State {
         dialed_address: Option<&str>,
     ) -> Result<(), String> {
         let (boot_id, address) = (greeting.history.current.boot_id, self.get_dial_address(greeting.sender).cloned());
-        let is_foreign =
-            matches!(greeting.status, ClusterStatus::Member(_)) && greeting.status != self.get_cluster_status();
+        let is_foreign = self.is_foreign(greeting);
         let (Some(peer), Some(address)) = (self.peers.get_mut(&greeting.sender), address) else { return Ok(()) };
         let is_taken = is_connected && peer.verified.is_some_and(|(_, verified_id)| verified_id != boot_id);
         // A process of another cluster, or one that was replaced, is never verified and must learn why.

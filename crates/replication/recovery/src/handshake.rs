@@ -44,7 +44,9 @@ impl Attempts {
         let problem = error.to_string();
         if problem != self.last_problem {
             match error.kind() {
-                io::ErrorKind::InvalidData => tracing::warn!(address, problem, "a handshake with a peer was refused"),
+                io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied => {
+                    tracing::warn!(address, problem, "a handshake with a peer was refused")
+                }
                 _ => tracing::info!(address, problem, "cannot reach a peer"),
             }
             self.last_problem = problem;
@@ -152,6 +154,21 @@ impl Boot {
         }
     }
 
+    /// Runs until the boot stops. Once all founders have left, only this keeps them from founding a second cluster when
+    /// they start on empty directories.
+    pub async fn greet_departed_proposer(self: Arc<Self>) {
+        let mut attempts = Attempts::new();
+        while self.state.lock().is_active() {
+            let proposer = self.state.lock().find_departed_proposer();
+            if let Some((node, address)) = proposer
+                && let Err(error) = self.exchange_greetings(&address, Some(node), attempts.timeout).await
+            {
+                attempts.record_failure(&address, &error);
+            }
+            self.runtime.sleep(MAX_RETRY_INTERVAL).await;
+        }
+    }
+
     async fn exchange_greetings(
         self: &Arc<Self>,
         address: &str,
@@ -176,9 +193,9 @@ impl Boot {
             self.check_sender(&greeting, Some(address))?;
             self.process_greeting(&greeting).await
         };
-        result
-            .await
-            .map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, format!("node {}: {reason}", greeting.sender)))
+        let is_foreign = self.state.lock().is_foreign(&greeting);
+        let kind = if is_foreign { io::ErrorKind::PermissionDenied } else { io::ErrorKind::InvalidData };
+        result.await.map_err(|reason| io::Error::new(kind, format!("node {}: {reason}", greeting.sender)))
     }
 
     /// Returns the response to `request`, which is empty if this node cannot greet. An error is a refusal, whose reason

@@ -8,8 +8,9 @@ use raftsearch_transport::NodeId;
 use raftsearch_wal::Sequence;
 use serde::{Deserialize, Serialize};
 
+use crate::Genesis;
+use crate::addresses::AddressHistory;
 use crate::history::{BootId, History, Watermark};
-use crate::{Genesis, RecoveryConfig};
 
 /// How many of a peer's disks keep their watermark, in case an earlier disk returns.
 const MAX_DISKS_PER_PEER: usize = 8;
@@ -40,6 +41,8 @@ pub(crate) struct Identity {
     /// A lower bound of the cluster version, and at most `disk_version`.
     #[serde(skip)]
     pub cluster_version: FormatVersion,
+    #[serde(skip)]
+    pub address_history: AddressHistory,
 }
 
 impl Identity {
@@ -57,6 +60,7 @@ impl Identity {
             watermarks: BTreeMap::new(),
             disk_version: FormatVersion::V1,
             cluster_version: FormatVersion::V1,
+            address_history: AddressHistory::default(),
         }
     }
 
@@ -65,8 +69,9 @@ impl Identity {
         let genesis_version = self.genesis.as_ref().map_or(FormatVersion::V1, |genesis| genesis.format_version);
         match self.disk_version {
             FormatVersion::V1 => postcard::to_stdvec(self),
-            FormatVersion::V2 | FormatVersion::V3 => {
-                postcard::to_stdvec(&(self, self.cluster_version, genesis_version))
+            FormatVersion::V2 => postcard::to_stdvec(&(self, self.cluster_version, genesis_version)),
+            FormatVersion::V3 => {
+                postcard::to_stdvec(&(self, self.cluster_version, genesis_version, &self.address_history))
             }
         }
     }
@@ -75,9 +80,10 @@ impl Identity {
         if disk_version == FormatVersion::V1 {
             return postcard::from_bytes(value);
         }
-        let (identity, cluster_version, format_version) = postcard::from_bytes::<(Self, _, _)>(value)?;
+        let ((identity, cluster_version, format_version), rest) = postcard::take_from_bytes::<(Self, _, _)>(value)?;
+        let address_history = if rest.is_empty() { AddressHistory::default() } else { postcard::from_bytes(rest)? };
         let genesis = identity.genesis.map(|genesis| Genesis { format_version, ..genesis });
-        Ok(Self { genesis, disk_version, cluster_version, ..identity })
+        Ok(Self { genesis, disk_version, cluster_version, address_history, ..identity })
     }
 
     /// Takes a new disk id with an empty log, and keeps what is known about the cluster.
@@ -89,14 +95,6 @@ impl Identity {
 
     pub fn get_confirmed_genesis(&self) -> Option<&Genesis> {
         self.genesis.as_ref().filter(|_| self.is_confirmed)
-    }
-
-    /// Returns whether `config` names other nodes, but only at addresses that this directory has never known.
-    pub fn is_relocated(&self, config: &RecoveryConfig) -> bool {
-        let founders = self.genesis.iter().flat_map(|genesis| genesis.founders.values());
-        let known_addresses = Vec::from_iter(founders.map(|founder| &founder.address).chain(self.addresses.values()));
-        let mut addresses = config.list_peer_addresses().peekable();
-        addresses.peek().is_some() && !addresses.any(|address| known_addresses.contains(&address))
     }
 
     pub fn get_watermarks(&self, peer: NodeId) -> &[Watermark] {

@@ -13,6 +13,8 @@
 //! - Two processes exchange Raft frames only after each has checked the other's history and stored the other's boot.
 //! - Peers store the boot of a copied directory only once every member has checked it.
 //! - A connected peer is replaced only by a process that answers at its address.
+//! - A directory whose settings name an unknown peer is used only after a member has checked it. One that has also moved
+//!   dials only its configured addresses, and those that it learns there.
 //! - A disk that has lost state is quarantined, and its id is never used again by this directory.
 //! - A cluster is founded only if every founder reports that it has none, and is used only after every founder has
 //!   stored its genesis.
@@ -24,6 +26,7 @@
 //!
 //! The crate knows nothing of Raft groups or of what the log's records mean.
 
+mod addresses;
 mod boot;
 mod bootstrap;
 mod config;

@@ -31,11 +31,11 @@ pub(crate) async fn listen_for_member(runtime: &Runtime, transport: &Transport) 
 impl Boot {
     /// Fails if the directory knows none of the configured addresses, and only members of other clusters answer there.
     pub async fn check_configured_cluster(&self) -> Result<(), RecoveryError> {
-        let (greeting, is_relocated) = {
+        let (greeting, has_member) = {
             let state = self.state.lock();
-            (state.create_greeting(None, false), state.identity.is_relocated(&self.config))
+            (state.create_greeting(None, false), state.identity.has_configured_member(&self.config))
         };
-        let (&ClusterStatus::Member(stored), true) = (&greeting.status, is_relocated) else { return Ok(()) };
+        let (&ClusterStatus::Member(stored), false) = (&greeting.status, has_member) else { return Ok(()) };
         let (request, deadline) = (&greeting.encode(), self.runtime.now() + FOUNDING_DELAY);
         let calls = Vec::from_iter(self.config.list_peer_addresses().map(|address| async move {
             let response = self.transport.call_address(address, request.clone(), deadline).await.ok()?;

@@ -27,6 +27,7 @@ impl Recovery {
     pub(crate) fn start(boot: Arc<Boot>, lock: Option<DirectoryLock>) -> Self {
         let genesis = boot.state.lock().identity.genesis.clone().expect("start-up ends only with a genesis");
         tracing::info!(disk_id = format_args!("{:016x}", boot.watermark.disk_id), "the data directory is in use");
+        boot.runtime.spawn(Arc::clone(&boot).greet_departed_proposer());
         let task_boot = Arc::clone(&boot);
         boot.runtime.spawn(async move {
             task_boot.wait_until(|state| !state.is_active()).await;
@@ -167,17 +168,17 @@ impl Recovery {
         Some(disk_id)
     }
 
-    /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself.
+    /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself, and an `address`
+    /// from before a relocation of this directory is ignored.
     pub fn add_peer(&self, peer: NodeId, address: &str) {
         let mut state = self.boot.state.lock();
         state.departed_peers.remove(&peer);
         state.members.insert(peer);
         let revision = state.revision;
-        let known = state
-            .peers
-            .get(&peer)
-            .filter(|known| known.get_running_disk().is_some() || self.boot.transport.is_connected(peer));
-        let address = known.map_or(address, |known| &known.address).to_owned();
+        let known = state.peers.get(&peer);
+        let is_outdated = state.original_addresses.contains(address)
+            || known.is_some_and(|known| known.get_running_disk().is_some() || self.boot.transport.is_connected(peer));
+        let address = if is_outdated { known.map_or("", |known| &known.address) } else { address }.to_owned();
         state.set_peer_address(peer, &address);
         if state.revision != revision {
             drop(state);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_transport::Transport;
 
+use crate::addresses::AddressChange;
 use crate::boot::Boot;
 use crate::bootstrap::FOUNDING_DELAY;
 use crate::directory::{DirectoryLock, OpenDirectory, lock_directory, open_directory};
@@ -66,6 +67,7 @@ impl Startup {
     pub async fn finish(mut self) -> Result<Recovery, RecoveryError> {
         loop {
             self.wait_until_member().await;
+            self.wait_until_settings_confirmed().await?;
             self.wait_until_checked().await;
             if self.accept_disk().await? {
                 return Ok(Recovery::start(Arc::clone(&self.boot), self.lock.take()));
@@ -91,6 +93,21 @@ impl Startup {
         }
     }
 
+    /// After a change of the configured addresses, waits for a member of the directory's cluster.
+    async fn wait_until_settings_confirmed(&self) -> Result<(), RecoveryError> {
+        let is_confirmed = |state: &State| state.address_change == AddressChange::None || state.is_checked_by_peer();
+        while !self.wait_with_timeout(REPORT_INTERVAL, is_confirmed).await {
+            let members = self.boot.state.lock().identity.addresses.clone();
+            tracing::warn!(
+                ?members,
+                "the addresses in the settings differ from those of the data directory; waiting for a member of its \
+                 cluster. If the directory is the right one, name a member in --join, or use the previous settings"
+            );
+            self.boot.check_configured_cluster().await?;
+        }
+        Ok(())
+    }
+
     /// Gives peers the time to show that the disk has lost state. A copied directory is likely to have, so it waits for
     /// every member.
     async fn wait_until_checked(&self) {
@@ -100,7 +117,7 @@ impl Startup {
             // The directory may be from before the first node joined.
             self.wait_with_timeout(FOUNDING_DELAY, |state| !state.peers.is_empty()).await;
         }
-        if self.boot.state.lock().is_copy {
+        if self.boot.state.lock().identity.file_identity != self.boot.file_identity {
             while !self.wait_with_timeout(REPORT_INTERVAL, is_checked_by_all).await {
                 let peers = self.boot.state.lock().list_unchecked_peers();
                 tracing::warn!(
@@ -109,8 +126,7 @@ impl Startup {
                 );
             }
         } else if is_restart {
-            let is_checked_by_any =
-                |state: &State| state.peers.is_empty() || state.peers.values().any(|peer| peer.checking_disk.is_some());
+            let is_checked_by_any = |state: &State| state.peers.is_empty() || state.is_checked_by_peer();
             self.wait_with_timeout(FIRST_PEER_TIMEOUT, is_checked_by_any).await;
             self.wait_with_timeout(OTHER_PEERS_TIMEOUT, is_checked_by_all).await;
             let is_admitted =
@@ -129,14 +145,7 @@ impl Startup {
 
     /// Makes the genesis durable and ends start-up, unless the disk is rejected.
     async fn accept_disk(&self) -> Result<bool, RecoveryError> {
-        {
-            let mut state = self.boot.state.lock();
-            if std::mem::take(&mut state.is_copy) {
-                state.peers.values().for_each(|peer| peer.wake.notify_one());
-                state.identity.file_identity = self.boot.file_identity;
-                state.revision += 1;
-            }
-        }
+        self.boot.state.lock().record_start(self.boot.file_identity);
         check_saved(self.boot.flush_identity().await)?;
         let mut state = self.boot.state.lock();
         state.is_running = !state.identity.is_rejected;

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use raftsearch_runtime::FileIdentity;
 use raftsearch_transport::NodeId;
 use tokio::sync::Notify;
 
+use crate::addresses::AddressChange;
 use crate::bootstrap::Bootstrap;
 use crate::greeting::{ClusterDescription, ClusterStatus, Greeting};
 use crate::history::{BootId, Watermark};
@@ -65,8 +67,11 @@ pub(crate) struct State {
     pub are_members_complete: bool,
     /// Nodes that have left the cluster. Each is answered while it runs, and forgotten when it stops.
     pub departed_peers: BTreeSet<NodeId>,
-    /// The directory is a copy that peers have not accepted yet.
+    /// The directory is a copy, or has been relocated, and peers have not accepted it yet.
     pub is_copy: bool,
+    pub address_change: AddressChange,
+    /// The addresses that neither the identity files nor the metadata may supply, because they precede a relocation.
+    pub original_addresses: BTreeSet<String>,
     /// The other disks that peers have seen under this node's id.
     pub other_disks: BTreeSet<DiskId>,
     /// While `is_copy`, the nodes that have left the cluster according to each peer.
@@ -79,8 +84,8 @@ pub(crate) struct State {
 impl State {
     pub fn new(config: Arc<RecoveryConfig>, identity: Identity, is_copy: bool) -> Self {
         let mut addresses = identity.addresses.clone();
-        if is_copy && identity.is_relocated(&config) {
-            // The stored addresses may be those of the cluster that this one was cloned from.
+        let address_change = identity.detect_address_change(&config, is_copy);
+        if address_change == AddressChange::Relocation {
             addresses.values_mut().for_each(String::clear);
         }
         if !identity.is_confirmed {
@@ -88,6 +93,7 @@ impl State {
         }
         let create_peer = |(node, address)| (node, PeerState { address, ..PeerState::default() });
         Self {
+            original_addresses: identity.list_original_addresses(&config, address_change),
             config,
             identity,
             revision: 0,
@@ -97,12 +103,32 @@ impl State {
             members: BTreeSet::new(),
             are_members_complete: false,
             departed_peers: BTreeSet::new(),
-            is_copy,
+            is_copy: is_copy || address_change == AddressChange::Relocation,
+            address_change,
             other_disks: BTreeSet::new(),
             reported_departures: BTreeMap::new(),
             is_running: false,
             is_stopped: false,
         }
+    }
+
+    /// Makes this boot's files, settings and peer addresses those that later boots compare theirs with.
+    pub fn record_start(&mut self, file_identity: FileIdentity) {
+        if std::mem::take(&mut self.is_copy) {
+            for (&node, peer) in &self.peers {
+                self.identity.addresses.entry(node).and_modify(|address| address.clone_from(&peer.address));
+                peer.wake.notify_one();
+            }
+        }
+        self.identity.file_identity = file_identity;
+        self.identity.address_history.record_start(&self.config, &self.original_addresses);
+        self.revision += 1;
+    }
+
+    /// Returns whether `greeting` is from a member of another cluster than this node's.
+    pub fn is_foreign(&self, greeting: &Greeting) -> bool {
+        let own_id = self.identity.get_confirmed_genesis().map(|genesis| genesis.cluster_id);
+        matches!((own_id, &greeting.status), (Some(own_id), &ClusterStatus::Member(id)) if id != own_id)
     }
 
     /// Returns whether the boot may still talk to peers.
@@ -150,9 +176,15 @@ impl State {
     /// Keeps later boots, and copies on other nodes, from waiting for `node`.
     pub fn mark_departed(&mut self, node: NodeId) {
         self.departed_peers.insert(node);
-        if self.identity.addresses.remove(&node).is_some() {
+        if let Some(address) = self.identity.addresses.remove(&node) {
+            self.identity.address_history.departed_addresses.insert(address);
             self.revision += 1;
         }
+    }
+
+    /// Returns whether any peer's watermarks have been compared with this disk's history.
+    pub fn is_checked_by_peer(&self) -> bool {
+        self.peers.values().any(|peer| peer.checking_disk.is_some())
     }
 
     /// Returns the peers whose watermarks start-up still waits for.

@@ -79,6 +79,24 @@ fn wiped_sole_founder_rejoins_the_nodes_that_joined_it() {
 }
 
 #[test]
+fn removed_founders_on_empty_directories_join_instead_of_founding() {
+    for founder_count in [1, 3] {
+        let cluster = Cluster::new(1, founder_count, 1);
+        cluster.simulation.block_on(async {
+            cluster.start_all().await;
+            for id in 0..founder_count {
+                cluster.get_recovery(founder_count).remove_peer(id as u64);
+                cluster.hosts[id].kill();
+                cluster.hosts[id].get_disk().wipe();
+            }
+            cluster.simulation.sleep(10 * SECOND).await;
+            (0..founder_count).for_each(|id| cluster.start_node(id));
+            cluster.wait_until_linked(&Vec::from_iter(0..=founder_count)).await;
+        });
+    }
+}
+
+#[test]
 fn wiped_sole_founder_outwaits_the_connection_backoff_of_a_member() {
     for seed in 0..300 {
         let cluster = Cluster::new(seed, 1, 1);

@@ -96,6 +96,12 @@ impl Cluster {
         self.get_recovery(id).get_disk_id()
     }
 
+    /// Fails if the start of node `id` ends within 30 s.
+    pub async fn assert_start_waits(&self, id: usize) {
+        self.simulation.sleep(30 * SECOND).await;
+        assert!(self.get_node(id).is_none());
+    }
+
     pub async fn wait_for_error(&self, id: usize) -> RecoveryError {
         assert!(self.simulation.wait_until(10 * SECOND, || self.outcomes[id].lock().is_some()).await);
         self.outcomes[id].lock().take().unwrap().err().unwrap()

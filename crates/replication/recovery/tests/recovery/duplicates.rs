@@ -10,12 +10,15 @@ const CLONE_OFFSET: usize = 3;
 
 async fn start_original(cluster: &Cluster) {
     (0..CLONE_OFFSET).for_each(|id| cluster.start_node(id));
+    cluster.wait_until_linked(&[0, 1]).await;
+    // The metadata introduces nodes that have joined at the same time.
+    cluster.get_recovery(1).add_peer(2, "host2:1");
     cluster.wait_until_linked(&[0, 1, 2]).await;
     cluster.simulation.sleep(SECOND).await;
 }
 
-/// Starts a copy of node `id` whose settings name only the hosts of the copies.
-fn start_clone(cluster: &Cluster, id: usize, is_file_copy: bool) {
+/// Copies the disk of node `id`, and returns settings that name only the hosts of the copies.
+fn create_clone(cluster: &Cluster, id: usize, is_file_copy: bool) -> RecoveryConfig {
     let (image, disk) = (cluster.hosts[id].get_disk().create_image(), cluster.hosts[CLONE_OFFSET + id].get_disk());
     if is_file_copy {
         disk.restore_files(&image)
@@ -26,7 +29,11 @@ fn start_clone(cluster: &Cluster, id: usize, is_file_copy: bool) {
     let mut config = RecoveryConfig { advertise_address: Some(format_address(id)), ..cluster.create_config(id) };
     config.initial_cluster.iter_mut().for_each(|(&id, address)| *address = format_address(id as usize));
     config.join_addresses.fill(format_address(0));
-    cluster.start_with_config(CLONE_OFFSET + id, config);
+    config
+}
+
+fn start_clone(cluster: &Cluster, id: usize, is_file_copy: bool) {
+    cluster.start_with_config(CLONE_OFFSET + id, create_clone(cluster, id, is_file_copy));
 }
 
 /// Fails if a node of `ids` loses a connection to another one within 10 s.
@@ -41,7 +48,9 @@ async fn assert_stay_connected(cluster: &Cluster, ids: &[usize]) {
 
 #[test]
 fn cloned_cluster_and_its_running_original_ignore_each_other() {
-    for (is_file_copy, stopped_id) in [(false, None), (true, None), (true, Some(0)), (true, Some(2))] {
+    for (is_file_copy, stopped_id) in
+        [false, true].into_iter().flat_map(|it| [None, Some(0), Some(2)].map(|id| (it, id)))
+    {
         for order in [[0, 1, 2], [2, 1, 0]] {
             let cluster = Cluster::new(1, 2, 4);
             cluster.simulation.block_on(async {
@@ -125,5 +134,106 @@ fn peer_keeps_the_address_of_its_handshake() {
             Some(node.heard.lock().len())
         };
         assert!(cluster.simulation.wait_until(10 * SECOND, || [0, 1].map(add_old_address) == [Some(1); 2]).await);
+    });
+}
+
+#[test]
+fn clone_of_a_stopped_sole_founder_waits_unless_its_settings_name_a_member() {
+    for is_file_copy in [false, true] {
+        let cluster = Cluster::new(1, 1, 3);
+        cluster.simulation.block_on(async {
+            start_original(&cluster).await;
+            let disk_id = cluster.get_disk_id(0);
+            cluster.hosts[0].kill();
+            let config = create_clone(&cluster, 0, is_file_copy);
+            cluster.start_with_config(CLONE_OFFSET, config.clone());
+            cluster.assert_start_waits(CLONE_OFFSET).await;
+            assert_moved_node_joins(&cluster, config, "host1:1").await;
+            assert_eq!(cluster.get_disk_id(CLONE_OFFSET), disk_id);
+        });
+    }
+}
+
+/// Starts the copy of `config` with `seed_address`, and fails unless it exchanges frames with a member.
+async fn assert_moved_node_joins(cluster: &Cluster, config: RecoveryConfig, seed_address: &str) {
+    let (index, join_addresses) = (CLONE_OFFSET + config.node_id as usize, vec![seed_address.to_owned()]);
+    cluster.start_with_config(index, RecoveryConfig { join_addresses, initial_cluster: [].into(), ..config });
+    let has_peer = || cluster.get_node(index).is_some_and(|node| !node.heard.lock().is_empty());
+    assert!(cluster.simulation.wait_until(10 * SECOND, has_peer).await);
+}
+
+#[test]
+fn moved_directory_starts_although_its_only_seed_has_left() {
+    for is_file_copy in [false, true] {
+        let cluster = Cluster::new(1, 1, 5);
+        cluster.simulation.block_on(async {
+            start_original(&cluster).await;
+            [0, 2].into_iter().for_each(|id| cluster.get_recovery(id).remove_peer(1));
+            cluster.get_recovery(2).shutdown().await;
+            cluster.hosts[1..].iter().for_each(|host| host.kill());
+            assert_moved_node_joins(&cluster, create_clone(&cluster, 2, is_file_copy), "host1:1").await;
+        });
+    }
+}
+
+#[test]
+fn partial_clone_never_dials_the_original_addresses_in_its_metadata() {
+    let cluster = Cluster::new(1, 2, 3);
+    cluster.simulation.block_on(async {
+        start_original(&cluster).await;
+        cluster.hosts[..2].iter().for_each(|host| host.kill());
+        let configs = [0, 1].map(|id| create_clone(&cluster, id, false));
+        for _ in 0..2 {
+            (CLONE_OFFSET..).zip(&configs).for_each(|(index, config)| cluster.start_with_config(index, config.clone()));
+            cluster.simulation.sleep(10 * SECOND).await;
+            cluster.get_recovery(CLONE_OFFSET).add_peer(2, "host2:1");
+            assert_stay_connected(&cluster, &[2]).await;
+        }
+    });
+}
+
+#[test]
+fn directory_of_another_cluster_waits_while_the_configured_peers_are_down() {
+    let cluster = Cluster::new(1, 2, 1);
+    cluster.simulation.block_on(async {
+        start_original(&cluster).await;
+        cluster.hosts.iter().for_each(|host| host.kill());
+        cluster.hosts[0].get_disk().wipe();
+        let initial_cluster = [(0, "host0:1".to_owned())].into();
+        cluster.start_with_config(0, RecoveryConfig { initial_cluster, ..cluster.create_config(0) });
+        cluster.wait_until_linked(&[0]).await;
+        cluster.start_node(0);
+        cluster.assert_start_waits(0).await;
+        cluster.start_node(1);
+        assert!(matches!(cluster.wait_for_error(0).await, RecoveryError::WrongCluster { .. }));
+    });
+}
+
+#[test]
+fn directory_of_an_earlier_cluster_with_equal_addresses_waits() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        cluster.start_all().await;
+        let image = cluster.hosts[2].get_disk().create_image();
+        for host in &cluster.hosts {
+            host.kill();
+            host.get_disk().wipe();
+        }
+        cluster.start_all().await;
+        cluster.hosts[2].kill();
+        cluster.hosts[2].get_disk().restore_image(&image);
+        cluster.start_node(2);
+        cluster.assert_start_waits(2).await;
+    });
+}
+
+#[test]
+fn restart_with_unchanged_seeds_that_were_never_members_needs_no_peer() {
+    let cluster = Cluster::new(1, 1, 1);
+    cluster.simulation.block_on(async {
+        cluster.start_all().await;
+        cluster.hosts[0].kill();
+        cluster.start_node(1);
+        cluster.wait_until_linked(&[1]).await;
     });
 }

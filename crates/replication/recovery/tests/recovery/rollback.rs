@@ -18,6 +18,13 @@ fn restart_from_image(cluster: &Cluster, image: &DiskImage) {
     cluster.start_node(2);
 }
 
+/// Starts node 2 on a file copy of `image`, and fails unless it still waits after 30 s.
+async fn assert_copy_waits(cluster: &Cluster, image: &DiskImage) {
+    cluster.hosts[2].get_disk().restore_files(image);
+    cluster.start_node(2);
+    cluster.assert_start_waits(2).await;
+}
+
 async fn check_replaced(cluster: &Cluster, old_disk_id: DiskId) {
     cluster.wait_until_linked(&[0, 1, 2]).await;
     assert_ne!(cluster.get_disk_id(2), old_disk_id);
@@ -135,8 +142,7 @@ fn copied_directory_waits_for_every_member() {
             cluster.start_node(1);
             for _ in 0..2 {
                 cluster.start_node(2);
-                cluster.simulation.sleep(30 * SECOND).await;
-                assert!(cluster.get_node(2).is_none());
+                cluster.assert_start_waits(2).await;
             }
             cluster.start_node(0);
             if is_stale {
@@ -157,10 +163,7 @@ fn copied_directory_stops_waiting_for_a_node_that_leaves() {
     cluster.simulation.block_on(async {
         let (image, disk_id) = start_and_copy(&cluster).await;
         cluster.hosts[1..].iter().for_each(|host| host.kill());
-        cluster.hosts[2].get_disk().restore_files(&image);
-        cluster.start_node(2);
-        cluster.simulation.sleep(30 * SECOND).await;
-        assert!(cluster.get_node(2).is_none());
+        assert_copy_waits(&cluster, &image).await;
         cluster.get_recovery(0).remove_peer(1);
         cluster.wait_until_linked(&[0, 2]).await;
         assert_eq!(cluster.get_disk_id(2), disk_id);
@@ -236,10 +239,7 @@ fn copied_directory_waits_for_a_member_that_joined_after_the_copy() {
         cluster.start_node(3);
         cluster.wait_until_linked(&[0, 1, 2, 3]).await;
         cluster.hosts[2..].iter().for_each(|host| host.kill());
-        cluster.hosts[2].get_disk().restore_files(&image);
-        cluster.start_node(2);
-        cluster.simulation.sleep(30 * SECOND).await;
-        assert!(cluster.get_node(2).is_none());
+        assert_copy_waits(&cluster, &image).await;
         cluster.start_node(3);
         cluster.wait_until_linked(&[0, 1, 2, 3]).await;
     });
@@ -268,10 +268,7 @@ fn copied_directory_does_not_wait_for_a_node_that_never_became_a_member() {
         cluster.hosts[1..].iter().for_each(|host| host.kill());
         [1, 2].into_iter().for_each(|id| cluster.get_recovery(0).add_peer(id, &format!("host{id}:1")));
         cluster.get_recovery(0).mark_members_complete();
-        cluster.hosts[2].get_disk().restore_files(&image);
-        cluster.start_node(2);
-        cluster.simulation.sleep(30 * SECOND).await;
-        assert!(cluster.get_node(2).is_none());
+        assert_copy_waits(&cluster, &image).await;
         cluster.start_node(1);
         cluster.wait_until_linked(&[0, 1, 2]).await;
         assert_eq!(cluster.get_disk_id(2), disk_id);

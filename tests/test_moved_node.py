@@ -9,12 +9,9 @@ from support.disks import copy_directory
 from support.system import poll_until, wait_until
 
 SEED_NODE, MOVED_NODE = 4, 5
-REMOVED_SEED_FAILURE = pytest.mark.xfail(
-    raises=AssertionError, reason="a copy whose --join names only a removed node dials no member"
-)
 
 
-@pytest.mark.parametrize("configured_seed", [1, pytest.param(SEED_NODE, marks=REMOVED_SEED_FAILURE)])
+@pytest.mark.parametrize("configured_seed", [1, SEED_NODE])
 def test_current_copy_starts_at_another_address(configured_seed):
     with Cluster() as cluster:
         cluster.join_node(SEED_NODE)
