@@ -60,31 +60,6 @@ def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
         assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1})
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a configured peer's answer exposes the directory")
-def test_directory_of_another_cluster_does_not_serve_while_peers_are_down():
-    with Cluster() as cluster, Cluster(1) as other_cluster:
-        collection = other_cluster.create_collection()
-        cluster.stop_all_nodes()
-        other_cluster.stop_node(1, signal.SIGTERM)
-        cluster.erase_directory(1)
-        other_cluster.get_data_directory(1).rename(cluster.get_data_directory(1))
-        cluster.start_node(1)
-        assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the clone looks like a move of its original")
-def test_clone_of_a_stopped_sole_founder_does_not_write_to_the_original_cluster():
-    with Cluster(1) as cluster, Cluster(1) as clone:
-        collection = cluster.create_collection()
-        grow_cluster(cluster, collection)
-        cluster.stop_node(1, signal.SIGTERM)
-        clone.stop_node(1)
-        copy_directory(cluster.get_data_directory(1), clone.get_data_directory(1))
-        clone.start_node(1)
-        is_put_acknowledged(clone, f"{collection}/documents/1", {})
-        assert cluster.scroll_documents(collection, 2) == {}
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="a cursor's position has no term or hash")
 def test_feed_cursor_expires_after_all_directories_return_to_a_copy(tmp_path):
     with Cluster(1) as cluster:

@@ -9,17 +9,12 @@ from support.network import PartitionableCluster, list_cut_links
 from support.system import poll_until, run_checked_command, wait_until
 
 
-def force_recovery(cluster, node, lost_nodes):
-    request = {"lost_nodes": lost_nodes, "accept_data_loss": True}
-    wait_until(lambda: cluster.send(node, "POST", "/v1/cluster/recovery", request).status == 200)
-
-
 def recover_only_replica(cluster, collection):
     """Stop the node of `collection`'s only replica, and recover the shard. Return that node and another."""
     lost_node = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
     survivor = lost_node % 3 + 1
     cluster.stop_node(lost_node, signal.SIGTERM)
-    force_recovery(cluster, survivor, [lost_node])
+    cluster.force_recovery(survivor, [lost_node])
     return lost_node, survivor
 
 
@@ -30,7 +25,7 @@ def test_lost_node_acknowledges_no_write_to_a_recovered_shard_of_one_replica():
         lost_node = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
         cluster.write_bulk(collection, [{"id": "1"}], lost_node)
         cluster.isolate_node(lost_node)
-        force_recovery(cluster, lost_node % 3 + 1, [lost_node])
+        cluster.force_recovery(lost_node % 3 + 1, [lost_node])
         assert not poll_until(lambda: cluster.send(lost_node, "PUT", f"{collection}/documents/2", {}).status == 200, 10)
 
 
@@ -49,22 +44,3 @@ def test_recovered_restores_of_one_backup_share_no_version(tmp_path):
             cluster.wait_until_ready()
             cluster.wait_until_green()
         assert not versions[0] & versions[1]
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the kept metadata does not know the new shards")
-def test_collection_serves_after_recovery_of_metadata_from_before_its_reindex():
-    with PartitionableCluster() as cluster:
-        collection = cluster.create_collection(shards=6)
-        cluster.write_bulk(collection, [{"id": str(index)} for index in range(30)], 3)
-        cluster.wait_until_green()
-        cluster.stop_node(3, signal.SIGTERM)
-        run_checked_command("reindex", "tickets", "--shards", 2, "--url", cluster.get_url())
-        # While node 1 leads the metadata group, node 3 learns only that the shards which node 2 leads are retired.
-        cluster.set_link_faults(list_cut_links([1], [3]))
-        cluster.start_node(3)
-        poll_until(lambda: cluster.read_json(collection, 3).get("shards") == 2, 6)
-        for node in (1, 2):
-            cluster.stop_node(node)
-        force_recovery(cluster, 3, [1, 2])
-        request = (3, "POST", f"{collection}/count", {"timeout_ms": 1000})
-        assert poll_until(lambda: cluster.send(*request).status == 200, 8), cluster.send(*request)

@@ -144,6 +144,10 @@ class Cluster:
         self.binaries[node] = binary
         self.restart_node(node)
 
+    def force_recovery(self, node, lost_nodes):
+        request = {"lost_nodes": lost_nodes, "accept_data_loss": True}
+        wait_until(lambda: self.send(node, "POST", "/v1/cluster/recovery", request).status == 200)
+
     def get_exit_codes(self):
         return {node: code for node, process in self.processes.items() if (code := process.poll()) is not None}
 

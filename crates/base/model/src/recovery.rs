@@ -10,7 +10,7 @@ use crate::{LogIndex, NodeId, ShardId};
 #[serde(default, deny_unknown_fields)]
 pub struct RecoveryRequest {
     /// The nodes whose disks never return. Every other node must be running. Of a running node, only the damaged
-    /// replicas count as lost.
+    /// and removed replicas count as lost.
     #[schema(value_type = Vec<u64>)]
     pub lost_nodes: Vec<NodeId>,
     /// Whether to carry out the recovery. Without it, the response only describes what would be done.
@@ -59,7 +59,10 @@ pub struct RecoveryReport {
     pub executed: bool,
     /// The metadata group first, if it is affected.
     pub groups: Vec<GroupRecovery>,
-    /// One message for each shard that is left as it is, because all of its remaining replicas are damaged.
+    /// One message for each shard that is left as it is, because only damaged or removed replicas have its data.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<String>,
+    /// The collections that are deleted with all their documents, because the kept metadata does not know them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deleted_collections: Vec<String>,
 }

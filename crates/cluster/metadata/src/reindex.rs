@@ -125,6 +125,13 @@ pub enum ReindexCommand {
         /// A current log index of each of its shards.
         import_indexes: Vec<LogIndex>,
     },
+    /// Gives the name of `source` to the target of a finished reindex that a forced recovery has lost. It needs version 3.
+    RestoreGeneration {
+        /// The retired generation, which is dropped.
+        source: CollectionId,
+        /// The new generation, with the groups that it already has.
+        target: Collection,
+    },
 }
 
 /// Returns the settings of `source` after `request`, whose analyzer has `analyzer_version`.
@@ -261,6 +268,7 @@ impl ClusterState {
                     self.extension.reindexes.retain(|_, reindex| reindex.target != target);
                 }
             }
+            ReindexCommand::RestoreGeneration { source, target } => return self.restore_generation(source, target),
             ReindexCommand::DropAncestor(id) => {
                 let mut ancestors = self.extension.lineages.values().flat_map(|lineage| &lineage.ancestors);
                 if ancestors.any(|ancestor| ancestor.id == id)
@@ -369,6 +377,21 @@ impl ClusterState {
         Outcome::Done
     }
 
+    fn restore_generation(&mut self, source: CollectionId, target: Collection) -> Outcome {
+        // Lower groups count as dropped, so their replicas may be gone.
+        if target.first_group < self.next_group
+            || self.find_live_collection(&target.name).is_none_or(|live| live.id != source)
+        {
+            return Outcome::Outdated;
+        }
+        // Nothing shows at which indexes the imports ended, so no token of an earlier generation stays valid.
+        self.extension.lineages.remove(&target.name);
+        self.extension.reindexes.remove(&target.name);
+        self.mark_dropping(|generation| generation.name == target.name);
+        self.replace_generation(Arc::new(target));
+        Outcome::Done
+    }
+
     fn record_progress(&mut self, ProgressReport { target, shard, progress, import_indexes }: ProgressReport) {
         let Some(first_epoch) = self.find_generation(target).map(|target| target.first_epoch) else { return };
         let Some(reindex) = self.find_reindex_mut(target) else { return };
@@ -412,6 +435,10 @@ impl ClusterState {
         let lineage = Arc::make_mut(self.extension.lineages.entry(target.name.clone()).or_default());
         lineage.ancestors.push(ReplacedGeneration { id: reindex.source, epochs: reindex.source_epochs.clone() });
         lineage.import_indexes = reindex.import_indexes.clone();
+        self.replace_generation(target);
+    }
+
+    fn replace_generation(&mut self, target: Arc<Collection>) {
         if let Some(source) = self.collections.insert(target.name.clone(), target) {
             self.collections.insert(format_hidden_key(&source), source);
         }

@@ -5,19 +5,29 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use arc_swap::ArcSwap;
+use bytes::Bytes;
 use event_listener::Event;
 use raftsearch_coordinator::{CollectionRoutes, ViewSet};
 use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{CollectionId, FormatVersion, LogIndex, ShardId};
+use raftsearch_model::{
+    CollectionId, FormatVersion, LogIndex, ShardId, decode_with_extensions, encode_with_extensions,
+};
 use raftsearch_multiraft::{Member, ReplicaHandle};
 use raftsearch_shard::{ShardDescriptor, ShardReader};
 
-/// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
-pub(crate) fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> ShardDescriptor {
+/// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection. From version
+/// 3 on it ends with the collection's name and first epoch, by which a forced recovery recognizes an unknown generation.
+pub(crate) fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> Bytes {
     let initial_version = state.get_initial_version(collection);
     let settings = state.get_founding_settings(collection).clone();
-    ShardDescriptor { collection: collection.id, shard, settings, initial_version }
+    let descriptor = ShardDescriptor { collection: collection.id, shard, settings, initial_version };
+    encode_with_extensions(initial_version, &descriptor, &(), &(&collection.name, collection.first_epoch)).into()
+}
+
+/// Decodes the result of [`create_descriptor`]. Below version 3, the name is empty.
+pub(crate) fn decode_descriptor(bytes: &[u8]) -> Option<(ShardDescriptor, (String, u64))> {
+    decode_with_extensions(bytes).ok().map(|(_, descriptor, (), generation)| (descriptor, generation))
 }
 
 pub(crate) fn get_shard_reader(handle: &ReplicaHandle) -> Option<&ShardReader> {

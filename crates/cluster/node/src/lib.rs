@@ -56,6 +56,8 @@ pub struct Node(Arc<Lifecycle>, RequestScope);
 struct Lifecycle {
     runtime: Runtime,
     /// Set once the cluster is founded or joined.
+    multiraft: SetOnce<MultiRaft>,
+    /// Set once the node may also serve.
     member: SetOnce<Arc<Member>>,
     is_ready: AtomicBool,
     stop_reason: SetOnce<StopReason>,
@@ -86,6 +88,7 @@ impl Node {
         let startup = if is_removed { None } else { Some(Startup::open(runtime.clone(), multiraft_config).await?) };
         let lifecycle = Arc::new(Lifecycle {
             runtime: runtime.clone(),
+            multiraft: SetOnce::new(),
             member: SetOnce::new(),
             is_ready: AtomicBool::new(false),
             stop_reason: SetOnce::new(),
@@ -137,8 +140,8 @@ impl Lifecycle {
             () = serve => {}
         }
         self.is_ready.store(false, Ordering::Relaxed);
-        if let Some(member) = self.member.get() {
-            member.multiraft.shutdown().await;
+        if let Some(multiraft) = self.multiraft.get() {
+            multiraft.shutdown().await;
         }
         self.has_shut_down.set(()).expect("a node shuts down once");
     }
@@ -150,7 +153,8 @@ impl Lifecycle {
             Ok(multiraft) => multiraft,
             Err(error) => return StopReason::Failed(format!("{error:#}")),
         };
-        let member = Member::start(self.runtime.clone(), multiraft, config);
+        assert!(self.multiraft.set(multiraft.clone()).is_ok(), "a node starts once");
+        let member = Member::start(self.runtime.clone(), multiraft, config).await;
         assert!(self.member.set(member.clone()).is_ok(), "a node joins once");
         background::run_tasks(&member, &self.is_ready).await
     }

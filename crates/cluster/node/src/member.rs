@@ -1,10 +1,12 @@
 //! The parts of a node that has founded or joined its cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use raftsearch_admission::{Admission, SearchExecutor};
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_metadata::{ClusterState, encode_descriptor};
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::{Genesis, GroupId, MultiRaft};
 use raftsearch_runtime::Runtime;
 
@@ -24,13 +26,15 @@ pub(crate) struct Member {
     pub metadata_route: GroupRoute,
     pub admission: Admission,
     pub key_lease: KeyLease,
+    /// Whether the local metadata differs from a voter's, and no majority confirms either.
+    pub is_metadata_disputed: AtomicBool,
     /// The metadata before its first entry, which stands in until the local replica has more.
     pub initial_state: Arc<ClusterState>,
 }
 
 impl Member {
     /// Starts answering peers, and founds the metadata group if this disk is one of its first voters.
-    pub fn start(runtime: Runtime, multiraft: MultiRaft, config: NodeConfig) -> Arc<Self> {
+    pub async fn start(runtime: Runtime, multiraft: MultiRaft, config: NodeConfig) -> Arc<Self> {
         let Genesis { founders, format_version, .. } = multiraft.get_recovery().get_genesis();
         let mut initial_state = ClusterState::create_initial(
             founders.iter().map(|(&node, founder)| (node, founder.address.clone(), founder.disk_id)),
@@ -61,14 +65,21 @@ impl Member {
             service,
             metadata_route: GroupRoute::new(GroupId::METADATA.0),
             key_lease: KeyLease::default(),
+            is_metadata_disputed: AtomicBool::new(false),
             initial_state: Arc::new(initial_state),
         });
         member.service.member.get_or_init(|| Arc::downgrade(&member));
-        peers::register_services(&member);
         crate::recovery::register_service(&member);
+        crate::recovery::check_epochs_at_start(&member).await;
+        peers::register_services(&member);
         crate::health::register_service(&member);
         crate::upgrade::register_service(&member);
         revocation::register_service(&member);
         member
+    }
+
+    /// Returns whether the release that `peer` ran at its last handshake supports version 3, whatever the cluster version.
+    pub fn supports_version_3(&self, peer: NodeId) -> bool {
+        self.multiraft.get_recovery().get_peer_version(peer) >= Some(FormatVersion::V3.into())
     }
 }

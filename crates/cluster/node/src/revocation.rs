@@ -209,7 +209,8 @@ impl Member {
             if node == self.config.id {
                 return Some((node, self.create_vote()));
             }
-            let call = self.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &[1], deadline);
+            let request: &[u8] = if self.supports_version_3(node) { &[1] } else { &[] };
+            let call = self.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, request, deadline);
             Some((node, Vote::decode(&call.await.ok()?)?))
         });
         join_all(calls).await.into_iter().flatten().collect()

@@ -1,11 +1,12 @@
-//! The messages of [`crate::services::RECOVERY_SERVICE`]. Earlier releases do not answer [`Call::GetProgress`].
+//! The messages of [`crate::services::RECOVERY_SERVICE`]. Only peers that support version 3 get [`Call::GetProgress`]
+//! and [`Call::Discard`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{CollectionId, LogIndex};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,12 @@ pub struct ReplicaProgress {
     pub commit_index: LogIndex,
     /// See [`raftsearch_multiraft::ReplicaHandle::is_confirmed_current`].
     pub is_confirmed_current: bool,
+    /// Whether it has applied its shard's retirement or drop.
+    pub is_dropped: bool,
+    /// The documents that it has applied.
+    pub document_count: u64,
+    /// The group's descriptor.
+    pub descriptor: Bytes,
 }
 
 /// What version 3 adds to an [`Inventory`].
@@ -53,6 +60,8 @@ pub struct Progress {
     pub replicas: BTreeMap<GroupId, ReplicaProgress>,
     /// [`raftsearch_model::Lineage::import_indexes`] of all collections in the node's metadata.
     pub import_indexes: BTreeMap<GroupId, LogIndex>,
+    /// The sources of the reindexes in the node's metadata.
+    pub reindex_sources: Vec<CollectionId>,
 }
 
 /// A request to one node.
@@ -80,6 +89,8 @@ pub enum Call {
     },
     /// Returns a [`Progress`].
     GetProgress,
+    /// Marks a replica as damaged, so that [`Call::Recreate`] may replace it.
+    Discard(GroupId, ReplicaId),
 }
 
 /// The response to a [`Call`].

@@ -49,6 +49,7 @@ pub struct ShardReader {
     is_dropped: AtomicBool,
     has_drop_entry: AtomicBool,
     is_disputed: AtomicBool,
+    simulates_segment_divergence: AtomicBool,
     recent_writes: Mutex<RecentWrites>,
     /// It covers the entries since the switch to version 2.
     running_hash: Mutex<RunningHash>,
@@ -127,16 +128,14 @@ impl ShardReader {
     /// Returns the evidence of the applied entries and of the current segments. It may block.
     pub fn list_evidence(&self) -> raftsearch_index::Result<Vec<Evidence>> {
         let mut evidence = self.get_view().list_segment_evidence(self.descriptor.settings.replicas == 1)?;
-        evidence.extend(self.list_result_evidence());
+        if self.simulates_segment_divergence.load(Ordering::Relaxed) {
+            evidence.iter_mut().for_each(|item| item.output_hash ^= 1);
+        }
+        evidence.extend(self.running_hash.lock().iterate_evidence());
         Ok(evidence)
     }
 
-    /// Returns the evidence of the applied entries.
-    pub fn list_result_evidence(&self) -> Vec<Evidence> {
-        self.running_hash.lock().iterate_evidence().collect()
-    }
-
-    /// Returns whether the replica's results differ from another's and no majority confirms them, so that it must not serve.
+    /// Returns whether the replica differs from another and no majority confirms it, so that it must not serve.
     pub fn is_disputed(&self) -> bool {
         self.is_disputed.load(Ordering::Relaxed)
     }
@@ -196,6 +195,12 @@ impl ShardReader {
     #[doc(hidden)]
     pub fn simulate_divergence(&self) {
         self.running_hash.lock().last.output_hash ^= 1;
+    }
+
+    /// Like [`ShardReader::simulate_divergence`], for the hashes of the segments.
+    #[doc(hidden)]
+    pub fn simulate_segment_divergence(&self) {
+        self.simulates_segment_divergence.store(true, Ordering::Relaxed);
     }
 
     /// Returns the shard's identity and settings.
@@ -282,6 +287,7 @@ impl ShardStateMachine {
             is_dropped: (manifest.is_dropped || reindex.fence == Fence::Retired).into(),
             has_drop_entry: manifest.is_dropped.into(),
             is_disputed: AtomicBool::new(false),
+            simulates_segment_divergence: AtomicBool::new(false),
             recent_writes: Mutex::default(),
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),

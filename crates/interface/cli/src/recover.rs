@@ -9,7 +9,7 @@ use crate::output::{format_table, print_line};
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The nodes whose disks never return, separated by commas. Every other node must be running. Of a running node,
-    /// only the damaged replicas count as lost.
+    /// only the damaged and removed replicas count as lost.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     lost_nodes: Vec<NodeId>,
     /// Keep this node's replicas where it has one, instead of the replicas with the newest logs.
@@ -38,6 +38,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 fn print_groups(report: &RecoveryReport) -> Result<()> {
     let header = ["COLLECTION", "SHARD", "CAUSE", "KEPT ON NODE", "MAY BE LOST", "NEW EPOCH"];
     print_line(format_table(header, report.groups.iter().map(format_row)))?;
+    for name in &report.deleted_collections {
+        print_line(format_args!("The recovery deletes the collection {name}, which the kept metadata does not know."))?;
+    }
     let conclusion = if report.executed {
         "These groups are recovered, and their earlier tokens are invalid. Each has one replica until it is copied again."
     } else {

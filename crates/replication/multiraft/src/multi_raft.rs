@@ -219,6 +219,11 @@ impl MultiRaft {
         self.shared.send(Command::DestroyGroup(group));
     }
 
+    /// Enqueues the removal of the local `replica` and its files. It must no longer be a member of `group`.
+    pub fn remove_replica(&self, group: GroupId, replica: crate::ReplicaId) {
+        self.shared.send(Command::RemoveReplica(group, replica));
+    }
+
     /// Sets the membership that the local replica works toward whenever it leads. An older version is ignored.
     ///
     /// The target is not durable and needs an existing replica, so every node sets it after a restart and whenever a

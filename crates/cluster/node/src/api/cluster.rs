@@ -19,7 +19,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 impl Node {
     /// Returns the members of the cluster, with their liveness as this node sees it.
     pub async fn get_nodes(&self) -> Result<Vec<NodeStatus>> {
-        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let context = self.begin_cluster_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.try_sync_catalog().await;
         let state = context.member.catalog.get_state();
         let nodes = state.nodes.iter().map(|(&id, record)| {
@@ -54,19 +54,19 @@ impl Node {
     }
 
     async fn collect_survey(&self) -> Result<Survey> {
-        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let context = self.begin_cluster_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         Ok(Survey::collect(context.member, context.try_sync_catalog().await).await)
     }
 
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.
     pub async fn force_recovery(&self, request: &RecoveryRequest) -> Result<RecoveryReport> {
-        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let context = self.begin_cluster_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         crate::recovery::recover_groups(context.member, request, context.deadline).await
     }
 
     /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it has none.
     pub async fn drain_node(&self, id: NodeId) -> Result<()> {
-        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let context = self.begin_cluster_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.commit_request(|_| Ok(Some(Command::DrainNode(id)))).await
     }
 }

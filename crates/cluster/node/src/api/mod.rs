@@ -57,8 +57,13 @@ struct Context<'a> {
 }
 
 impl Node {
-    /// Sets the `timeout` of the current request, and waits until the node has joined its cluster.
+    /// Like [`Node::begin_cluster_request`], for a request whose answer depends on the metadata.
     async fn begin_request(&self, access: Access, timeout: Duration) -> Result<Context<'_>> {
+        self.begin_cluster_request(access, timeout).await?.check_metadata_undisputed()
+    }
+
+    /// Sets the `timeout` of the current request, and waits until the node has joined its cluster.
+    async fn begin_cluster_request(&self, access: Access, timeout: Duration) -> Result<Context<'_>> {
         let (now, is_write) = (self.0.runtime.now(), matches!(access, Access::Write));
         let mut progress = RequestProgress { timeout: Some(timeout), ..RequestProgress::get_current(now) };
         progress.may_have_effect |= is_write;
@@ -81,6 +86,14 @@ impl Node {
 }
 
 impl<'a> Context<'a> {
+    fn check_metadata_undisputed(self) -> Result<Self> {
+        if self.member.is_metadata_disputed.load(std::sync::atomic::Ordering::Relaxed) {
+            let cause = "the node's metadata differs from another node's, and no majority shows which is right";
+            return Err(create_unavailable_error(self.access, cause));
+        }
+        Ok(self)
+    }
+
     async fn admit_request(&self, collection: &str, tenant: &str) -> Result<Permit<'a>> {
         self.member.admission.admit_request(collection, tenant, self.access, self.deadline).await
     }

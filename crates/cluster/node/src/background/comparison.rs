@@ -1,11 +1,12 @@
 //! Finds replicas that have diverged, and has those repaired that a majority contradicts. Without a majority, the
-//! replicas of a shard whose results differ stop serving.
+//! replicas of a shard stop serving, and a node with disputed metadata refuses its clients.
 //!
 //! Each node sends the evidence of its replicas to their groups' other members whenever it changes, and judges only its
 //! own replicas. Evidence says what an input has led to, so it stays true however late it arrives.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -76,10 +77,7 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
             let (votes, voter_count) = (Vec::from_iter(votes), configuration.voters.len());
             let verdict = judge_evidence(&evidence, &votes, voter_count);
             if let Some(reader) = get_shard_reader(&handle) {
-                reader.set_disputed(
-                    judge_evidence(&reader.list_result_evidence(), &votes, voter_count).min(verdict)
-                        != Verdict::Consistent,
-                );
+                reader.set_disputed(verdict != Verdict::Consistent);
             }
             handle.set_disputed(verdict == Verdict::Disputed);
             match verdict {
@@ -95,6 +93,7 @@ pub(super) async fn compare_replicas(member: &Member) -> Infallible {
         for group in disputed_groups.iter().filter(|group| !previous_disputes.contains(group)) {
             tracing::error!(%group, "the replica differs from another, and no majority shows which one is right");
         }
+        member.is_metadata_disputed.store(disputed_groups.contains(&GroupId::METADATA), Ordering::Relaxed);
         metrics::gauge!("raftsearch_disputed_replicas").set(disputed_groups.len() as f64);
         for (node, message) in messages {
             let payload = postcard::to_stdvec(&message).expect("hashes serialize");

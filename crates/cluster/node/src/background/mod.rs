@@ -45,6 +45,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             cache::maintain_block_cache(member),
             warmup::warm_up_replicas(member),
             comparison::compare_replicas(member),
+            crate::recovery::follow_epochs(member),
             crate::revocation::keep_key_lease(member),
             crate::revocation::clear_member_lists(member),
             async {

@@ -234,7 +234,7 @@ fn create_groups(member: &Member, state: &ClusterState, collection: &Collection)
             member.multiraft.create_group_at_index(
                 group,
                 state.compute_first_index(collection),
-                descriptor.encode(),
+                descriptor,
                 &placement.initial_members,
                 preferred_leader,
             );

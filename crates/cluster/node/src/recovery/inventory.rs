@@ -8,6 +8,7 @@ use raftsearch_metadata::{ClusterState, MetadataReader};
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{Inventory, Progress, ReplicaInventory, ReplicaProgress};
 
+use crate::catalog::get_shard_reader;
 use crate::member::Member;
 
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -63,6 +64,10 @@ pub(super) async fn create_progress(member: &Member) -> Progress {
     let replicas = describe_replicas(member, |handle| ReplicaProgress {
         commit_index: handle.get_commit_index(),
         is_confirmed_current: handle.is_confirmed_current(member.multiraft.get_recovery()),
+        is_dropped: get_shard_reader(handle).is_some_and(|reader| reader.is_dropped()),
+        document_count: get_shard_reader(handle).map_or(0, |reader| reader.get_view().get_document_count()),
+        descriptor: handle.get_descriptor().clone(),
     });
-    Progress { replicas, import_indexes }
+    let reindex_sources = state.extension.reindexes.values().map(|reindex| reindex.source).collect();
+    Progress { replicas, import_indexes, reindex_sources }
 }

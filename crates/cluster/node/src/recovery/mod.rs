@@ -2,8 +2,10 @@
 //!
 //! It must work without the metadata group, so it asks every node for its replicas directly.
 
+mod generations;
 mod inventory;
 mod plan;
+mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use raftsearch_transport::Lane;
 
 use self::inventory::{create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
+pub(crate) use self::superseded::{check_epochs_at_start, follow_epochs};
 use crate::member::Member;
 
 pub(crate) fn register_service(member: &Arc<Member>) {
@@ -38,6 +41,10 @@ async fn handle_call(member: &Member, call: Call) -> Reply {
     let result = match call {
         Call::GetInventory => return Reply::Inventory(create_inventory(member).await),
         Call::GetProgress => return Reply::Progress(create_progress(member).await),
+        Call::Discard(group, replica) => {
+            multiraft.get_replica(group).filter(|it| it.get_replica_id() == replica).inspect(|it| it.discard_state());
+            Ok(0)
+        }
         Call::Recover { group, epoch } => multiraft.force_recovery(group, epoch).await,
         Call::Recreate { group, epoch, descriptor, target } => {
             multiraft.recreate_group(group, epoch, descriptor, target).await
@@ -50,7 +57,8 @@ async fn call_node(member: &Member, node: NodeId, call: Call, deadline: Instant)
     if node == member.config.id {
         return member.runtime.timeout_at(deadline, handle_call(member, call)).await.ok();
     }
-    if !member.multiraft.is_node_alive(node) {
+    let is_supported = !matches!(call, Call::GetProgress | Call::Discard(..)) || member.supports_version_3(node);
+    if !is_supported || !member.multiraft.is_node_alive(node) {
         return None;
     }
     let payload = postcard::to_stdvec(&call).ok()?;
@@ -84,7 +92,7 @@ async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Insta
         let message = "a running node has not reported its replicas before the timeout; repeat the request";
         return Err(Error::new(ErrorCode::NoQuorum, message));
     }
-    plan_recovery(request, &inventories, &progresses)
+    plan_recovery(request, member.catalog.get_state().version, &inventories, &progresses)
 }
 
 /// Plans the recovery and, if `request` accepts data loss, carries it out. Repeating it after a failure is safe.
@@ -100,6 +108,7 @@ pub(crate) async fn recover_groups(
             executed: false,
             groups: steps.map(|(group, _)| group).collect(),
             skipped: plan.skipped,
+            deleted_collections: plan.deleted_collections,
         });
     }
     execute_plan(member, request, plan, deadline).await.map_err(|error| {
@@ -115,25 +124,24 @@ async fn execute_plan(
     deadline: Instant,
 ) -> Result<RecoveryReport> {
     let mut groups = Vec::new();
-    loop {
-        // The metadata's recovery applies the uncommitted end of its log, which can add collections and nodes.
-        let mut must_plan_again = plan.metadata_step.is_some();
+    // A recovery applies the uncommitted end of a log, which can add collections and nodes, or retire a shard.
+    while plan.metadata_step.is_some() || !plan.commands.is_empty() || !plan.shard_steps.is_empty() {
+        if plan.metadata_step.is_none() {
+            for command in plan.commands {
+                member.propose_command(command, deadline).await?;
+            }
+            join_all(plan.discards.into_iter().map(|(node, call)| call_node(member, node, call, deadline))).await;
+        }
         let steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
         for result in join_all(steps.into_iter().map(|step| execute_step(member, step, deadline))).await {
-            match result? {
-                Some(group) => groups.push(group),
-                None => must_plan_again = true,
-            }
-        }
-        if !must_plan_again {
-            break;
+            groups.extend(result?);
         }
         plan = create_plan(member, request, deadline).await?;
     }
     if !groups.is_empty() || plan.is_unfinished {
         member.propose_command(Command::FinishRecovery, deadline).await?;
     }
-    Ok(RecoveryReport { executed: true, groups, skipped: plan.skipped })
+    Ok(RecoveryReport { executed: true, groups, skipped: plan.skipped, deleted_collections: plan.deleted_collections })
 }
 
 /// Returns `None` if the replica has turned out to be damaged.

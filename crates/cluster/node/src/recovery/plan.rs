@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use raftsearch_metadata::{ClusterState, Collection, ShardPlacement};
+use raftsearch_metadata::{ClusterState, Collection, Command, ReindexCommand, ShardPlacement};
 use raftsearch_model::{
-    Error, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+    Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, Member};
+use raftsearch_protocol::recovery::ReplicaProgress;
 
+use super::generations::{find_successor, has_lost_replacement, list_unknown_generations};
 use super::{Call, Inventory, Progress, ReplicaInventory};
 use crate::catalog::create_descriptor;
 
@@ -15,9 +17,15 @@ use crate::catalog::create_descriptor;
 #[derive(Default)]
 pub(super) struct Plan {
     pub metadata_step: Option<(GroupRecovery, Call)>,
+    /// The changes of the recovered metadata that `shard_steps` presume.
+    pub commands: Vec<Command>,
+    /// The calls that give up the replicas in whose place `shard_steps` create empty ones.
+    pub discards: Vec<(NodeId, Call)>,
     pub shard_steps: Vec<(GroupRecovery, Call)>,
     /// See [`raftsearch_model::RecoveryReport::skipped`].
     pub skipped: Vec<String>,
+    /// See [`raftsearch_model::RecoveryReport::deleted_collections`].
+    pub deleted_collections: Vec<String>,
     /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
     pub is_unfinished: bool,
 }
@@ -40,6 +48,7 @@ pub(super) fn format_group(group: &GroupRecovery) -> String {
 
 pub(super) fn plan_recovery(
     request: &RecoveryRequest,
+    cluster_version: FormatVersion,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
 ) -> Result<Plan> {
@@ -48,7 +57,9 @@ pub(super) fn plan_recovery(
     if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
         return Err(Error::invalid_request(format!("`source_node` is {node}, which is not a running node")));
     }
-    if let Some(node) = request.lost_nodes.iter().find(|node| !state.nodes.contains_key(node)) {
+    let is_unfinished = get_epoch(state.next_group) < get_epoch(state.index);
+    // The metadata that this request has kept may lack a lost node.
+    if let Some(node) = request.lost_nodes.iter().find(|node| !is_unfinished && !state.nodes.contains_key(node)) {
         return Err(Error::invalid_request(format!(
             "`lost_nodes` contains {node}, which is not a node of the cluster"
         )));
@@ -62,17 +73,40 @@ pub(super) fn plan_recovery(
         )));
     }
     let planner = Planner { request, state, inventories, progresses };
-    let mut plan = Plan {
-        metadata_step: planner.plan_group(GroupId::METADATA, None)?,
-        is_unfinished: get_epoch(state.next_group) < get_epoch(state.index),
-        ..Plan::default()
+    let mut plan =
+        Plan { metadata_step: planner.plan_group(GroupId::METADATA, None, false)?, is_unfinished, ..Plan::default() };
+    let state = plan.metadata_step.as_ref().map_or(state, |(group, _)| &inventories[&group.node].state);
+    let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |(group, _)| group.epoch);
+    let is_replaced = |state: &ClusterState, collection: &Collection| {
+        get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
     };
-    for collection in state.collections.values() {
+    let mut restored_state = ClusterState::clone(state);
+    for source in state.collections.values().filter(|it| cluster_version >= FormatVersion::V3 && is_replaced(state, it))
+    {
+        if let Some(target) = find_successor(state, source, inventories, progresses) {
+            let command = Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target });
+            restored_state.apply_command(state.index, command.clone())?;
+            plan.commands.push(command);
+        }
+    }
+    if plan.metadata_step.is_some() || is_unfinished {
+        plan.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
+    }
+    let planner = Planner { state: &restored_state, ..planner };
+    for collection in restored_state.collections.values() {
+        let excludes_dropped = is_replaced(&restored_state, collection);
         for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
-            match planner.plan_group(group, Some((collection, shard, placement))) {
+            match planner.plan_group(group, Some((collection, shard, placement)), excludes_dropped) {
                 Ok(step) => plan.shard_steps.extend(step),
                 Err(error) => plan.skipped.push(error.message),
             }
+        }
+    }
+    for (step, call) in &plan.shard_steps {
+        if let Call::Recreate { group, .. } = *call
+            && let Some(replica) = inventories[&step.node].replicas.get(&group)
+        {
+            plan.discards.push((step.node, Call::Discard(group, replica.replica)));
         }
     }
     Ok(plan)
@@ -81,6 +115,10 @@ pub(super) fn plan_recovery(
 impl Planner<'_> {
     fn has_disk(&self, node: NodeId, disk: DiskId) -> bool {
         self.inventories.get(&node).is_some_and(|inventory| inventory.disk == disk)
+    }
+
+    fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
+        self.progresses.get(&node)?.replicas.get(&group)
     }
 
     /// Returns whether the running `replicas` of `group` can elect a leader under `configuration`, as a majority or as the
@@ -97,8 +135,8 @@ impl Planner<'_> {
                 && (is_initial || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
         };
         let is_confirmed = |voter: &Member| {
-            let progress = self.progresses.get(&voter.node).and_then(|progress| progress.replicas.get(&group));
-            can_vote(voter) && progress.is_some_and(|progress| progress.is_confirmed_current)
+            can_vote(voter)
+                && self.find_progress(voter.node, group).is_some_and(|progress| progress.is_confirmed_current)
         };
         let find_disk = |node| self.inventories.get(&node).map(|inventory| inventory.disk);
         let lost_voters = configuration.list_lost_voters(find_disk, || configuration.iter_voters().any(is_confirmed));
@@ -108,21 +146,23 @@ impl Planner<'_> {
     /// Returns the version up to which `replica` on `node` has every acknowledged write of `group`.
     fn find_last_kept_index(&self, group: GroupId, node: NodeId, replica: &ReplicaInventory) -> LogIndex {
         // Another leader may have committed other entries at the indexes of the uncommitted ones.
-        let progress = self.progresses.get(&node).and_then(|progress| progress.replicas.get(&group));
-        let commit_index = progress.map_or(0, |progress| progress.commit_index);
+        let commit_index = self.find_progress(node, group).map_or(0, |progress| progress.commit_index);
         // A reindex copies documents with their earlier versions.
         let import_index = self.progresses.values().filter_map(|progress| progress.import_indexes.get(&group)).max();
+        let may_lack_imports = group.0 >= self.state.next_group || import_index.is_some_and(|&it| commit_index < it);
         // A halted replica has diverged, or an interrupted recovery has committed its whole log.
-        if replica.is_halted || import_index.is_some_and(|&index| commit_index < index) { 0 } else { commit_index }
+        if replica.is_halted || may_lack_imports { 0 } else { commit_index }
     }
 
-    /// Fails if `group` has only damaged replicas, or is the metadata group and has none.
+    /// Fails if `group` depends on damaged or removed replicas, or is the metadata group and has none. With
+    /// `excludes_dropped`, a retired or dropped replica counts as lost.
     fn plan_group(
         &self,
         group: GroupId,
         shard: Option<(&Collection, ShardId, &ShardPlacement)>,
+        excludes_dropped: bool,
     ) -> Result<Option<(GroupRecovery, Call)>> {
-        let replicas: Vec<(NodeId, &ReplicaInventory)> = self
+        let mut replicas: Vec<(NodeId, &ReplicaInventory)> = self
             .inventories
             .iter()
             .filter_map(|(&node, inventory)| Some((node, inventory.replicas.get(&group)?)))
@@ -139,10 +179,20 @@ impl Planner<'_> {
             epoch,
         };
 
+        let has_replicas = !replicas.is_empty();
+        replicas
+            .retain(|&(node, _)| !excludes_dropped || self.find_progress(node, group).is_none_or(|it| !it.is_dropped));
         let configurations = replicas.iter().map(|(_, replica)| &replica.configuration);
         let is_dropping = shard.is_some_and(|(collection, ..)| collection.is_dropping);
-        let is_given_up = |(node, replica): &(NodeId, &ReplicaInventory)| {
-            replica.is_damaged && (is_dropping || self.request.lost_nodes.contains(node))
+        // A removed replica can be of any age, so only the operator may choose it for lack of a member.
+        let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
+            let is_removed = shard.is_some_and(|(.., placement)| {
+                replica.configuration.index < placement.configuration_index && !placement.current_nodes.contains(&node)
+            });
+            replica.is_damaged || (is_removed && self.request.source_node != Some(node))
+        };
+        let is_given_up = |replica: &(NodeId, &ReplicaInventory)| {
+            is_unusable(replica) && (is_dropping || self.request.lost_nodes.contains(&replica.0))
         };
         let configuration = configurations.max_by_key(|configuration| configuration.index);
         let is_unreported = shard.is_none_or(|(collection, _, placement)| {
@@ -154,14 +204,13 @@ impl Planner<'_> {
                     "no running node has a replica of the metadata group; restore a backup into a new cluster",
                 )
             })?;
-            let is_being_created = replicas.is_empty()
+            let is_being_created = !has_replicas
                 && is_unreported
                 && placement.initial_members.iter().any(|&(node, disk)| self.has_disk(node, disk));
             let mut nodes = placement.target.voters.iter().chain(self.inventories.keys());
             let node = nodes.find(|node| self.inventories.contains_key(node)).filter(|_| !is_being_created);
             let descriptor = create_descriptor(self.state, collection, shard);
-            let call =
-                Call::Recreate { group, epoch, descriptor: descriptor.encode(), target: placement.target.clone() };
+            let call = Call::Recreate { group, epoch, descriptor, target: placement.target.clone() };
             return Ok(node.map(|&node| (describe(RecoveryCause::AllReplicasLost, node, 0), call)));
         };
 
@@ -170,13 +219,30 @@ impl Planner<'_> {
         };
         let first_index = shard.map_or(0, |(collection, ..)| self.state.compute_first_index(collection));
         let is_initial = is_unreported && configuration.index == first_index;
-        let has_intact_replica = replicas.iter().any(|(_, replica)| !replica.is_damaged);
-        let cause = if !has_intact_replica || !self.can_elect_leader(group, configuration, &replicas, is_initial) {
+        let has_usable_replica = !replicas.iter().all(is_unusable);
+        // A damaged replica votes, but sends no snapshot to an intact one that lags behind its log.
+        let intact_index = replicas.iter().filter(|(_, it)| !it.is_damaged).map(|(_, it)| it.last_index).max();
+        let is_ahead = |node: &NodeId| {
+            self.find_progress(*node, group).zip(intact_index).is_some_and(|(it, index)| it.commit_index > index)
+        };
+        let needed_nodes = Vec::from_iter(replicas.iter().map(|&(node, _)| node).filter(is_ahead));
+        let has_lost_entries = !needed_nodes.is_empty()
+            && needed_nodes.iter().all(|node| is_dropping || self.request.lost_nodes.contains(node));
+        let cause = if !has_usable_replica
+            || has_lost_entries
+            || !self.can_elect_leader(group, configuration, &replicas, is_initial)
+        {
             RecoveryCause::MajorityLost
         } else if replicas.iter().any(is_halted) {
             RecoveryCause::Diverged
-        } else {
+        } else if needed_nodes.is_empty() {
             return Ok(None);
+        } else {
+            return Err(Error::invalid_request(format!(
+                "only the damaged replicas on the nodes {needed_nodes:?} have the last writes of {}; if it does not \
+                 resume, restore their files, or give up those writes by listing these nodes in `lost_nodes`",
+                format_group(&describe(RecoveryCause::MajorityLost, 0, 0))
+            )));
         };
         let source = replicas.iter().filter(|(_, replica)| !replica.is_damaged).max_by_key(|(node, replica)| {
             (
@@ -186,15 +252,21 @@ impl Planner<'_> {
                 replica.last_index,
             )
         });
-        let Some(&(node, replica)) = source else {
+        let Some(&(node, replica)) = source.filter(|_| has_usable_replica) else {
             let (nodes, name) =
                 (Vec::from_iter(replicas.iter().map(|(node, _)| node)), format_group(&describe(cause, 0, 0)));
-            let remedy = match shard {
-                Some(_) => "restore its files, or give up its documents by listing these nodes in `lost_nodes`",
-                None => "restore a backup into a new cluster",
+            let (problem, remedy) = match (shard, source) {
+                (None, _) => ("is damaged", "restore a backup into a new cluster"),
+                (_, None) => {
+                    ("is damaged", "restore its files, or give up its documents by listing these nodes in `lost_nodes`")
+                }
+                (_, Some(_)) => (
+                    "that is intact had been removed from it",
+                    "keep an outdated one with `source_node`, or give up its documents by listing these nodes in `lost_nodes`",
+                ),
             };
             return Err(Error::invalid_request(format!(
-                "every remaining replica of {name} is damaged, on the nodes {nodes:?}; {remedy}"
+                "every remaining replica of {name} {problem}, on the nodes {nodes:?}; {remedy}"
             )));
         };
         Ok(Some((

@@ -57,6 +57,7 @@ pub(crate) enum Command {
         configuration: Arc<Configuration>,
     },
     DestroyGroup(GroupId),
+    RemoveReplica(GroupId, ReplicaId),
     SetTarget(GroupId, Box<Target>),
     ForceRecovery {
         group: GroupId,

@@ -225,6 +225,11 @@ impl Driver {
                 self.create_group(group, descriptor, configuration);
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
+            Command::RemoveReplica(id, replica) => {
+                if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
+                    self.remove_replica(id);
+                }
+            }
             Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
             Command::ForceRecovery { group, epoch, sender } => self.begin_forced_recovery(group, epoch, sender),
             Command::RecreateGroup { group, epoch, descriptor, target, sender } => {

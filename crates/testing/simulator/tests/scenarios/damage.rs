@@ -1,9 +1,12 @@
 //! Blocks that the disk cannot read, and replicas that diverge.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_metadata::MetadataReader;
 use raftsearch_model::{Consistency, HealthCode, SearchRequest, WriteOptions};
-use raftsearch_node::Tuning;
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
+use raftsearch_node::{Node, Tuning};
 use raftsearch_shard::ShardReader;
 use raftsearch_simulation::DiskOperation;
 use raftsearch_simulator::{Cluster, Member};
@@ -104,17 +107,54 @@ fn replicas_that_differ_without_a_majority_stop_serving_until_one_is_erased() {
 }
 
 #[test]
+fn replicas_whose_segments_differ_without_a_majority_serve_no_search() {
+    run_scenario(0..3, (1, 2), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        let handle = harness.cluster.get_multiraft(follower.id).unwrap().get_replica(GroupId(1)).unwrap();
+        handle.get_reader().unwrap().downcast_ref::<ShardReader>().unwrap().simulate_segment_divergence();
+        harness.commit(&leader, (0..30).map(|id| create_put(id, "open"))).await;
+        harness.wait_for_health(&[HealthCode::NoLeader, HealthCode::ReplicasDiffer]).await;
+        harness.sleep_millis(3000).await;
+        assert!(harness.search(&follower, create_search(Consistency::Local)).await.unwrap().is_err());
+        follower.host.cut_power();
+        follower.host.get_disk().wipe();
+        harness.assert_tickets(0..30).await;
+    });
+}
+
+/// Makes the metadata of node 1 differ, and returns its replica.
+fn simulate_metadata_divergence(cluster: &Cluster) -> Arc<ReplicaHandle> {
+    let handle = cluster.get_multiraft(1).unwrap().get_replica(GroupId::METADATA).unwrap();
+    handle.get_reader().unwrap().downcast_ref::<MetadataReader>().unwrap().simulate_divergence();
+    handle
+}
+
+#[test]
+fn nodes_whose_metadata_differs_refuse_requests_until_a_majority_decides() {
+    run_scenario(0..3, (1, 3), async |harness| {
+        let members = harness.cluster.list_members();
+        harness.cluster.isolate_member(&members[2]);
+        harness.sleep_millis(10_000).await;
+        simulate_metadata_divergence(harness.cluster);
+        harness.sleep_millis(4000).await;
+        for member in &members[..2] {
+            let search = |node: Node| async move { node.search("main", create_search(Consistency::Local)).await };
+            let error = member.call(Duration::from_secs(30), search).await.unwrap().unwrap_err();
+            assert!(error.message.contains("metadata differs"), "{error}");
+            let health = member.call(Duration::from_secs(30), |node| async move { node.get_health().await }).await;
+            assert!(health.unwrap().unwrap().reasons.iter().any(|reason| reason.code == HealthCode::ReplicasDiffer));
+        }
+        harness.cluster.simulation.get_network().heal();
+        harness.sleep_millis(20_000).await;
+        harness.commit(&members[0], [create_put(0, "open")]).await;
+    });
+}
+
+#[test]
 fn diverged_replica_of_the_metadata_is_rebuilt() {
     run_scenario(0..3, (1, 3), async |harness| {
-        let handle =
-            harness.cluster.get_multiraft(1).unwrap().get_replica(raftsearch_multiraft::GroupId::METADATA).unwrap();
         harness.sleep_millis(3000).await;
-        handle
-            .get_reader()
-            .unwrap()
-            .downcast_ref::<raftsearch_metadata::MetadataReader>()
-            .unwrap()
-            .simulate_divergence();
+        let handle = simulate_metadata_divergence(harness.cluster);
         harness.sleep_millis(10_000).await;
         assert_eq!(harness.get_counter("raftsearch_diverged_replicas_total"), 1);
         assert!(handle.is_closed());

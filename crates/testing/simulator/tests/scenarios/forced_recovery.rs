@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, ReindexRequest, Result, WriteOptions, get_epoch,
+    CollectionRequest, ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, ReindexRequest, Result,
+    WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
@@ -17,6 +18,10 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn recover_groups(member: &Member, lost_nodes: &[NodeId], accept_data_loss: bool) -> Result<RecoveryReport> {
     let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, source_node: None };
+    send_recovery_request(member, request).await
+}
+
+async fn send_recovery_request(member: &Member, request: RecoveryRequest) -> Result<RecoveryReport> {
     member.call(TIMEOUT, |node: Node| async move { node.force_recovery(&request).await }).await.unwrap()
 }
 
@@ -123,6 +128,40 @@ fn voter_whose_replica_has_moved_away_is_no_part_of_a_majority() {
     });
 }
 
+#[test]
+fn removed_replica_is_kept_only_on_request() {
+    let create_cluster = |simulation| Cluster::new(simulation, 4, 0, Tuning::create_for_simulation());
+    for is_kept in [false, true] {
+        run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+            let cluster = harness.cluster;
+            let mut members = cluster.list_members();
+            members.sort_by_key(|member| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(1)).is_none());
+            let [removed, first, second, third] = &members[..] else { unreachable!() };
+            cluster.isolate_member(removed);
+            harness.sleep_millis(15_000).await;
+            // This node's metadata knows of the removal.
+            let joined = cluster.join_node();
+            cluster.isolate_member(removed);
+            assert!(cluster.simulation.wait_until(TIMEOUT, || joined.is_ready()).await);
+            let recover = async {
+                cluster.simulation.get_network().heal();
+                harness.sleep_millis(5_000).await;
+                let mut lost_nodes = vec![first.id, second.id, third.id];
+                let report = recover_groups(&joined, &lost_nodes, true).await.unwrap();
+                assert!(matches!(&report.skipped[..], [message] if message.contains("removed")), "{report:?}");
+                lost_nodes.extend((!is_kept).then_some(removed.id));
+                let source_node = is_kept.then_some(removed.id);
+                let request = RecoveryRequest { lost_nodes, accept_data_loss: true, source_node };
+                let report = send_recovery_request(&joined, request).await.unwrap();
+                let expected_cause = if is_kept { RecoveryCause::MajorityLost } else { RecoveryCause::AllReplicasLost };
+                assert_eq!(report.groups[0].cause, expected_cause);
+            };
+            third.host.kill();
+            cluster.keep_stopped(third, harness.kill_during([first, second], recover)).await;
+        });
+    }
+}
+
 /// Overwrites the segment files of shard 0 on `member`, which notices that only when it reads them from its disk.
 fn damage_first_shard(member: &Member) {
     let mut files = member.host.get_disk().list_files();
@@ -215,5 +254,57 @@ fn nodes_join_after_a_recovery_from_older_metadata_whose_lost_nodes_have_returne
         outdated.host.kill();
         cluster.keep_stopped(&outdated, harness.sleep_millis(1_000)).await;
         cluster.join_node();
+    });
+}
+
+#[test]
+fn plan_and_report_name_a_collection_that_the_kept_metadata_lacks() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 5), async |harness| {
+        let (cluster, members) = (harness.cluster, harness.cluster.list_members());
+        cluster.isolate_member(&members[1]);
+        members[1].start();
+        harness.sleep_millis(2_000).await;
+        let request = CollectionRequest { shards: Some(1), replicas: Some(5), ..CollectionRequest::new(2) };
+        let create = |node: Node| async move { node.create_collection("later", request).await };
+        members[0].call(TIMEOUT, create).await.unwrap().unwrap();
+        harness.sleep_millis(500).await;
+        let recover = async {
+            members[0].start();
+            harness.sleep_millis(5_000).await;
+            cluster.simulation.get_network().heal();
+            harness.sleep_millis(5_000).await;
+            for accept_data_loss in [false, true] {
+                let request = RecoveryRequest { lost_nodes: vec![3, 4, 5], accept_data_loss, source_node: Some(2) };
+                let report = send_recovery_request(&members[0], request).await.unwrap();
+                assert_eq!(report.deleted_collections, ["later"]);
+                assert!(report.groups.iter().all(|group| group.collection.as_deref() != Some("later")));
+            }
+        };
+        members[2].host.kill();
+        cluster.keep_stopped(&members[2], harness.kill_during([&members[3], &members[4]], recover)).await;
+    });
+}
+
+#[test]
+fn damaged_replica_beside_a_lagging_one_is_reported_and_can_be_given_up() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [damaged, lagging, lost] = harness.list_roles().await;
+        harness.cluster.isolate_member(&lagging);
+        for _ in 0..200 {
+            harness.commit(&damaged, (0..30).map(|id| create_put(id, "open"))).await;
+        }
+        harness.sleep_millis(3_000).await;
+        [&damaged, &lost].iter().for_each(|member| member.host.kill());
+        damage_first_shard(&damaged);
+        let plan = async {
+            harness.cluster.simulation.get_network().heal();
+            harness.sleep_millis(20_000).await;
+            let report = recover_groups(&lagging, &[lost.id], false).await.unwrap();
+            assert!(report.groups.is_empty() && report.skipped.len() == 1, "{report:?}");
+            let report = recover_groups(&lagging, &[damaged.id, lost.id], false).await.unwrap();
+            assert_eq!(Vec::from_iter(report.groups.iter().map(|group| group.node)), [lagging.id]);
+        };
+        harness.cluster.keep_stopped(&lost, plan).await;
     });
 }

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use raftsearch_model::{
     CollectionRequest, Consistency, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest, Token,
-    WriteOptions,
+    WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
+use raftsearch_shard::{Command, Fence};
 use raftsearch_simulation::{Simulation, initialize_logging};
 use raftsearch_simulator::{Cluster, Member};
 
+use crate::forced_recovery::recover_groups;
 use crate::harness::*;
 use crate::reindex::{TIMEOUT, request_shards, request_slowly};
 
@@ -160,11 +162,22 @@ fn a_reindex_restarts_on_the_new_disks_after_a_forced_recovery() {
 
 #[test]
 fn a_switch_that_a_forced_recovery_of_the_metadata_has_lost_is_repeated() {
+    recover_after_missed_switch(true);
+}
+
+#[test]
+fn a_reindex_that_the_recovered_metadata_never_knew_keeps_its_shards() {
+    recover_after_missed_switch(false);
+}
+
+fn recover_after_missed_switch(knows_reindex: bool) {
     run_recovery_scenario(3, async |cluster, _| {
         let [leader, survivor, third] = list_metadata_roles(cluster);
         // Each node leads some of these shards.
         finish_reindex(cluster, &leader, 6).await;
-        begin_slow_reindex(cluster, &leader).await;
+        if knows_reindex {
+            begin_slow_reindex(cluster, &leader).await;
+        }
         survivor.host.kill();
         cluster.keep_stopped(&survivor, finish_reindex(cluster, &leader, 3)).await;
         cut_link(cluster, &leader, &survivor);
@@ -174,5 +187,64 @@ fn a_switch_that_a_forced_recovery_of_the_metadata_has_lost_is_repeated() {
         // The survivor has the new shards that the third node led.
         assert!(count_tickets(&survivor, Vec::new()).await.unwrap() >= 20);
         assert_eq!(count_tickets(&survivor, write_tickets(cluster).await).await, Ok(60));
+    });
+}
+
+#[test]
+fn retired_shards_without_a_surviving_successor_start_empty() {
+    run_recovery_scenario(3, async |cluster, _| {
+        let survivor = cluster.get_member(1);
+        let leader = cluster.get_multiraft(1).unwrap().get_replica(GroupId(1)).unwrap().get_leader().unwrap();
+        let handle = cluster.get_multiraft(leader).unwrap().get_replica(GroupId(1)).unwrap();
+        handle.propose(Command::SetFence(Fence::Retired).encode()).await.unwrap();
+        recover_from_loss(cluster, &survivor, &[2, 3]).await;
+        assert_eq!(count_tickets(&survivor, write_tickets(cluster).await).await, Ok(60));
+    });
+}
+
+/// Returns the node of the only replica, and the two other nodes.
+fn list_replica_roles(cluster: &Cluster) -> [Rc<Member>; 3] {
+    let mut members = [1, 2, 3].map(|node| cluster.get_member(node));
+    members.sort_by_key(|member| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(1)).is_none());
+    members
+}
+
+/// Returns the recovery epoch of the first write that `member` acknowledges.
+async fn get_write_epoch(cluster: &Cluster, member: &Member) -> u64 {
+    let write = |node: Node| async move {
+        node.write_bulk(COLLECTION, vec![create_put(0, "open")], WriteOptions::default()).await?.remove(0)
+    };
+    get_epoch(retry_call(cluster, member, write).await.token.index)
+}
+
+#[test]
+fn a_lost_node_that_restarts_beside_a_peer_acknowledges_no_write_of_its_old_epoch() {
+    run_recovery_scenario(1, async |cluster, _| {
+        let [lost, survivor, _] = list_replica_roles(cluster);
+        cluster.simulation.sleep(Duration::from_secs(1)).await;
+        lost.host.kill();
+        let recover = async {
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            recover_groups(&survivor, &[lost.id], true).await.unwrap();
+            cluster.simulation.sleep(Duration::from_secs(10)).await;
+        };
+        cluster.keep_stopped(&lost, recover).await;
+        assert_eq!(get_write_epoch(cluster, &lost).await, 1);
+    });
+}
+
+#[test]
+fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contacts() {
+    run_recovery_scenario(1, async |cluster, _| {
+        let [lost, survivor, _] = list_replica_roles(cluster);
+        cluster.isolate_member(&lost);
+        cluster.simulation.sleep(Duration::from_secs(5)).await;
+        recover_groups(&survivor, &[lost.id], true).await.unwrap();
+        cluster.simulation.sleep(Duration::from_secs(10)).await;
+        cluster.simulation.get_network().heal();
+        cluster.simulation.sleep(Duration::from_secs(10)).await;
+        let replica = cluster.get_multiraft(lost.id).unwrap().get_replica(GroupId(1));
+        assert!(replica.is_none_or(|handle| get_epoch(handle.get_commit_index()) == 1));
+        assert_eq!(get_write_epoch(cluster, &lost).await, 1);
     });
 }

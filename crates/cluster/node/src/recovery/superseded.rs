@@ -1,0 +1,81 @@
+//! Removes the local replicas that a forced recovery has replaced.
+//!
+//! Raft messages do that only if the new epoch contacts the replica. If all of a shard's voters were declared lost, they
+//! need nobody else to elect a leader, and would acknowledge writes until then.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_metadata::ClusterState;
+use raftsearch_model::{LogIndex, NodeId, get_epoch};
+use raftsearch_multiraft::GroupId;
+
+use super::{Call, Reply, call_node};
+use crate::member::Member;
+
+/// How long a peer may take to replay its metadata. It then counts as unreachable.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Consults the running peers that take no part in the elections of some local shard. It must end before the node serves.
+pub(crate) async fn check_epochs_at_start(member: &Member) {
+    let multiraft = &member.multiraft;
+    let (peers, mut nodes) = (multiraft.get_recovery().list_verified_peers(), BTreeSet::new());
+    let groups = multiraft.list_groups().into_iter().filter(|&group| group != GroupId::METADATA);
+    for handle in groups.filter_map(|group| multiraft.get_replica(group)) {
+        let configuration = handle.get_configuration();
+        let is_no_voter = |&node: &NodeId| configuration.iter_voters().all(|voter| voter.node != node);
+        nodes.extend(peers.iter().map(|&(node, _)| node).filter(is_no_voter));
+    }
+    if !nodes.is_empty() {
+        check_epochs(member, nodes.into_iter().chain([member.config.id])).await;
+    }
+}
+
+/// Follows the catalog and, while that has no leader to follow, the metadata of a random peer.
+pub(crate) async fn follow_epochs(member: &Member) -> Infallible {
+    loop {
+        let index = member.catalog.get_state().index;
+        check_epochs(member, None).await;
+        member.wait_for_metadata_change(index, member.runtime.now() + CHECK_INTERVAL).await;
+        let leader = member.multiraft.get_replica(GroupId::METADATA).and_then(|handle| handle.get_leader());
+        let peers = member.multiraft.get_transport().list_connected_peers();
+        if leader.is_none() && !peers.is_empty() && member.catalog.get_state().index == index {
+            check_epochs(member, [peers[member.runtime.random.generate_u64() as usize % peers.len()]]).await;
+        }
+    }
+}
+
+/// Removes each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`.
+async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) {
+    let states = join_all(nodes.into_iter().map(|node| fetch_state(member, node))).await;
+    let select_newer = |left, right| std::cmp::max_by_key(left, right, |state: &Arc<ClusterState>| state.index);
+    let state = states.into_iter().flatten().fold(member.catalog.get_state(), select_newer);
+    for collection in state.collections.values() {
+        for (group, placement) in collection.iter_groups().filter(|(_, it)| it.get_epoch() > collection.first_epoch) {
+            if let Some(handle) = member.multiraft.get_replica(group)
+                && get_epoch(handle.get_configuration().index) < placement.get_epoch()
+            {
+                tracing::warn!(%group, "a forced recovery has replaced this replica; it will be deleted");
+                member.multiraft.remove_replica(group, handle.get_replica_id());
+                // It fails once the replica is closed.
+                handle.wait_until_applied(LogIndex::MAX).await.ok();
+            }
+        }
+    }
+}
+
+async fn fetch_state(member: &Member, node: NodeId) -> Option<Arc<ClusterState>> {
+    let deadline = member.runtime.now() + REPLAY_TIMEOUT;
+    while member.runtime.now() < deadline {
+        if let Some(Reply::Inventory(inventory)) = call_node(member, node, Call::GetInventory, deadline).await {
+            return Some(inventory.state);
+        }
+        member.runtime.sleep(RETRY_INTERVAL).await;
+    }
+    None
+}
