@@ -9,10 +9,13 @@ use crate::{LogIndex, NodeId, ShardId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RecoveryRequest {
-    /// The nodes whose disks never return. Every other node must be running. Of a running node, only the damaged
-    /// and removed replicas count as lost.
+    /// The nodes whose disks never return. Every other node must be running.
     #[schema(value_type = Vec<u64>)]
     pub lost_nodes: Vec<NodeId>,
+    /// The running nodes whose damaged and removed replicas are given up. Their other replicas are kept.
+    #[schema(value_type = Vec<u64>)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub damaged_nodes: Vec<NodeId>,
     /// Whether to carry out the recovery. Without it, the response only describes what would be done.
     pub accept_data_loss: bool,
     /// Keeps this node's replicas where it has one, instead of the replicas with the newest logs.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_metadata::ClusterState;
+use raftsearch_metadata::{ClusterState, Liveness, plan_metadata_voters};
 use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
 use raftsearch_protocol::health::{NodeReport, ReplicaHealth, decode_reply, encode_reply, get_request};
@@ -103,6 +103,9 @@ impl Survey {
     }
 
     pub fn assess_cluster(&self) -> ClusterHealth {
+        // After a join, the metadata group's target lags behind its planned voters.
+        let down_learners = self.state.nodes.keys().copied().filter(|node| !self.reports.contains_key(node)).collect();
+        let planned_voters = plan_metadata_voters(&self.state, &Liveness { down_learners, ..Liveness::default() });
         let mut reasons = self.list_group_reasons(|group| {
             let Some(configuration) = self.find_configuration(group.id) else {
                 return Some(if self.iter_replicas(group.id).any(|replica| replica.is_halted) {
@@ -116,6 +119,7 @@ impl Survey {
                 return Some(HealthCode::NoWritableMajority);
             }
             let is_complete = configuration.voters.len() >= group.voters.len()
+                && (group.shard.is_some() || configuration.voters.len() >= planned_voters.len())
                 && configuration.iter_voters().all(|voter| is_ready(voter.node, voter.replica));
             (!is_complete).then_some(HealthCode::ReducedRedundancy)
         });

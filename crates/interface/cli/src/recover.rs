@@ -8,10 +8,12 @@ use crate::output::{format_table, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The nodes whose disks never return, separated by commas. Every other node must be running. Of a running node,
-    /// only the damaged and removed replicas count as lost.
+    /// The nodes whose disks never return, separated by commas. Every other node must be running.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     lost_nodes: Vec<NodeId>,
+    /// The running nodes whose damaged and removed replicas are given up. Their other replicas are kept.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    damaged_nodes: Vec<NodeId>,
     /// Keep this node's replicas where it has one, instead of the replicas with the newest logs.
     #[arg(long, value_name = "ID")]
     source_node: Option<NodeId>,
@@ -23,9 +25,10 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { lost_nodes, source_node, accept_data_loss, connection } = arguments;
+    let Arguments { lost_nodes, damaged_nodes, source_node, accept_data_loss, connection } = arguments;
     let client = connection.create_client(INTERACTIVE_RETRY_TIMEOUT)?;
-    let report = client.force_recovery(&RecoveryRequest { lost_nodes, accept_data_loss, source_node }).await?;
+    let report =
+        client.force_recovery(&RecoveryRequest { lost_nodes, damaged_nodes, accept_data_loss, source_node }).await?;
     if !report.groups.is_empty() {
         print_groups(&report)?;
     } else if report.skipped.is_empty() {

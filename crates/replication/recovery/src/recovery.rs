@@ -52,6 +52,12 @@ impl Recovery {
         self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.get_running_disk() == Some(disk_id))
     }
 
+    /// Returns whether `peer` is unknown, or is not connected and its last handshake has failed.
+    pub fn is_peer_unreachable(&self, peer: NodeId) -> bool {
+        !self.boot.transport.is_connected(peer)
+            && self.boot.state.lock().peers.get(&peer).is_none_or(|peer| peer.last_error.is_some())
+    }
+
     /// Returns the paths of the directories with the data of this node's rejected disks.
     pub async fn list_quarantines(&self) -> io::Result<Vec<PathBuf>> {
         let boot = Arc::clone(&self.boot);

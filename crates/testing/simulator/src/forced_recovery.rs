@@ -70,7 +70,7 @@ impl Workload<'_> {
         let is_lost = |member: &Rc<Member>| member.is_retired.get() && !member.is_leaving.get();
         let lost_members = self.client.cluster.list_all_members().into_iter().filter(is_lost);
         let lost_nodes = lost_members.map(|member| member.id).collect();
-        let request = RecoveryRequest { lost_nodes, accept_data_loss, source_node: None };
+        let request = RecoveryRequest { lost_nodes, accept_data_loss, ..Default::default() };
         let call = |node: Node| async move { node.force_recovery(&request).await };
         require_success(member.call(ADMINISTRATION_TIMEOUT, call).await).inspect(|report| tracing::info!(?report))
     }

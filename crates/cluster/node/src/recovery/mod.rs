@@ -9,6 +9,7 @@ mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_metadata::Command;
@@ -23,6 +24,8 @@ use self::inventory::{create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
 pub(crate) use self::superseded::{check_epochs_at_start, follow_epochs};
 use crate::member::Member;
+
+const INVENTORY_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
@@ -77,22 +80,31 @@ async fn call_all_nodes(member: &Member, call: Call, deadline: Instant) -> Vec<(
 }
 
 async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Instant) -> Result<Plan> {
-    let (mut progresses, mut inventories) = (BTreeMap::new(), BTreeMap::new());
-    // The first call waits for the nodes' replays, so that the inventories are of one moment.
-    for call in [Call::GetProgress, Call::GetInventory] {
-        for (node, reply) in call_all_nodes(member, call, deadline).await {
-            match reply {
-                Reply::Progress(progress) => _ = progresses.insert(node, progress),
-                Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
-                Reply::Recovered(_) => {}
+    while member.runtime.now() < deadline {
+        let (mut progresses, mut inventories) = (BTreeMap::new(), BTreeMap::new());
+        // The first call waits for the nodes' replays, so that the inventories are of one moment.
+        for call in [Call::GetProgress, Call::GetInventory] {
+            for (node, reply) in call_all_nodes(member, call, deadline).await {
+                match reply {
+                    Reply::Progress(progress) => _ = progresses.insert(node, progress),
+                    Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
+                    Reply::Recovered(_) => {}
+                }
             }
         }
+        // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
+        let is_decided = |node: &NodeId| match inventories.contains_key(node) {
+            true => progresses.contains_key(node) || !member.supports_version_3(*node),
+            false => member.multiraft.get_recovery().is_peer_unreachable(*node),
+        };
+        if member.runtime.now() < deadline && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided) {
+            return plan_recovery(request, member.catalog.get_state().version, &inventories, &progresses);
+        }
+        member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + INVENTORY_RETRY_INTERVAL)).await;
     }
-    if member.runtime.now() >= deadline {
-        let message = "a running node has not reported its replicas before the timeout; repeat the request";
-        return Err(Error::new(ErrorCode::NoQuorum, message));
-    }
-    plan_recovery(request, member.catalog.get_state().version, &inventories, &progresses)
+    let message = "a running node has not reported its replicas before the timeout; repeat the request, and stop the node \
+                   first if it is in `lost_nodes`";
+    Err(Error::new(ErrorCode::NoQuorum, message))
 }
 
 /// Plans the recovery and, if `request` accepts data loss, carries it out. Repeating it after a failure is safe.

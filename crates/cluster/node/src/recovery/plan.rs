@@ -184,6 +184,9 @@ impl Planner<'_> {
             .retain(|&(node, _)| !excludes_dropped || self.find_progress(node, group).is_none_or(|it| !it.is_dropped));
         let configurations = replicas.iter().map(|(_, replica)| &replica.configuration);
         let is_dropping = shard.is_some_and(|(collection, ..)| collection.is_dropping);
+        let may_give_up = |node: &NodeId| {
+            is_dropping || self.request.damaged_nodes.contains(node) || self.request.lost_nodes.contains(node)
+        };
         // A removed replica can be of any age, so only the operator may choose it for lack of a member.
         let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
             let is_removed = shard.is_some_and(|(.., placement)| {
@@ -191,9 +194,7 @@ impl Planner<'_> {
             });
             replica.is_damaged || (is_removed && self.request.source_node != Some(node))
         };
-        let is_given_up = |replica: &(NodeId, &ReplicaInventory)| {
-            is_unusable(replica) && (is_dropping || self.request.lost_nodes.contains(&replica.0))
-        };
+        let is_given_up = |replica: &(NodeId, &ReplicaInventory)| is_unusable(replica) && may_give_up(&replica.0);
         let configuration = configurations.max_by_key(|configuration| configuration.index);
         let is_unreported = shard.is_none_or(|(collection, _, placement)| {
             placement.configuration_index == self.state.compute_first_index(collection)
@@ -226,8 +227,7 @@ impl Planner<'_> {
             self.find_progress(*node, group).zip(intact_index).is_some_and(|(it, index)| it.commit_index > index)
         };
         let needed_nodes = Vec::from_iter(replicas.iter().map(|&(node, _)| node).filter(is_ahead));
-        let has_lost_entries = !needed_nodes.is_empty()
-            && needed_nodes.iter().all(|node| is_dropping || self.request.lost_nodes.contains(node));
+        let has_lost_entries = !needed_nodes.is_empty() && needed_nodes.iter().all(may_give_up);
         let cause = if !has_usable_replica
             || has_lost_entries
             || !self.can_elect_leader(group, configuration, &replicas, is_initial)
@@ -240,7 +240,7 @@ impl Planner<'_> {
         } else {
             return Err(Error::invalid_request(format!(
                 "only the damaged replicas on the nodes {needed_nodes:?} have the last writes of {}; if it does not \
-                 resume, restore their files, or give up those writes by listing these nodes in `lost_nodes`",
+                 resume, restore their files, or give up those writes by listing these nodes in `damaged_nodes`",
                 format_group(&describe(RecoveryCause::MajorityLost, 0, 0))
             )));
         };
@@ -257,12 +257,13 @@ impl Planner<'_> {
                 (Vec::from_iter(replicas.iter().map(|(node, _)| node)), format_group(&describe(cause, 0, 0)));
             let (problem, remedy) = match (shard, source) {
                 (None, _) => ("is damaged", "restore a backup into a new cluster"),
-                (_, None) => {
-                    ("is damaged", "restore its files, or give up its documents by listing these nodes in `lost_nodes`")
-                }
+                (_, None) => (
+                    "is damaged",
+                    "restore its files, or give up its documents by listing these nodes in `damaged_nodes`",
+                ),
                 (_, Some(_)) => (
                     "that is intact had been removed from it",
-                    "keep an outdated one with `source_node`, or give up its documents by listing these nodes in `lost_nodes`",
+                    "keep an outdated one with `source_node`, or give up its documents by listing these nodes in `damaged_nodes`",
                 ),
             };
             return Err(Error::invalid_request(format!(

@@ -17,7 +17,7 @@ use crate::harness::*;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn recover_groups(member: &Member, lost_nodes: &[NodeId], accept_data_loss: bool) -> Result<RecoveryReport> {
-    let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, source_node: None };
+    let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, ..Default::default() };
     send_recovery_request(member, request).await
 }
 
@@ -151,7 +151,7 @@ fn removed_replica_is_kept_only_on_request() {
                 assert!(matches!(&report.skipped[..], [message] if message.contains("removed")), "{report:?}");
                 lost_nodes.extend((!is_kept).then_some(removed.id));
                 let source_node = is_kept.then_some(removed.id);
-                let request = RecoveryRequest { lost_nodes, accept_data_loss: true, source_node };
+                let request = RecoveryRequest { lost_nodes, accept_data_loss: true, source_node, ..Default::default() };
                 let report = send_recovery_request(&joined, request).await.unwrap();
                 let expected_cause = if is_kept { RecoveryCause::MajorityLost } else { RecoveryCause::AllReplicasLost };
                 assert_eq!(report.groups[0].cause, expected_cause);
@@ -275,7 +275,12 @@ fn plan_and_report_name_a_collection_that_the_kept_metadata_lacks() {
             cluster.simulation.get_network().heal();
             harness.sleep_millis(5_000).await;
             for accept_data_loss in [false, true] {
-                let request = RecoveryRequest { lost_nodes: vec![3, 4, 5], accept_data_loss, source_node: Some(2) };
+                let request = RecoveryRequest {
+                    lost_nodes: vec![3, 4, 5],
+                    accept_data_loss,
+                    source_node: Some(2),
+                    ..Default::default()
+                };
                 let report = send_recovery_request(&members[0], request).await.unwrap();
                 assert_eq!(report.deleted_collections, ["later"]);
                 assert!(report.groups.iter().all(|group| group.collection.as_deref() != Some("later")));
@@ -302,9 +307,26 @@ fn damaged_replica_beside_a_lagging_one_is_reported_and_can_be_given_up() {
             harness.sleep_millis(20_000).await;
             let report = recover_groups(&lagging, &[lost.id], false).await.unwrap();
             assert!(report.groups.is_empty() && report.skipped.len() == 1, "{report:?}");
-            let report = recover_groups(&lagging, &[damaged.id, lost.id], false).await.unwrap();
+            let request =
+                RecoveryRequest { lost_nodes: vec![lost.id], damaged_nodes: vec![damaged.id], ..Default::default() };
+            let report = send_recovery_request(&lagging, request).await.unwrap();
             assert_eq!(Vec::from_iter(report.groups.iter().map(|group| group.node)), [lagging.id]);
         };
         harness.cluster.keep_stopped(&lost, plan).await;
+    });
+}
+
+#[test]
+fn listed_node_that_stalls_keeps_its_intact_shard() {
+    run_scenario(0..2, (1, 1), async |harness| {
+        let [stalled, other, _] = harness.list_roles().await;
+        harness.cluster.isolate_member(&stalled);
+        harness.sleep_millis(1_000).await;
+        let resume = async {
+            harness.sleep_millis(1_000).await;
+            harness.cluster.simulation.get_network().heal();
+        };
+        let (report, ()) = futures::future::join(recover_groups(&other, &[stalled.id], true), resume).await;
+        assert_eq!(report.unwrap().groups, []);
     });
 }

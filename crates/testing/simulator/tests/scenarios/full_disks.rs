@@ -193,7 +193,7 @@ fn quarantine_is_removed_for_lack_of_space_except_for_a_last_copy() {
             assert_eq!(list_paths().any(|path| path.to_string_lossy().contains("quarantine-")), has_last_copy);
             load_batch(harness, 0).await.unwrap();
             if has_last_copy {
-                let request = RecoveryRequest { lost_nodes: Vec::new(), accept_data_loss: true, source_node: None };
+                let request = RecoveryRequest { accept_data_loss: true, ..Default::default() };
                 call_node(harness, async move |node| node.force_recovery(&request).await).await.unwrap();
                 harness.cluster.get_member(3).remove_quarantines();
             }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use raftsearch_model::{HealthCode, HealthStatus};
 use raftsearch_multiraft::GroupId;
+use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
 use crate::loading::*;
@@ -151,5 +152,19 @@ fn reindex_without_a_fault_is_never_red() {
         };
         let result = futures::future::select(Box::pin(harness.reindex(&request)), Box::pin(poll_health)).await;
         assert!(matches!(result, futures::future::Either::Left(_)), "health was red");
+    });
+}
+
+#[test]
+fn grown_cluster_is_green_only_once_its_metadata_has_three_voters() {
+    let create_cluster = |simulation| Cluster::new(simulation, 1, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..8, create_cluster, (1, 1), async |harness| {
+        let joined = [(); 2].map(|()| harness.cluster.join_node());
+        assert!(harness.cluster.simulation.wait_until(TIMEOUT, || joined.iter().all(|it| it.is_ready())).await);
+        while get_status(&joined[0]).await != Some(HealthStatus::Green) {
+            harness.sleep_millis(1).await;
+        }
+        let metadata = harness.cluster.get_multiraft(1).unwrap().get_replica(GroupId::METADATA).unwrap();
+        assert!(metadata.get_configuration().has_quorum(|voter| voter.node != 1));
     });
 }
