@@ -118,8 +118,9 @@ impl Survey {
             if group.shard.is_some() && !configuration.has_quorum(|voter| !self.is_disk_full(voter.node)) {
                 return Some(HealthCode::NoWritableMajority);
             }
-            let is_complete = configuration.voters.len() >= group.voters.len()
-                && (group.shard.is_some() || configuration.voters.len() >= planned_voters.len())
+            let expected_count = group.voters.len().max(if group.shard.is_none() { planned_voters.len() } else { 0 });
+            let is_complete = configuration.voters.len() >= expected_count
+                && (!configuration.is_joint() || configuration.outgoing_voters.len() >= expected_count)
                 && configuration.iter_voters().all(|voter| is_ready(voter.node, voter.replica));
             (!is_complete).then_some(HealthCode::ReducedRedundancy)
         });

@@ -5,7 +5,7 @@
 //! of the others have ended. The options are in `journal/access-control.md`.
 //!
 //! The two majorities must share a node that remembers the revocation. So a node votes only once it has been up to date
-//! since its start, and a revocation needs a majority of every list of members that may still be in use.
+//! since its start, and a revocation needs half of every list of members that may still be in use.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -31,6 +31,8 @@ const LEASE_MARGIN: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node waits for the metadata group, and then for the other nodes.
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How often the metadata leader tries to clear the earlier lists of members.
+const MEMBER_LIST_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -104,7 +106,7 @@ pub(crate) async fn keep_key_lease(member: &Member) -> Infallible {
 /// Lets revocations ignore the earlier lists of members once no majority of one of them can renew a lease.
 pub(crate) async fn clear_member_lists(member: &Member) -> Infallible {
     loop {
-        member.runtime.sleep(RENEWAL_INTERVAL).await;
+        member.runtime.sleep(MEMBER_LIST_INTERVAL).await;
         let state = member.catalog.get_state();
         let is_leader = member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader());
         if is_leader && !state.extension_3.earlier_member_lists.is_empty() {
@@ -118,11 +120,11 @@ pub(crate) async fn clear_member_lists(member: &Member) -> Infallible {
     }
 }
 
-/// Returns whether `votes` are from a majority of the members, and of each of their earlier lists.
+/// Returns whether `votes` are from a majority of the members, and intersect every majority of their earlier lists.
 fn has_every_majority(state: &ClusterState, votes: &BTreeMap<NodeId, Vote>) -> bool {
-    let has_majority =
-        |nodes: &Vec<NodeId>| nodes.iter().filter(|node| votes.contains_key(node)).count() > nodes.len() / 2;
-    votes.len() > state.nodes.len() / 2 && state.extension_3.earlier_member_lists.iter().all(has_majority)
+    let has_half =
+        |nodes: &Vec<NodeId>| 2 * nodes.iter().filter(|node| votes.contains_key(node)).count() >= nodes.len();
+    votes.len() > state.nodes.len() / 2 && state.extension_3.earlier_member_lists.iter().all(has_half)
 }
 
 impl Member {

@@ -97,12 +97,16 @@ fn plan_commands(
     {
         commands.push(Command::SetMetadataVoters { base_version: state.metadata_target.version, voters });
     }
+    // A running node stays until the earlier lists of members are cleared, because that may need its vote.
+    let mut has_earlier_lists = !state.extension_3.earlier_member_lists.is_empty();
     for (&node, record) in &state.nodes {
         if record.is_draining
+            && (!has_earlier_lists || liveness.down_nodes.contains(&node))
             && !state.is_node_needed(node)
             && configuration.iter_voters().all(|voter| voter.node != node)
         {
             commands.push(Command::RemoveNode(node));
+            has_earlier_lists = true;
         }
     }
     commands

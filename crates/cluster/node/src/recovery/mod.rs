@@ -156,15 +156,16 @@ async fn execute_plan(
     Ok(RecoveryReport { executed: true, groups, skipped: plan.skipped, deleted_collections: plan.deleted_collections })
 }
 
-/// Returns `None` if the replica has turned out to be damaged.
+/// Returns `None` if the replica has turned out to be damaged, or has been created since the plan.
 async fn execute_step(
     member: &Member,
     (group, call): (GroupRecovery, Call),
     deadline: Instant,
 ) -> Result<Option<GroupRecovery>> {
+    let replanning_causes = [ForcedRecoveryError::Damaged, ForcedRecoveryError::ReplicaExists].map(|it| it.to_string());
     let cause = match call_node(member, group.node, call, deadline).await {
         Some(Reply::Recovered(Ok(_))) => return Ok(Some(group)),
-        Some(Reply::Recovered(Err(cause))) if cause == ForcedRecoveryError::Damaged.to_string() => return Ok(None),
+        Some(Reply::Recovered(Err(cause))) if replanning_causes.contains(&cause) => return Ok(None),
         Some(Reply::Recovered(Err(cause))) => cause,
         _ => "the node did not answer".to_owned(),
     };

@@ -205,9 +205,9 @@ impl Planner<'_> {
                     "no running node has a replica of the metadata group; restore a backup into a new cluster",
                 )
             })?;
-            let is_being_created = !has_replicas
-                && is_unreported
-                && placement.initial_members.iter().any(|&(node, disk)| self.has_disk(node, disk));
+            let initial = Configuration::create_initial(&placement.initial_members, None);
+            let is_being_created =
+                !has_replicas && is_unreported && initial.has_quorum(|voter| self.has_disk(voter.node, voter.disk));
             let mut nodes = placement.target.voters.iter().chain(self.inventories.keys());
             let node = nodes.find(|node| self.inventories.contains_key(node)).filter(|_| !is_being_created);
             let descriptor = create_descriptor(self.state, collection, shard);

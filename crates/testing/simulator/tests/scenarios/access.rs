@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use raftsearch_model::{Action, ApiKey, ErrorCode, Grant};
-use raftsearch_node::Node;
-use raftsearch_simulator::Member;
+use raftsearch_node::{Node, Tuning};
+use raftsearch_simulation::Simulation;
+use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
 
@@ -156,4 +157,23 @@ fn revocation_waits_for_the_lease_of_a_node_that_was_just_removed() {
         harness.cluster.drain_member(&removed).await.ok();
         harness.cluster.simulation.get_network().heal();
     });
+}
+
+#[test]
+fn revocation_needs_no_drained_node_while_a_member_is_down() {
+    for node_count in [4, 6] {
+        let cluster = Cluster::new(Simulation::new(0), node_count, 0, Tuning::create_for_simulation());
+        cluster.run(async {
+            let members = cluster.list_members();
+            assert!(cluster.simulation.wait_until(TIMEOUT, || members.iter().all(|member| member.is_ready())).await);
+            create_api_key(&members[0], "a").await;
+            cluster.isolate_member(&members[2]);
+            cluster.simulation.sleep(Duration::from_secs(5)).await;
+            for id in 4..=node_count {
+                members[0].call(TIMEOUT, async move |node| node.drain_node(id).await).await.unwrap().unwrap();
+            }
+            assert!(cluster.simulation.wait_until(TIMEOUT, || cluster.list_members().len() == 3).await);
+            revoke_api_key(&members[0], "a").await;
+        });
+    }
 }

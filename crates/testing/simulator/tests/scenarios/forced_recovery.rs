@@ -33,6 +33,25 @@ impl Harness<'_> {
         recover_groups(member, lost_nodes, true).await
     }
 
+    /// Isolates `absent`, and creates the collection "later" through node 1.
+    async fn create_collection_without(&self, absent: &Member, (shards, replicas): (u32, u32)) {
+        self.cluster.isolate_member(absent);
+        // The restart discards the frames that the partition holds.
+        absent.start();
+        self.sleep_millis(2_000).await;
+        let request = CollectionRequest { shards: Some(shards), replicas: Some(replicas), ..CollectionRequest::new(2) };
+        let create = |node: Node| async move { node.create_collection("later", request).await };
+        self.cluster.get_member(1).call(TIMEOUT, create).await.unwrap().unwrap();
+        self.sleep_millis(200).await;
+    }
+
+    /// Heals the network once the leaders without a majority have resigned.
+    async fn reconnect_without_leader(&self) {
+        self.sleep_millis(5_000).await;
+        self.cluster.simulation.get_network().heal();
+        self.sleep_millis(5_000).await;
+    }
+
     /// Kills `members`, and keeps them stopped during `future`.
     pub async fn kill_during<T>(&self, members: [&Member; 2], future: impl Future<Output = T>) -> T {
         members.iter().for_each(|member| member.host.kill());
@@ -262,18 +281,9 @@ fn plan_and_report_name_a_collection_that_the_kept_metadata_lacks() {
     let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
     run_scenario_on(0..2, create_cluster, (1, 5), async |harness| {
         let (cluster, members) = (harness.cluster, harness.cluster.list_members());
-        cluster.isolate_member(&members[1]);
-        members[1].start();
-        harness.sleep_millis(2_000).await;
-        let request = CollectionRequest { shards: Some(1), replicas: Some(5), ..CollectionRequest::new(2) };
-        let create = |node: Node| async move { node.create_collection("later", request).await };
-        members[0].call(TIMEOUT, create).await.unwrap().unwrap();
-        harness.sleep_millis(500).await;
+        harness.create_collection_without(&members[1], (1, 5)).await;
         let recover = async {
-            members[0].start();
-            harness.sleep_millis(5_000).await;
-            cluster.simulation.get_network().heal();
-            harness.sleep_millis(5_000).await;
+            harness.reconnect_without_leader().await;
             for accept_data_loss in [false, true] {
                 let request = RecoveryRequest {
                     lost_nodes: vec![3, 4, 5],
@@ -328,5 +338,25 @@ fn listed_node_that_stalls_keeps_its_intact_shard() {
         };
         let (report, ()) = futures::future::join(recover_groups(&other, &[stalled.id], true), resume).await;
         assert_eq!(report.unwrap().groups, []);
+    });
+}
+
+#[test]
+fn shard_whose_only_remaining_founder_never_created_it_is_reported_as_lost() {
+    let create_cluster = |simulation| Cluster::new(simulation, 4, 3, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+        // The nodes 1 and 4 share a zone, so each shard is on one of them, and on the nodes 2 and 3.
+        let members = harness.cluster.list_members();
+        harness.create_collection_without(&members[1], (4, 3)).await;
+        let plan = async {
+            harness.reconnect_without_leader().await;
+            recover_groups(&members[3], &[1, 3], false).await.unwrap().groups
+        };
+        let groups = harness.kill_during([&members[0], &members[2]], plan).await;
+        assert_eq!(
+            groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost).count(),
+            2,
+            "{groups:?}"
+        );
     });
 }
