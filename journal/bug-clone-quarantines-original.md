@@ -17,8 +17,8 @@ A clone dialed the addresses in its identity files. A running process took any l
 
 **Tests.** `duplicates.rs` in `recovery`, and `copy_that_only_waited_leaves_the_original_valid`.
 
-**Cost and limit.** A node that changes its address after a power loss waits up to 3.25 s for its old connections to close. A block-level
-clone, or a clone of a sole founder, that reaches the cluster while its own original is down looks like a move of that node, and replaces it.
+**Cost and limit.** A node that changes its address after a power loss waits up to 3.25 s for its old connections to close. Block-level
+clones and those of a sole founder needed [a later fix](bug-changed-addresses-need-no-confirmation.md).
 
 **Independent test.** A model that did not write the fix moved file copies of a stopped cluster to other addresses, also with one node of
 b27c869, and lost no write. It found [one regression](bug-moved-copy-waits-for-removed-seed.md). It ran no clone beside its original.

@@ -18,4 +18,4 @@ a peer to learn of it.
 **Independent test.** A model that did not write the fix restarted nodes that were drained while down: three founders at
 once, and a node whose id had been reused. Each exited with status 0, the last one only when its id was free. A node of
 the previous release keeps running if the cluster version has risen meanwhile. A drained sole founder on an empty
-directory founded a new cluster, which the manual now says.
+directory founded a new cluster, which is [fixed too](bug-drained-founder-founds-second-cluster.md).

@@ -12,6 +12,8 @@ outlives the attempt and serves the next one.
 
 **Test.** `wiped_sole_founder_outwaits_the_connection_backoff_of_a_member`, which failed once the simulated network doubled its intervals.
 
+**Cost.** A greeting fails on a link whose connections take more than 2 s to open, as the lanes already did.
+
 **Limit.** While no member can reach it, an empty sole founder has the same inputs as at its first start, and must found a cluster.
 
 **Independent test.** A model that did not write the fix emptied a sole founder three times, with TLS and after up to 8 s of downtime. It rejoined its two members each time. No packets were dropped.

@@ -1,16 +1,17 @@
-# A moved node waits for a removed seed (open)
+# A moved node waited for a removed seed
 
 **Found by** a model that tested the fixes for copied directories, and wrote none of the code.
 
-**Symptom.** A current directory is copied to a machine with another address. Its `--join` names only a node that was no founder and
-has been drained. The node does not become ready, although all members run. Release b27c869 starts. No data is lost.
+**Symptom.** A current directory was copied to a machine with another address. Its `--join` named only a node that was no founder and
+had been drained. The node did not become ready, although all members ran. Release b27c869 starts.
 
-**Cause.** The [fix for clones](bug-clone-quarantines-original.md) makes a file copy discard its stored addresses if it knows none of
-the configured ones (`Identity::is_relocated`). A drained node's address is forgotten, so the copy dials only that dead address.
+**Cause.** The [fix for clones](bug-clone-quarantines-original.md) makes a copy discard its stored addresses if it knows none of the
+configured ones, and a drained node's address was forgotten.
 
-**Workaround.** Name a running member in `--join`.
+**Fix.** Identity files of version 3 keep the addresses of removed nodes, and those in the settings of the last start.
 
-**Why it is open.** Falling back to the stored addresses would let a clone dial its original cluster again. A fix must remember the
-addresses of removed nodes, which changes the identity files.
+**Tests.** `moved_directory_starts_although_its_only_seed_has_left`, `tests/test_moved_node.py`. The latter waited for the address to
+leave the identity files. It now waits for the node's member list, and still fails without the fix.
 
-**Test.** `tests/known_issues/test_moved_node.py`.
+**Cost and limit.** One address per removed node. A directory of version 1 or 2 has no such record, so the drained seed looks like a clone's
+seed that has not started. It waits, and logs the members to name in `--join`. Dialing them would let clones replace their originals again.

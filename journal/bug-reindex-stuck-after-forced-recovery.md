@@ -12,6 +12,7 @@ metadata, the controller first reads from the source, and repeats the switch (ve
 **Tests.** `a_reindex_restarts_on_the_new_disks_after_a_forced_recovery`,
 `a_switch_that_a_forced_recovery_of_the_metadata_has_lost_is_repeated`.
 
-**Limit.** Metadata from before the start of the reindex does not know the new shards. The collection must then be dropped and restored.
+**Cost.** One read of each source shard after a recovery, a new metadata command, and a restart that waits for the lost nodes' replacements.
+Metadata from before the start of the reindex needed [a later fix](bug-recovery-ignores-age-of-metadata.md).
 
 **Independent test.** A model that did not write the fix only reran the finders' scripts, which passed.

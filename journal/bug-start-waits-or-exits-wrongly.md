@@ -9,8 +9,8 @@
 | With another cluster's directory, a node acknowledged writes in that cluster | It dialed the stored addresses | It first asks the configured addresses, if it knows none of them, and exits if only another cluster answers | `directory_of_another_cluster_than_the_configured_one_is_refused` |
 | Two nodes that both changed their address never reconnected | The metadata's old address replaced the one from a handshake | A peer that answers keeps its address | `peer_keeps_the_address_of_its_handshake` |
 
-**Cost and limit.** Such an exit, or a start whose unknown configured addresses are silent, takes up to 1.5 s longer. The wrong directory
-goes unnoticed while no configured address answers.
+**Cost and limit.** Such an exit, or a start whose unknown configured addresses are silent, takes up to 1.5 s longer. A
+[later fix](bug-changed-addresses-need-no-confirmation.md) covers the time in which no configured address answers.
 
 **Independent test.** A model that did not write the fix swapped the addresses of two nodes. Joined nodes reconnected, and so did founders with the new addresses in
 `--initial-cluster`. With the old ones there, they kept dialing those. It did not try the other three rows.

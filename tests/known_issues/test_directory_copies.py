@@ -36,7 +36,7 @@ def is_put_acknowledged(cluster, path, body):
     return poll_until(lambda: cluster.send(1, "PUT", path, body, timeout=5).status in (200, 201), 30)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the copy knows no peer to wait for")
+@pytest.mark.xfail(raises=AssertionError, reason="the copy knows no peer to wait for")
 def test_copy_from_before_growth_does_not_serve_while_peers_are_down(tmp_path):
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
@@ -48,7 +48,7 @@ def test_copy_from_before_growth_does_not_serve_while_peers_are_down(tmp_path):
         assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="1.5 s without a greeting count as a first start")
+@pytest.mark.xfail(raises=AssertionError, reason="1.5 s without a greeting count as a first start")
 def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
     with Cluster(1) as cluster:
         grow_cluster(cluster, cluster.create_collection())
@@ -72,3 +72,15 @@ def test_feed_cursor_expires_after_all_directories_return_to_a_copy(tmp_path):
         for index in range(30):
             cluster.write_bulk(collection, [{"id": f"new-{index}"}])
         assert cluster.send(1, "POST", f"{collection}/changes", {"cursor": cursor}).code == "cursor_expired"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="identity files of version 2 lack the previous settings")
+def test_version_2_directory_of_another_cluster_does_not_serve_while_peers_are_down():
+    with Cluster() as cluster, Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as other_cluster:
+        collection = other_cluster.create_collection()
+        cluster.stop_all_nodes()
+        other_cluster.stop_node(1, signal.SIGTERM)
+        cluster.erase_directory(1)
+        other_cluster.get_data_directory(1).rename(cluster.get_data_directory(1))
+        cluster.start_node(1)
+        assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})

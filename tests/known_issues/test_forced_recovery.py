@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from support.cluster import Cluster
-from support.network import PartitionableCluster, list_cut_links
+from support.network import PartitionableCluster
 from support.system import poll_until, run_checked_command, wait_until
 
 
@@ -18,7 +18,7 @@ def recover_only_replica(cluster, collection):
     return lost_node, survivor
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only its peers tell the lost node of the new epoch")
+@pytest.mark.xfail(raises=AssertionError, reason="only its peers tell the lost node of the new epoch")
 def test_lost_node_acknowledges_no_write_to_a_recovered_shard_of_one_replica():
     with PartitionableCluster() as cluster:
         collection = cluster.create_collection(replicas=1)

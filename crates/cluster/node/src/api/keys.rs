@@ -43,7 +43,7 @@ impl Node {
     pub async fn find_key(&self, id: &str) -> Result<Option<Arc<ApiKey>>> {
         let (runtime, now) = (&self.0.runtime, self.0.runtime.now());
         let deadline = RequestProgress::get_current(now).compute_deadline().min(now + LOOKUP_TIMEOUT);
-        let context = self.create_context(Access::Read, deadline).await?;
+        let context = self.create_context(Access::Read, deadline).await?.check_metadata_undisputed()?;
         let find_locally = || context.member.catalog.snapshot.load().state.api_keys.get(id).cloned();
         // The lease is read first, so that the key comes from a catalog that is as new as the lease.
         let has_lease = context.member.key_lease.is_valid(context.member.runtime.now());

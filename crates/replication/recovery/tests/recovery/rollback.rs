@@ -12,6 +12,13 @@ async fn start_and_copy(cluster: &Cluster) -> (DiskImage, DiskId) {
     (cluster.hosts[2].get_disk().create_image(), cluster.get_disk_id(2))
 }
 
+/// Like [`start_and_copy`], and then kills all nodes but node 0.
+async fn copy_and_stop_other_nodes(cluster: &Cluster) -> (DiskImage, DiskId) {
+    let copy = start_and_copy(cluster).await;
+    cluster.hosts[1..].iter().for_each(|host| host.kill());
+    copy
+}
+
 fn restart_from_image(cluster: &Cluster, image: &DiskImage) {
     cluster.hosts[2].kill();
     cluster.hosts[2].get_disk().restore_image(image);
@@ -161,8 +168,7 @@ fn copied_directory_waits_for_every_member() {
 fn copied_directory_stops_waiting_for_a_node_that_leaves() {
     let cluster = Cluster::new(1, 3, 0);
     cluster.simulation.block_on(async {
-        let (image, disk_id) = start_and_copy(&cluster).await;
-        cluster.hosts[1..].iter().for_each(|host| host.kill());
+        let (image, disk_id) = copy_and_stop_other_nodes(&cluster).await;
         assert_copy_waits(&cluster, &image).await;
         cluster.get_recovery(0).remove_peer(1);
         cluster.wait_until_linked(&[0, 2]).await;
@@ -249,8 +255,7 @@ fn copied_directory_waits_for_a_member_that_joined_after_the_copy() {
 fn copy_that_only_waited_leaves_the_original_valid() {
     let cluster = Cluster::new(1, 3, 0);
     cluster.simulation.block_on(async {
-        let (image, disk_id) = start_and_copy(&cluster).await;
-        cluster.hosts[1..].iter().for_each(|host| host.kill());
+        let (image, disk_id) = copy_and_stop_other_nodes(&cluster).await;
         cluster.hosts[2].get_disk().restore_files(&image);
         cluster.start_node(2);
         cluster.simulation.sleep(5 * SECOND).await;
@@ -264,8 +269,7 @@ fn copy_that_only_waited_leaves_the_original_valid() {
 fn copied_directory_does_not_wait_for_a_node_that_never_became_a_member() {
     let cluster = Cluster::new(1, 3, 1);
     cluster.simulation.block_on(async {
-        let (image, disk_id) = start_and_copy(&cluster).await;
-        cluster.hosts[1..].iter().for_each(|host| host.kill());
+        let (image, disk_id) = copy_and_stop_other_nodes(&cluster).await;
         [1, 2].into_iter().for_each(|id| cluster.get_recovery(0).add_peer(id, &format!("host{id}:1")));
         cluster.get_recovery(0).mark_members_complete();
         assert_copy_waits(&cluster, &image).await;

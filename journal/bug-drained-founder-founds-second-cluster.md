@@ -1,0 +1,13 @@
+# A drained founder founded a second cluster
+
+**Found by** a model that tested the membership fixes, and wrote none of the code.
+
+**Symptom.** A drained sole founder, started with its usual command line on an empty directory, became a one-node cluster beside its running members.
+
+**Cause.** Only a member's greeting stops a founding, and nobody greeted a removed node.
+
+**Fix.** Once all founders have left, every member keeps greeting the one with the lowest id at its address in the genesis. It joins as any drained node does.
+
+**Test.** `removed_founders_on_empty_directories_join_instead_of_founding`.
+
+**Cost.** Up to five connection attempts per second and member. A new cluster on that address needs another id, port or credentials.

@@ -1,0 +1,14 @@
+# A revocation waited for drained nodes
+
+**Found by** the simulator, in about 1 of 1,000 seeds.
+
+**Symptom.** With one member down and another drained, every revocation ended as 504.
+
+**Cause.** It needed a majority of each [earlier member list](bug-revoked-key-accepted-by-false-majority.md), and drained nodes left before the lists were cleared.
+
+**Fix.** Half of a list suffices, since that intersects every majority. A running node is removed only while no earlier list remains, so a
+majority of the other members is half of the one list that its removal adds.
+
+**Test.** `revocation_needs_no_drained_node_while_a_member_is_down`.
+
+**Cost.** Drained nodes leave one at a time, about 0.3 s apart.
