@@ -91,7 +91,9 @@ fn removed_founders_on_empty_directories_join_instead_of_founding() {
             }
             cluster.simulation.sleep(10 * SECOND).await;
             (0..founder_count).for_each(|id| cluster.start_node(id));
-            cluster.wait_until_linked(&Vec::from_iter(0..=founder_count)).await;
+            for id in 0..founder_count {
+                cluster.wait_until_linked(&[id, founder_count]).await;
+            }
         });
     }
 }
