@@ -5,11 +5,11 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::WriteEffect::{Created, Deleted, Updated};
 use raftsearch_model::{
-    Change, CollectionSettings, Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Hit, LogIndex,
-    Metadata, Metric, Operation, Result, SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult,
-    hash_hit_id,
+    Change, ChangesPage, CollectionSettings, Consistency, Content, Cursor, Document, DocumentChange, DocumentKey,
+    Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric, Operation, Result, SearchRequest,
+    SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
 };
-use raftsearch_oracle::{Call, Event, History, Oracle, ViolationKind, check_history};
+use raftsearch_oracle::{Call, Event, FeedReader, History, Oracle, ViolationKind, check_history};
 
 const TENANT: &str = "acme";
 
@@ -39,6 +39,11 @@ fn create_put(id: &str, number: usize) -> Operation {
 
 fn create_patch(id: &str, number: usize) -> Operation {
     create_operation(id, Change::Patch(Content { metadata: create_content(number).metadata, ..Content::default() }))
+}
+
+fn create_field_patch(id: &str) -> Operation {
+    let text = Some(Text::Fields(vec![("subject".to_owned(), "refund".to_owned())]));
+    create_operation(id, Change::Patch(Content { text, ..create_content(2) }))
 }
 
 fn create_delete(id: &str) -> Operation {
@@ -414,10 +419,8 @@ fn a_cursor_lists_exactly_the_hits_so_far() {
 
 #[test]
 fn results_of_version_1_are_accepted_only_before_the_end_of_an_upgrade() {
-    let text = Some(Text::Fields(vec![("subject".to_owned(), "refund".to_owned())]));
-    let patch = Change::Patch(Content { text, ..create_content(2) });
     for (id, result) in [("a", succeed(2, Updated)), ("absent", fail(ErrorCode::InvalidRequest))] {
-        let add_patch = |history: Builder| history.write(create_operation(id, patch.clone()), result.clone());
+        let add_patch = |history: Builder| history.write(create_field_patch(id), result.clone());
         add_patch(Builder::new()).end_upgrade().assert_accepted();
         add_patch(Builder::new().end_upgrade()).assert_rejected(ViolationKind::WriteResult);
     }
@@ -435,10 +438,66 @@ fn many_undecided_events_are_a_violation() {
 
 #[test]
 fn a_retry_of_an_applied_field_patch_is_not_refused() {
-    let text = Some(Text::Fields(vec![("subject".to_owned(), "refund".to_owned())]));
-    let patch = create_operation("a", Change::Patch(Content { text, ..create_content(2) }));
-    let history = Builder::new().send(Some("key"), vec![(patch.clone(), succeed(2, Updated))]).end_upgrade();
-    history
-        .send(Some("key"), vec![(patch, fail(ErrorCode::InvalidRequest))])
-        .assert_rejected(ViolationKind::Idempotency);
+    let add_attempt = |history: Builder, result| history.write_with_key(create_field_patch("a"), result);
+    let add_refusal = |history| add_attempt(history, fail(ErrorCode::InvalidRequest));
+    let applied = add_attempt(Builder::new(), succeed(2, Updated));
+    add_refusal(applied.clone()).overlap().end_upgrade().assert_accepted();
+    add_refusal(applied.clone()).end_upgrade().assert_rejected(ViolationKind::Idempotency);
+    add_refusal(applied.end_upgrade()).assert_rejected(ViolationKind::Idempotency);
+
+    let unknown = add_attempt(Builder::new(), fail(ErrorCode::OutcomeUnknown));
+    let content = create_field_patch("a").change.get_content().unwrap().clone();
+    let document = Document { content, ..create_document("a", 2, 2) };
+    add_refusal(unknown.clone()).get(document.clone()).end_upgrade().assert_accepted();
+    add_refusal(unknown.get(document)).end_upgrade().assert_rejected(ViolationKind::Idempotency);
+}
+
+#[test]
+fn version_1_refuses_a_retry_only_if_it_may_have_refused_the_first_attempt() {
+    let add_attempt = |history: Builder, code| history.write_with_key(create_field_patch("absent"), fail(code));
+    let add_late_refusal =
+        |first_code| add_attempt(add_attempt(Builder::new(), first_code).end_upgrade(), ErrorCode::InvalidRequest);
+    add_late_refusal(ErrorCode::InvalidRequest).assert_accepted();
+    add_late_refusal(ErrorCode::OutcomeUnknown).assert_accepted();
+    add_late_refusal(ErrorCode::NoQuorum).assert_rejected(ViolationKind::WriteResult);
+    let history = add_attempt(add_attempt(Builder::new(), ErrorCode::NotFound), ErrorCode::InvalidRequest);
+    history.end_upgrade().assert_rejected(ViolationKind::Idempotency);
+}
+
+/// Returns a last page of the change feed, whose cursor follows `version`.
+fn create_feed_page(reader: &FeedReader, version: LogIndex, changes: Vec<DocumentChange>) -> Result<ChangesPage> {
+    let (tenant, positions) = (reader.tenant.clone(), vec![FeedPosition::after_version(version)]);
+    let cursor = FeedCursor { collection: 1, first_group: 1, tenant, next_shard: 0, positions };
+    Ok(ChangesPage { changes, cursor, has_more: false })
+}
+
+#[test]
+fn a_feed_cursor_expires_only_if_a_purge_may_have_erased_an_unread_deletion() {
+    let add_expiry = |tenant: &str, version, has_purges| {
+        let mut reader = FeedReader::new(Some(tenant.to_owned()), has_purges);
+        reader.apply_response(create_feed_page(&reader, version, vec![]), &[])?;
+        reader.apply_response(fail(ErrorCode::CursorExpired), &[])?;
+        let calls = reader.apply_response(create_feed_page(&reader, 2, vec![]), &[]);
+        let history = Builder::new().write(create_delete("a"), succeed(2, Deleted));
+        calls.map(|calls| calls.into_iter().fold(history, Builder::push))
+    };
+    add_expiry(TENANT, 1, true).unwrap().assert_accepted();
+    assert!(add_expiry(TENANT, 1, false).is_err());
+    add_expiry(TENANT, 2, true).unwrap().assert_rejected(ViolationKind::UnexpectedResponse);
+    add_expiry("globex", 1, true).unwrap().assert_rejected(ViolationKind::UnexpectedResponse);
+}
+
+#[test]
+fn a_feed_neither_omits_nor_repeats_a_change_nor_returns_a_400() {
+    let (mut reader, keys) = (FeedReader::new(None, false), [create_key("a")]);
+    let first_page = create_feed_page(&reader, 1, vec![DocumentChange::Written(create_document("a", 1, 1))]);
+    let empty_page = create_feed_page(&reader, 2, vec![]);
+    let history =
+        reader.apply_response(first_page.clone(), &keys).unwrap().into_iter().fold(Builder::new(), Builder::push);
+    history.assert_accepted();
+    let history = history.write(create_delete("a"), succeed(2, Deleted));
+    let history = reader.apply_response(empty_page, &keys).unwrap().into_iter().fold(history, Builder::push);
+    history.assert_rejected(ViolationKind::StaleRead);
+    assert!(reader.apply_response(first_page, &keys).is_err());
+    assert!(reader.apply_response(fail(ErrorCode::InvalidRequest), &keys).is_err());
 }

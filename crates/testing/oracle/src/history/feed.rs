@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use raftsearch_model::{
-    ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor, FeedStart, Result,
+    Change, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
+    FeedStart, Result, WriteEffect,
 };
 
-use super::Call;
 use super::outages::is_read_outage;
+use super::writes::{Outcome, Write};
+use super::{Call, Event, History, Verdict, ViolationKind};
 
 /// Keeps a copy of a collection or a tenant.
 #[derive(Debug, Default)]
@@ -16,6 +18,8 @@ pub struct FeedReader {
     pub tenant: Option<String>,
     /// Whether a purge may expire the cursor.
     pub has_purges: bool,
+    /// Whether a forced recovery may expire the cursor.
+    pub has_forced_recovery: bool,
     cursor: Option<FeedCursor>,
     /// The cursor that has expired since the last page.
     expired_cursor: Option<FeedCursor>,
@@ -48,12 +52,15 @@ impl FeedReader {
             Err(error) => return Err(format!("the change feed returned {error:?}")),
         };
         let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);
-        let expired_cursor = self.expired_cursor.take().filter(|_| !self.has_purges);
+        let expired_cursor = self.expired_cursor.take().filter(|_| !self.has_forced_recovery);
+        let mut reads = Vec::new();
         if let Some(cursor) = expired_cursor.filter(|cursor| get_identity(cursor) == get_identity(&page.cursor)) {
-            return Err(format!("{cursor:?} has expired without a purge or a reindex"));
+            if !self.has_purges {
+                return Err(format!("{cursor:?} has expired without a purge or a reindex"));
+            }
+            reads.push(Call::FeedExpiry { cursor });
         }
         self.cursor = Some(page.cursor);
-        let mut reads = Vec::new();
         for change in page.changes {
             let key = change.get_key();
             let previous_version =
@@ -70,6 +77,31 @@ impl FeedReader {
 
     fn covers_key(&self, key: &DocumentKey) -> bool {
         self.tenant.as_ref().is_none_or(|tenant| *tenant == key.tenant)
+    }
+}
+
+/// Reports each cursor that expired although its reader lacked no deletion that a purge could have erased.
+pub(super) fn check_expiries(history: &History, writes: &[Write], verdict: &mut Verdict) {
+    for (event, Event { end, call, .. }) in history.events.iter().enumerate() {
+        let Call::FeedExpiry { cursor } = call else { continue };
+        let has_unread_deletion = |write: &Write| {
+            write.operations.iter().enumerate().any(|(line, operation)| {
+                let position = cursor.positions[operation.key.compute_shard(cursor.positions.len() as u32) as usize];
+                let read_order = position.get_order().max((position.start, u64::MAX));
+                let may_have_deleted = match &write.outcome {
+                    Outcome::Refused => false,
+                    Outcome::Unknown => operation.change == Change::Delete,
+                    Outcome::Evaluated(results) => results[line] == Ok(WriteEffect::Deleted),
+                };
+                may_have_deleted
+                    && cursor.tenant.as_ref().is_none_or(|tenant| *tenant == operation.key.tenant)
+                    && write.index.is_none_or(|index| (index, u64::MAX) > read_order)
+            })
+        };
+        if !writes.iter().filter(|write| write.start < *end).any(has_unread_deletion) {
+            let message = format!("{cursor:?} has expired, but precedes no deletion");
+            verdict.report(ViolationKind::UnexpectedResponse, event, message);
+        }
     }
 }
 

@@ -21,11 +21,12 @@ use std::fmt;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionSettings, Document, DocumentKey, LogIndex, Operation, Result, SearchRequest, SearchResponse, ShardId,
-    WriteResult, get_epoch,
+    CollectionSettings, Document, DocumentKey, FeedCursor, LogIndex, Operation, Result, SearchRequest, SearchResponse,
+    ShardId, WriteResult, get_epoch,
 };
 
 pub use feed::FeedReader;
+pub use outages::is_read_outage;
 
 const MAX_UNDECIDED_PERCENT: usize = 1;
 
@@ -58,8 +59,13 @@ impl History {
     }
 
     /// Returns all settings that the collection has had, or may have.
-    fn iterate_settings(&self) -> impl Iterator<Item = &CollectionSettings> {
+    pub fn iterate_settings(&self) -> impl Iterator<Item = &CollectionSettings> {
         std::iter::once(&self.settings).chain(&self.reindexes)
+    }
+
+    /// Returns whether `key` belongs to `shard` under any of the collection's settings.
+    pub fn is_key_in_shard(&self, key: &DocumentKey, shard: ShardId) -> bool {
+        self.iterate_settings().any(|settings| key.compute_shard(settings.shards) == shard)
     }
 
     /// Returns the number of key classes, whose keys share a shard under all settings. Without a reindex these are the
@@ -121,6 +127,11 @@ pub enum Call {
         request: SearchRequest,
         /// The response.
         result: Option<Result<SearchResponse>>,
+    },
+    /// A 410 of the change feed that only a purge can explain. The event may be later than that response.
+    FeedExpiry {
+        /// The cursor that was refused.
+        cursor: FeedCursor,
     },
 }
 
@@ -202,6 +213,8 @@ pub fn check_history(history: &History) -> Verdict {
     let searches = searches::check_envelopes(history, &mut verdict);
     let mut reads = reads::collect_reads(history, &searches, &mut verdict);
     reads::locate_unknown_writes(&mut writes, &mut reads, &mut verdict);
+    writes::check_version_refusals(history, &writes, &reads, &mut verdict);
+    feed::check_expiries(history, &writes, &mut verdict);
     let orders = order::build_orders(history, &writes, &reads, &searches, &mut verdict);
     let timelines = timeline::replay_documents(history, &writes, &reads, &orders, &mut verdict);
     searches::check_answers(history, &searches, &orders, &timelines, &mut verdict);

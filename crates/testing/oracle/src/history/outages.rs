@@ -15,7 +15,7 @@ pub(super) fn has_shard_list(error: &Error, needs_shard: impl Fn(ShardId) -> boo
 }
 
 /// Returns whether a fault explains `error` as the response to a read of the shards that satisfy `needs_shard`.
-pub(super) fn is_read_outage(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> bool {
+pub fn is_read_outage(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> bool {
     match error.code {
         ErrorCode::Overloaded => true,
         ErrorCode::ShardsUnreachable => has_shard_list(error, needs_shard),

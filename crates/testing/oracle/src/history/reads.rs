@@ -28,7 +28,7 @@ pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], v
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Get { key, result: Some(result) } = call else { continue };
         let read = Read { event, key, document: result.as_ref().ok(), position: None, is_current: true };
-        let has_key = |shard| history.iterate_settings().any(|settings| key.compute_shard(settings.shards) == shard);
+        let has_key = |shard| history.is_key_in_shard(key, shard);
         match result {
             Ok(document) if document.key != *key => {
                 verdict.report(ViolationKind::ForeignDocument, event, format!("{key:?} returned {:?}", document.key));
