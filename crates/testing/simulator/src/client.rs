@@ -11,7 +11,7 @@ use raftsearch_model::{
     Operation, Result, SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
 };
 use raftsearch_node::Node;
-use raftsearch_oracle::{Call, Event, FeedReader, History, check_history};
+use raftsearch_oracle::{Call, Event, FeedReader, History, check_history, is_read_outage};
 
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::{Cluster, Member};
@@ -131,7 +131,11 @@ impl<'a> Client<'a> {
         let request = |node: Node| async move {
             Ok(node.get_documents(COLLECTION_NAME, sent, timeout).await?.into_iter().flatten().collect())
         };
-        self.send(member, timeout, request, |result| create_reads(keys, result)).await?.err()
+        let error = self.send(member, timeout, request, |result| create_reads(keys.clone(), result)).await?.err()?;
+        if !is_read_outage(&error, |shard| keys.iter().any(|key| self.history.borrow().is_key_in_shard(key, shard))) {
+            self.cluster.report_violation("read", format!("node {} answered {keys:?} with {error:?}", member.id));
+        }
+        Some(error)
     }
 
     /// Exports a shard, which is recorded as a read of each of its `keys`.
@@ -153,7 +157,17 @@ impl<'a> Client<'a> {
             keys.retain(|key| key.compute_shard(shard_count) == shard);
             create_reads(keys, Some(Ok(documents)))
         };
-        self.send(member, PROGRESS_TIMEOUT, request, create_calls).await;
+        let Some(Err(error)) = self.send(member, PROGRESS_TIMEOUT, request, create_calls).await else { return };
+        let may_lack_shard = self.history.borrow().iterate_settings().any(|settings| shard >= settings.shards);
+        let is_expected = match error.code {
+            ErrorCode::InvalidRequest => may_lack_shard,
+            ErrorCode::NotFound => error.message.contains("cursor"),
+            _ => is_read_outage(&error, |named_shard| named_shard == shard),
+        };
+        if !is_expected {
+            let message = format!("node {} answered an export of shard {shard} with {error:?}", member.id);
+            self.cluster.report_violation("read", message);
+        }
     }
 
     /// Reads the next page of `reader` through `member`, and records the reads of `keys` that it amounts to.

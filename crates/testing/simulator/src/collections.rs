@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    Action, ApiKey, Change, CollectionRequest, Content, DocumentKey, ErrorCode, Grant, Operation, Result,
+    Action, ApiKey, Change, CollectionRequest, Content, DocumentKey, Error, ErrorCode, Grant, Operation, Result,
     SearchRequest, Text, Token, WriteOptions,
 };
 use raftsearch_node::{Node, RequestScope};
@@ -18,7 +18,7 @@ use crate::{Cluster, Member};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 /// It outlasts the key lease of an unreachable node, which a revocation waits for.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(15);
 const NAME: &str = "temporary";
 const ALIAS: &str = "alias";
 
@@ -32,6 +32,12 @@ pub(crate) struct CollectionChurn<'a> {
     old_token: Option<Token>,
     /// The text of the write that returned `old_token`. No later collection may have it.
     old_word: String,
+}
+
+/// Returns whether `result` is `expected`, or an error that a fault may cause.
+fn is_expected_or_outage<T: PartialEq>(result: Result<T, &Error>, expected: Result<T, ErrorCode>) -> bool {
+    let result = result.map_err(|error| error.code);
+    result == expected || result.is_err_and(|code| matches!(code.get_http_status(), 429 | 500..))
 }
 
 impl<'a> CollectionChurn<'a> {
@@ -54,18 +60,13 @@ impl<'a> CollectionChurn<'a> {
         };
         let is_creation_settled = self.repeat_until_done(&name, create).await? || are_results_recorded;
 
-        self.check_search(&name, Vec::new(), |result| match result {
-            Ok(hit_count) => hit_count == 0,
-            Err(code) => code != ErrorCode::CollectionNotFound,
-        })
-        .await;
+        self.check_search(&name, Vec::new(), Ok(0)).await;
         if let Some(token) = self.old_token {
-            self.check_search(&name, vec![token], |result| result.is_err()).await;
+            self.check_search(&name, vec![token], Err(ErrorCode::InvalidToken)).await;
         }
-        let token =
-            self.check_write(&name, &self.format_word(), |result| result != Err(ErrorCode::CollectionNotFound)).await;
-        if token.is_some() {
-            (self.old_token, self.old_word) = (token, self.format_word());
+        if let Some(token) = self.check_write(&name, &self.format_word(), Ok(())).await {
+            self.check_search(&name, vec![token], Ok(1)).await;
+            (self.old_token, self.old_word) = (Some(token), self.format_word());
         }
         if are_results_recorded {
             self.run_alias_and_key_cycle().await?;
@@ -73,8 +74,8 @@ impl<'a> CollectionChurn<'a> {
 
         self.repeat_until_done(&name, |node, name| async move { node.drop_collection(&name).await }).await?;
         if is_creation_settled {
-            self.check_search(&name, Vec::new(), |result| result.is_err()).await;
-            self.check_write(&name, "dropped", |result| result.is_err()).await;
+            self.check_search(&name, Vec::new(), Err(ErrorCode::CollectionNotFound)).await;
+            self.check_write(&name, "dropped", Err(ErrorCode::CollectionNotFound)).await;
         }
         Ok(())
     }
@@ -89,7 +90,8 @@ impl<'a> CollectionChurn<'a> {
         self.repeat_until_done(ALIAS, |node, alias| async move { node.set_alias(&alias, NAME).await }).await?;
         self.check_existence(true).await;
         self.repeat_until_done(ALIAS, |node, alias| async move { node.remove_alias(&alias).await }).await?;
-        self.repeat_until_done(&key_id, |node, id| async move { node.revoke_key(&id).await }).await?;
+        self.repeat_with_timeout(&key_id, REVOCATION_TIMEOUT, |node, id| async move { node.revoke_key(&id).await })
+            .await?;
         self.check_existence(false).await;
         metrics::counter!("simulator_revocations_total").increment(1);
         Ok(())
@@ -98,7 +100,7 @@ impl<'a> CollectionChurn<'a> {
     /// Checks that no abandoned attempt has restored what the last cycle removed.
     pub async fn check_removals(&self) {
         self.check_existence(false).await;
-        self.check_search(NAME, Vec::new(), |result| result.is_err()).await;
+        self.check_search(NAME, Vec::new(), Err(ErrorCode::CollectionNotFound)).await;
     }
 
     /// Checks through every node whether the alias and the newest API key exist.
@@ -125,13 +127,23 @@ impl<'a> CollectionChurn<'a> {
         name: &str,
         request: impl Fn(Node, String) -> F,
     ) -> Result<bool, String> {
+        self.repeat_with_timeout(name, ADMINISTRATION_TIMEOUT, request).await
+    }
+
+    /// Like [`Self::repeat_until_done`], but waits for `retry_timeout` in each attempt after the first.
+    async fn repeat_with_timeout<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        name: &str,
+        retry_timeout: Duration,
+        request: impl Fn(Node, String) -> F,
+    ) -> Result<bool, String> {
         let (cluster, runtime) = (self.cluster, self.cluster.simulation.get_runtime());
         let create_scope = || RequestScope { request_id: Some(cluster.get_generator().random()), api_key_id: None };
         let (is_recorded, mut scope, mut attempt_count) = (cluster.has_latest_version(), create_scope(), 0);
         let attempt = async || {
             attempt_count += 1;
             let member = cluster.choose_member();
-            let timeout = if attempt_count == 1 { REQUEST_TIMEOUT } else { RETRY_TIMEOUT };
+            let timeout = if attempt_count == 1 { REQUEST_TIMEOUT } else { retry_timeout };
             let call = member.call(PROGRESS_TIMEOUT, |node| request(node.with_scope(scope.clone()), name.to_owned()));
             let result = runtime.timeout_at(runtime.now() + timeout, call).await.ok().flatten();
             match result.as_ref().map(|result| result.as_ref().map_err(|error| error.code)) {
@@ -152,14 +164,14 @@ impl<'a> CollectionChurn<'a> {
     }
 
     /// Searches through every node, and checks the hit count or the error.
-    async fn check_search(&self, name: &str, tokens: Vec<Token>, is_expected: fn(Result<usize, ErrorCode>) -> bool) {
+    async fn check_search(&self, name: &str, tokens: Vec<Token>, expected: Result<usize, ErrorCode>) {
         let text = Some(format!("{} {}", self.format_word(), self.old_word));
         let request = SearchRequest { text, tokens, timeout: REQUEST_TIMEOUT, ..Default::default() };
         for member in self.cluster.list_members() {
             let (sent_name, sent) = (name.to_owned(), request.clone());
             let call = |node: Node| async move { node.search(&sent_name, sent).await };
             if let Some(result) = member.call(ADMINISTRATION_TIMEOUT, call).await
-                && !is_expected(result.as_ref().map(|response| response.hits.len()).map_err(|error| error.code))
+                && !is_expected_or_outage(result.as_ref().map(|response| response.hits.len()), expected)
             {
                 let message = format!("node {} answered {request:?} on collection {name} with {result:?}", member.id);
                 self.cluster.report_violation("collection", message);
@@ -168,19 +180,14 @@ impl<'a> CollectionChurn<'a> {
     }
 
     /// Writes through one node, checks the result and returns the token.
-    async fn check_write(
-        &self,
-        name: &str,
-        word: &str,
-        is_expected: fn(Result<(), ErrorCode>) -> bool,
-    ) -> Option<Token> {
+    async fn check_write(&self, name: &str, word: &str, expected: Result<(), ErrorCode>) -> Option<Token> {
         let content = Content { text: Some(Text::Plain(word.to_owned())), ..Content::default() };
-        let operation = Operation { key: DocumentKey::new("", "1"), change: Change::Put(content), if_version: None };
+        let operation = Operation { key: DocumentKey::new("", word), change: Change::Put(content), if_version: None };
         let (sent_name, options) = (name.to_owned(), WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: None });
         let member = self.cluster.choose_member();
         let call = |node: Node| async move { node.write(&sent_name, operation, options).await };
         let result = member.call(ADMINISTRATION_TIMEOUT, call).await?;
-        if !is_expected(result.as_ref().map(drop).map_err(|error| error.code)) {
+        if !is_expected_or_outage(result.as_ref().map(drop), expected) {
             let message = format!("node {} answered a write to collection {name} with {result:?}", member.id);
             self.cluster.report_violation("collection", message);
         }

@@ -94,27 +94,36 @@ impl Workload<'_> {
 
     /// Returns the documents that exist among the clients' keys.
     pub async fn read_documents(&self) -> Result<Vec<Document>, String> {
-        let (client, cluster) = (self.client, self.client.cluster);
         let mut documents = Vec::new();
         for key in &self.keys {
-            let read = async || match client.get_document(&cluster.choose_member(), key.clone(), REQUEST_TIMEOUT).await
-            {
-                Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(None),
-                result => require_success(result).map(Some),
-            };
-            documents.extend(cluster.wait_until(PROGRESS_TIMEOUT, read).await?);
+            documents.extend(self.read_document(key).await?);
         }
         Ok(documents)
+    }
+
+    /// Reads `key` through random nodes until one answers.
+    pub async fn read_document(&self, key: &DocumentKey) -> Result<Option<Document>, String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        let read = async || match client.get_document(&cluster.choose_member(), key.clone(), REQUEST_TIMEOUT).await {
+            Some(Err(error)) if error.code == ErrorCode::NotFound => Ok(None),
+            result => require_success(result).map(Some),
+        };
+        cluster.wait_until(PROGRESS_TIMEOUT, read).await
     }
 
     /// Returns the token of a new write to each shard.
     pub async fn write_to_every_shard(&self, member: &Member) -> Result<Vec<Token>, String> {
         let mut tokens = Vec::new();
         for shard in 0..self.client.get_settings().shards {
-            let write = async || require_success(self.write_to_shard(member, shard).await);
-            tokens.push(self.client.cluster.wait_until(PROGRESS_TIMEOUT, write).await?.token);
+            tokens.push(self.write_until_acknowledged(member, shard).await?);
         }
         Ok(tokens)
+    }
+
+    /// Repeats [`Workload::write_to_shard`] until it succeeds, and returns its token.
+    pub async fn write_until_acknowledged(&self, member: &Member, shard: u32) -> Result<Token, String> {
+        let write = async || require_success(self.write_to_shard(member, shard).await);
+        Ok(self.client.cluster.wait_until(PROGRESS_TIMEOUT, write).await?.token)
     }
 
     /// Puts new content under [`Workload::find_key`].

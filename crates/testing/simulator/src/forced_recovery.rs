@@ -1,7 +1,9 @@
 //! The permanent loss of many nodes at once, and the operator's recovery from it.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 use raftsearch_model::{
     Document, ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, SearchRequest, ShardId, Token,
@@ -13,6 +15,9 @@ use crate::Member;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::workload::Workload;
+
+/// It outlasts the clients and the faults, and leaves a waiting request half of its [`PROGRESS_TIMEOUT`].
+const STOPPED_PAIR_SECONDS: u32 = 15;
 
 impl Workload<'_> {
     /// Destroys the disks of most nodes of a converged cluster and recovers it. Checks that every shard with a surviving
@@ -54,16 +59,25 @@ impl Workload<'_> {
         Ok(())
     }
 
-    /// Recovers the pairs of voters that have stopped, and checks that no other group needs that.
-    pub async fn recover_stopped_pairs(&self) -> Result<(), String> {
+    /// Recovers pairs of voters whenever they have stopped for [`STOPPED_PAIR_SECONDS`], and checks that no other group
+    /// needs that. The survivors are in fact current, so the history must show no loss.
+    pub async fn recover_stopped_pairs(&self) -> Result<Infallible, String> {
         let cluster = self.client.cluster;
         let recover = async |accept_data_loss| self.request_recovery(&cluster.choose_member(), accept_data_loss).await;
-        let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || recover(false).await).await?;
-        if plan.groups.len() > cluster.count_stopped_pairs() {
-            return Err(format!("{plan:?} has more groups than the stopped pairs"));
+        loop {
+            let mut stopped_seconds = 0;
+            while stopped_seconds < STOPPED_PAIR_SECONDS {
+                cluster.simulation.sleep(Duration::from_secs(1)).await;
+                stopped_seconds = if cluster.count_stopped_pairs() > 0 { stopped_seconds + 1 } else { 0 };
+            }
+            let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || recover(false).await).await?;
+            if plan.groups.len() > cluster.count_stopped_pairs() {
+                return Err(format!("{plan:?} has more groups than the stopped pairs"));
+            }
+            metrics::counter!("simulator_stopped_pairs_total").increment(1);
+            self.reset_positions();
+            cluster.wait_until(PROGRESS_TIMEOUT, async || recover(true).await).await?;
         }
-        metrics::counter!("simulator_stopped_pairs_total").increment(1);
-        cluster.wait_until(PROGRESS_TIMEOUT, async || recover(true).await).await.map(drop)
     }
 
     async fn request_recovery(&self, member: &Member, accept_data_loss: bool) -> Result<RecoveryReport, String> {

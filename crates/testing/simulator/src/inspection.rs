@@ -22,8 +22,13 @@ impl Cluster {
         self.get_member(node).get_node()?.get_multiraft()
     }
 
+    /// Returns the replica of `group` on `node`, if that is running and has one.
+    pub(crate) fn find_replica(&self, node: NodeId, group: GroupId) -> Option<Arc<ReplicaHandle>> {
+        self.get_multiraft(node)?.get_replica(group)
+    }
+
     /// Returns the replicas of `member`.
-    pub(crate) fn list_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
+    pub fn list_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
         let Some(multiraft) = self.get_multiraft(member.id) else { return Vec::new() };
         multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group)).collect()
     }
@@ -51,7 +56,7 @@ impl Cluster {
                 disk.is_some_and(|disk| configuration.iter_members().all(|member| member.disk != disk))
             };
             let is_unconfirmed = |voter: &raftsearch_multiraft::Member| {
-                let replica = self.get_multiraft(voter.node).and_then(|multiraft| multiraft.get_replica(group));
+                let replica = self.find_replica(voter.node, group);
                 replica.is_some_and(|replica| {
                     replica.get_replica_id() == voter.replica
                         && self.get_member(voter.node).has_restarted.get()
@@ -69,8 +74,7 @@ impl Cluster {
 
     /// Checks that no shard that preceded `generation` still serves reads, now that `member` has written to it.
     pub(crate) fn check_retirement(&self, member: &Member, generation: CollectionId) {
-        let find_replica =
-            |node, group| self.get_multiraft(node)?.get_replica(group).filter(|replica| replica.is_ready());
+        let find_replica = |node, group| self.find_replica(node, group).filter(|replica| replica.is_ready());
         let read_state =
             |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state());
         let read_fence =
@@ -116,13 +120,11 @@ impl Cluster {
         }
         for (group, configuration) in self.find_newest_configurations() {
             let is_intact = |voter: &&raftsearch_multiraft::Member| {
-                self.get_multiraft(voter.node).and_then(|multiraft| multiraft.get_replica(group)).is_some_and(
-                    |replica| {
-                        replica.get_replica_id() == voter.replica
-                            && replica.is_ready()
-                            && replica.get_configuration().index == configuration.index
-                    },
-                )
+                self.find_replica(voter.node, group).is_some_and(|replica| {
+                    replica.get_replica_id() == voter.replica
+                        && replica.is_ready()
+                        && replica.get_configuration().index == configuration.index
+                })
             };
             if let Some(voter) = configuration.iter_voters().find(|voter| !is_intact(voter)) {
                 return Err(format!(

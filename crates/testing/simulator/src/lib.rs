@@ -29,6 +29,7 @@ mod purging;
 mod reindexing;
 mod run;
 mod scenario;
+mod sequences;
 mod upgrade;
 mod votes;
 mod workload;

@@ -110,7 +110,8 @@ impl Workload<'_> {
         }
     }
 
-    /// Wipes one disk and rolls another one back in place. A shard may stop, but must not serve its old state.
+    /// Wipes one disk, and rolls another one back in place or to the disk that it has replaced. A shard may stop, but must
+    /// not serve its old state.
     pub async fn check_wipe_with_rollback(&self) -> Result<(), String> {
         let (client, cluster) = (self.client, self.client.cluster);
         if client.replica_count.get() < 2 || cluster.has_damaged_member() {
@@ -121,6 +122,13 @@ impl Workload<'_> {
         members.shuffle(&mut *cluster.get_generator());
         let (wiped, rolled_back) = (&members[0], &members[1]);
         let image = rolled_back.host.get_disk().create_image();
+        if cluster.sample_event(0.5) {
+            tracing::info!(node = rolled_back.id, "replacing a disk that will return");
+            rolled_back.host.cut_power();
+            rolled_back.host.get_disk().wipe();
+            client.wait_until_converged().await?;
+            cluster.wait_until_healthy().await?;
+        }
         self.write_to_every_shard(wiped).await?;
         client.wait_until_converged().await?;
         tracing::info!(wiped = wiped.id, rolled_back = rolled_back.id, "wiping a disk and rolling another one back");

@@ -8,7 +8,7 @@ use std::time::Duration;
 use raftsearch_model::NodeId;
 use raftsearch_node::{BlockCache, Node, NodeConfig, StopReason};
 use raftsearch_runtime::Runtime;
-use raftsearch_simulation::{Exit, Host};
+use raftsearch_simulation::{DiskImage, Exit, Host};
 
 use crate::votes::Votes;
 
@@ -129,6 +129,17 @@ impl Member {
         if let Some(Process { block_cache, .. }) = &*self.process.borrow() {
             block_cache.set_max_capacity(0);
             block_cache.set_capacity(0);
+        }
+    }
+
+    /// Kills the process, and rolls its disk back to `image`, in place or as a copy of the files.
+    pub(crate) fn restore_disk(&self, image: &DiskImage, is_block_level: bool) {
+        tracing::info!(node = self.id, is_block_level, "rolling a disk back");
+        self.host.kill();
+        self.votes.take();
+        match is_block_level {
+            true => self.host.get_disk().restore_image(image),
+            false => self.host.get_disk().restore_files(image),
         }
     }
 

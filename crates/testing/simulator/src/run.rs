@@ -56,6 +56,10 @@ fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bo
     let simulation = Simulation::new(seed);
     let scenario = Scenario { has_reindexes, ..Scenario::sample(&mut simulation.create_generator()) };
     tracing::info!(seed, ?scenario);
+    run_simulation(simulation, &scenario, held_version)
+}
+
+fn run_simulation(simulation: Simulation, scenario: &Scenario, held_version: Option<FormatVersion>) -> Report {
     let cluster = Cluster::with_held_version(
         simulation,
         scenario.founder_count,
@@ -63,7 +67,7 @@ fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bo
         scenario.tuning.clone(),
         held_version,
     );
-    if let Err(problem) = cluster.run(run_scenario(&cluster, &scenario)) {
+    if let Err(problem) = cluster.run(run_scenario(&cluster, scenario)) {
         cluster.report_violation("progress", format!("{problem}\n{}", cluster.describe()));
     }
     Report {
@@ -87,25 +91,20 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     }
 
     let workload = Workload::new(&client, scenario);
-    let result = run_workload(&workload, &injector, scenario).await;
-    // A forced recovery may lose writes, so the history ends before it.
+    let result = tokio::select! {
+        biased;
+        result = run_workload(&workload, &injector, scenario) => result,
+        Err(problem) = workload.recover_stopped_pairs() => Err(problem),
+    };
+    // The next steps may lose writes, so the history ends before them.
     client.check_history();
-    if result.is_err() && cluster.count_stopped_pairs() > 0 {
-        workload.recover_stopped_pairs().await?;
-        // The survivors were in fact current, so the recovery loses nothing.
-        workload.read_documents().await?;
-        client.check_history();
-        workload.reset_positions();
-        injector.finish_drains().await?;
-        return workload.check_progress().await;
-    }
-    if result.is_ok() && scenario.has_forced_recovery {
-        return workload.check_forced_recovery().await;
-    }
-    if result.is_ok() && scenario.has_wipe_with_rollback {
+    result?;
+    if scenario.has_forced_recovery {
+        workload.check_forced_recovery().await?;
+    } else if scenario.has_wipe_with_rollback {
         workload.check_wipe_with_rollback().await?;
     }
-    result
+    Ok(())
 }
 
 async fn run_workload(
@@ -167,10 +166,40 @@ async fn run_workload(
     if scenario.has_majority_loss {
         workload.check_majority_loss(injector).await?;
     }
+    if let Some(sequence) = scenario.fault_sequence {
+        workload.check_fault_sequence(sequence, injector).await?;
+    }
     if scenario.has_final_power_loss {
         tracing::info!("all nodes lose power");
         cluster.list_hosts().iter().for_each(|host| host.cut_power());
         workload.check_progress().await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Counters;
+
+    #[test]
+    fn final_checks_follow_the_recovery_of_a_stopped_pair() {
+        let run_until_stopped = |seed| {
+            let (simulation, counters) = (Simulation::new(seed), Counters::default());
+            let _recorder = metrics::set_default_local_recorder(&counters);
+            let mut scenario = Scenario {
+                founder_count: 3,
+                faults: vec![Fault::Wipe, Fault::InstantRestart],
+                concurrent_fault_count: 3,
+                expects_availability: false,
+                has_majority_loss: true,
+                ..Scenario::sample(&mut simulation.create_generator())
+            };
+            scenario.collection.replicas = Some(2);
+            assert_eq!(run_simulation(simulation, &scenario, None).violations, [], "seed {seed}");
+            Some(counters.get_values()).filter(|values| values.contains_key("simulator_stopped_pairs_total"))
+        };
+        let values = (0..40).find_map(run_until_stopped).expect("a pair stops in one of the runs");
+        assert_eq!(values.get("simulator_majority_losses_total"), Some(&1));
+    }
 }

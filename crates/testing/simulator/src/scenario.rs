@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 
 use crate::convert_millis;
 use crate::faults::Fault;
+use crate::sequences::FaultSequence;
 
 /// What a seed chooses before its run starts.
 ///
@@ -49,6 +50,8 @@ pub struct Scenario {
     pub(crate) has_majority_loss: bool,
     /// Whether a run without a forced recovery ends by wiping one disk and rolling another one back.
     pub(crate) has_wipe_with_rollback: bool,
+    /// The faults that follow the final checks, which are then repeated.
+    pub(crate) fault_sequence: Option<FaultSequence>,
     /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
     pub(crate) has_reindexes: bool,
 }
@@ -101,6 +104,7 @@ impl Scenario {
             has_forced_recovery: generator.random_bool(0.1),
             has_majority_loss: generator.random_bool(0.2),
             has_wipe_with_rollback: generator.random_bool(if replica_count == 2 { 0.5 } else { 0.1 }),
+            fault_sequence: FaultSequence::sample(generator, founder_count),
             has_reindexes: false,
         }
     }

@@ -14,6 +14,7 @@ use rand::Rng;
 use serde_json::json;
 
 use crate::faults::Fault;
+use crate::purging::format_marker;
 use crate::scenario::choose;
 use crate::{Client, Member, Scenario};
 
@@ -113,7 +114,7 @@ impl<'a> Workload<'a> {
     /// Forgets the tokens and accepts expired feed cursors, as clients must after a forced recovery.
     pub fn reset_positions(&self) {
         self.tokens.take();
-        self.expect_purges();
+        self.feed_readers.borrow_mut().iter_mut().for_each(|reader| reader.has_forced_recovery = true);
     }
 
     /// Returns content whose metadata field `write` is unique.
@@ -121,7 +122,7 @@ impl<'a> Workload<'a> {
         let generator = &mut *self.generator.borrow_mut();
         self.write_count.update(|count| count + 1);
         let metadata = json!({
-            "write": self.write_count.get(),
+            "write": format_marker(self.write_count.get()),
             "status": choose(generator, &STATUSES),
             "priority": generator.random_range(0..4),
         });

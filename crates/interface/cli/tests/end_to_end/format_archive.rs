@@ -113,15 +113,18 @@ impl Fixture {
         for exchange in self.read_json("exchanges.json").as_array().unwrap() {
             let (request, expected) = (&exchange["request"], &exchange["response"]);
             let mut actual = self.send_request(request);
-            if is_purged && expected.get("changes").is_some() {
+            // A purge expires a feed cursor only for a reader that lacks a deletion and asks for it.
+            if is_purged && expected["changes"][0]["op"] == "delete" {
                 assert_eq!(actual, "cursor_expired");
+                let path = format!("{}&include_deletions=false", request["path"].as_str().unwrap());
+                assert_eq!(self.send_as_admin("GET", &path, Value::Null)["changes"], json!([]));
                 continue;
             }
             if let Some(fields) = actual.as_object_mut().filter(|_| expected.is_object()) {
                 // Later releases may add fields to a response.
                 fields.retain(|name, _| expected.get(name).is_some());
             }
-            // A cursor is opaque, so the recorded one need only lead to the same page.
+            // A cursor is opaque, so the recorded one and the new one must both continue the recorded page.
             for (index, hit) in actual.get_mut("hits").and_then(Value::as_array_mut).into_iter().flatten().enumerate() {
                 let recorded = &expected["hits"][index]["cursor"];
                 if let Some(cursor) = hit.get_mut("cursor").filter(|cursor| *cursor != recorded) {
@@ -130,7 +133,11 @@ impl Fixture {
                         request["body"]["search_after"] = cursor.clone();
                         self.send_request(&request)
                     });
-                    assert!(page["hits"].is_array() && page == recorded_page, "{request} after {recorded}");
+                    assert!(page == recorded_page, "{request} after {recorded}");
+                    let (recorded_ids, ids) = (get_ids(expected), get_ids(&page));
+                    let (earlier_ids, later_ids) = recorded_ids.split_at(index + 1);
+                    let is_continuation = ids.starts_with(later_ids) && !ids.iter().any(|id| earlier_ids.contains(id));
+                    assert!(is_continuation, "{ids:?} follow hit {index} of {recorded_ids:?}");
                     *cursor = recorded.clone();
                 }
             }

@@ -152,8 +152,10 @@ impl FaultInjector<'_> {
         let is_allowed = self.can_lose_state(member) && !member.is_leaving.get();
         if is_allowed {
             self.note_state_loss();
-            member.is_damaged.set(false);
-            self.disk_images.borrow_mut().remove(&member.id);
+            // The image of an intact disk stays, so that a rollback may return the replaced disk.
+            if member.is_damaged.take() {
+                self.disk_images.borrow_mut().remove(&member.id);
+            }
             let wipe = |host: &Host| {
                 host.cut_power();
                 host.get_disk().wipe();
@@ -181,14 +183,9 @@ impl FaultInjector<'_> {
             return Ok(false);
         };
         let is_block_level = self.cluster.sample_event(0.5);
-        tracing::info!(node = member.id, is_block_level, "rolling a disk back");
         self.note_state_loss();
-        member.host.kill();
-        member.votes.take();
-        if is_block_level {
-            member.host.get_disk().restore_image(&image);
-        } else {
-            member.host.get_disk().restore_files(&image);
+        member.restore_disk(&image, is_block_level);
+        if !is_block_level {
             // A copied directory waits for every member, so the operator removes those that never answer. With two
             // replicas no node is destroyed, and the metadata group may need `member` for its majority.
             if self.scenario.collection.replicas >= Some(3) {

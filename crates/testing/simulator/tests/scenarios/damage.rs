@@ -241,6 +241,7 @@ fn shard_resumes_after_reads_have_failed_on_all_of_its_replicas() {
             let members = harness.list_roles().await;
             harness.commit(&members[0], (0..100).map(|id| create_put(id, "open"))).await;
             harness.assert_tickets(0..100).await;
+            let replicas = Vec::from_iter(members.iter().flat_map(|member| harness.cluster.list_replicas(member)));
             for member in &members {
                 member.disable_block_cache();
                 member.host.get_disk().set_failing_paths("/groups");
@@ -249,7 +250,10 @@ fn shard_resumes_after_reads_have_failed_on_all_of_its_replicas() {
             for member in &members {
                 harness.search(member, create_search(Consistency::Local)).await.unwrap().unwrap_err();
             }
-            assert!(harness.get_counter("raftsearch_raft_damaged_replicas_total") >= u64::from(replica_count));
+            // The counter of damaged replicas would also count each failure after a reopening.
+            let damaged_replicas = replicas.iter().filter(|replica| replica.is_damaged());
+            let damaged_groups = Vec::from_iter(damaged_replicas.map(|replica| replica.get_group().0));
+            assert_eq!(damaged_groups, vec![1; replica_count as usize]);
             harness.sleep_millis(3000).await;
             members.iter().for_each(|member| member.host.get_disk().set_failing_operation(None));
             harness.assert_tickets(0..100).await;

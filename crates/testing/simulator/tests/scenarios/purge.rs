@@ -12,7 +12,7 @@ use raftsearch_simulator::Member;
 
 use crate::harness::{Harness, create_delete, create_put, run_scenario};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const SECRET_COUNT: usize = 9;
 /// The status of the first [`SECRET_COUNT`] tickets.
 const SECRET: &str = "passport7f3a9c";

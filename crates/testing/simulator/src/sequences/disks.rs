@@ -1,0 +1,95 @@
+//! Sequences of disk faults. The history shows whether they lose a write.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::{DiskOperation, Host};
+use rand::seq::SliceRandom;
+
+use crate::cluster::POLL_INTERVAL;
+use crate::convergence::{PROGRESS_TIMEOUT, REQUEST_TIMEOUT};
+use crate::faults::FaultInjector;
+use crate::workload::Workload;
+use crate::{Member, convert_millis};
+
+/// It outlasts the start of a node that knows no peer.
+const START_DURATION: Duration = Duration::from_secs(3);
+
+impl Workload<'_> {
+    /// Fails the syncs of all nodes during a write, and kills them. They restart on their page caches,
+    /// acknowledge further writes, and lose power.
+    pub(super) async fn fail_syncs_before_power_loss(&self) -> Result<(), String> {
+        let cluster = self.client.cluster;
+        let fail_syncs = async |member: Rc<Member>| {
+            let disk = member.host.get_disk();
+            disk.set_failing_paths("");
+            disk.set_failing_operation(Some(DiskOperation::Sync));
+            cluster.keep_stopped(&member, member.disk_faults.count_during(cluster.sleep_millis(50..=500))).await;
+            member.host.kill();
+            disk.set_failing_operation(None);
+        };
+        let member = cluster.choose_member();
+        futures::join!(join_all(cluster.list_members().into_iter().map(fail_syncs)), self.write_to_shard(&member, 0));
+        self.write_until_acknowledged(&member, 0).await?;
+        cluster.list_hosts().iter().for_each(Host::cut_power);
+        self.read_document(&self.find_key(0)).await.map(drop)
+    }
+
+    /// Commits a write while one replica is down, kills all nodes, and rolls another replica back to before the write.
+    /// The others answer handshakes at once, but open their replicas last.
+    pub(super) async fn roll_back_after_crash(&self, injector: &FaultInjector<'_>) -> Result<(), String> {
+        let cluster = self.client.cluster;
+        let get_shards = async || self.client.get_shards(&cluster.choose_member()).await;
+        let mut replicas = cluster.wait_until(PROGRESS_TIMEOUT, get_shards).await?.swap_remove(0).replicas;
+        replicas.shuffle(&mut *cluster.get_generator());
+        let [lagging, rolled_back] = [0, 1].map(|index| cluster.get_member(replicas[index].node));
+        lagging.host.kill();
+        let write = async {
+            cluster.sleep_millis(1000..=2000).await;
+            let image = rolled_back.host.get_disk().create_image();
+            self.write_until_acknowledged(&rolled_back, 0).await.map(|_| image)
+        };
+        let image = cluster.keep_stopped(&lagging, write).await?;
+        cluster.list_hosts().iter().for_each(Host::kill);
+        rolled_back.restore_disk(&image, cluster.sample_event(0.5));
+        for member in cluster.list_members().iter().filter(|member| ![lagging.id, rolled_back.id].contains(&member.id))
+        {
+            member.host.set_pool_latency(Pool::Disk, convert_millis(0..=300));
+        }
+        let restart = async {
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            cluster.list_members().iter().for_each(|member| injector.reset_pool_latencies(member));
+            self.read_document(&self.find_key(0)).await?;
+            cluster.wait_until_healthy().await
+        };
+        rolled_back.disk_faults.count_during(restart).await
+    }
+
+    /// Grows a cluster of one node to three replicas, rolls that node back to when it was alone, and reads through it.
+    pub(super) async fn roll_back_before_growth(&self) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        let founder = cluster.choose_member();
+        let image = founder.host.get_disk().create_image();
+        for _ in 0..2 {
+            cluster.join_node();
+            client.wait_until_converged().await?;
+        }
+        client.set_replica_count(3).await?;
+        client.wait_until_converged().await?;
+        self.write_until_acknowledged(&founder, 0).await?;
+        cluster.wait_until_healthy().await?;
+        founder.restore_disk(&image, cluster.sample_event(0.5));
+        cluster.keep_stopped(&founder, cluster.sleep_millis(0..=2000)).await;
+        let end = cluster.simulation.get_elapsed() + START_DURATION;
+        let read_during_start = async {
+            while cluster.simulation.get_elapsed() < end {
+                client.get_document(&founder, self.find_key(0), REQUEST_TIMEOUT).await;
+                cluster.simulation.sleep(POLL_INTERVAL / 5).await;
+            }
+        };
+        founder.disk_faults.count_during(read_during_start).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! Sequences of faults and requests that independent random faults almost never form. Each begins in a healthy cluster.
+
+mod disks;
+mod requests;
+
+use raftsearch_simulation::Generator;
+use rand::Rng;
+
+use crate::faults::FaultInjector;
+use crate::scenario::choose;
+use crate::workload::Workload;
+
+/// The method that [`Workload::check_fault_sequence`] calls for a variant describes it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum FaultSequence {
+    FailedSync,
+    RollbackAfterCrash,
+    RollbackBeforeGrowth,
+    LostMetadataReply,
+    LostReindexTarget,
+    StalledLeader,
+    OldExternalVersions,
+}
+
+impl FaultSequence {
+    /// Samples the sequence of a run, if it has one.
+    pub fn sample(generator: &mut Generator, founder_count: u64) -> Option<Self> {
+        let mut sequences = vec![Self::FailedSync, Self::OldExternalVersions];
+        match founder_count {
+            1 => sequences.extend([Self::RollbackBeforeGrowth; 4]),
+            _ => sequences.extend([
+                Self::RollbackAfterCrash,
+                Self::LostMetadataReply,
+                Self::LostReindexTarget,
+                Self::StalledLeader,
+            ]),
+        }
+        generator.random_bool(0.7).then(|| choose(generator, &sequences))
+    }
+}
+
+impl Workload<'_> {
+    /// Runs `sequence` if the cluster tolerates it, and repeats the checks of progress.
+    pub async fn check_fault_sequence(
+        &self,
+        sequence: FaultSequence,
+        injector: &FaultInjector<'_>,
+    ) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        if cluster.has_damaged_member() {
+            return Ok(());
+        }
+        injector.drain_destroyed_nodes().await?;
+        client.wait_until_converged().await?;
+        cluster.wait_until_healthy().await?;
+        let (node_count, replica_count) = (cluster.list_members().len(), client.replica_count.get());
+        tracing::info!(?sequence, node_count, "beginning a sequence of faults");
+        match sequence {
+            FaultSequence::FailedSync => self.fail_syncs_before_power_loss().await?,
+            FaultSequence::RollbackAfterCrash if replica_count >= 3 => self.roll_back_after_crash(injector).await?,
+            FaultSequence::RollbackBeforeGrowth if node_count == 1 => self.roll_back_before_growth().await?,
+            FaultSequence::LostMetadataReply if node_count >= 3 => cluster.check_lost_metadata_reply().await?,
+            FaultSequence::LostReindexTarget if node_count >= 3 => cluster.check_lost_reindex_target().await?,
+            FaultSequence::StalledLeader if node_count >= 3 => cluster.check_stalled_leader(injector).await?,
+            FaultSequence::OldExternalVersions => cluster.check_old_external_versions(replica_count).await?,
+            _ => return Ok(()),
+        }
+        metrics::counter!("simulator_fault_sequences_total", "sequence" => format!("{sequence:?}")).increment(1);
+        self.check_progress().await
+    }
+}
