@@ -16,7 +16,7 @@ use raftsearch_model::{
 use crate::findings::Findings;
 use crate::http::{Http, Reply, Request};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const DAMAGED_REPLICAS: &str = "raftsearch_raft_damaged_replicas_total";
 pub const INSTALLED_SNAPSHOTS: &str = "raftsearch_raft_snapshots_installed_total";
 pub const QUARANTINED_DISKS: &str = "raftsearch_recovery_quarantined_disks_total";

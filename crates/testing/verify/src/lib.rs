@@ -14,6 +14,7 @@
 
 mod arguments;
 mod background;
+mod backup_checks;
 mod data_checks;
 mod data_client;
 mod edit_checks;

@@ -16,6 +16,7 @@ use tokio::runtime::Runtime;
 
 use crate::Arguments;
 use crate::background::{churn_collections, purge_periodically, write_filler};
+use crate::backup_checks::BackupClient;
 use crate::data_checks::run_data_client;
 use crate::data_client::DataClient;
 use crate::edit_checks::run_edit_client;
@@ -47,7 +48,7 @@ pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<F
     if urls.is_empty() {
         nemesis = Some(Nemesis::start(arguments, seed, directory, &runtime, &cluster)?);
     }
-    let round = Round { arguments, seed, runtime: &runtime, cluster: &cluster };
+    let round = Round { arguments, seed, directory, runtime: &runtime, cluster: &cluster };
     let history_paths = HISTORY_FILES.map(|name| directory.join(name));
     let data_history = HistoryFile::create(&history_paths[1])?;
     let workload = round.run(nemesis.as_mut(), &history_paths[0], &data_history)?;
@@ -69,6 +70,7 @@ pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<F
 struct Round<'a> {
     arguments: &'a Arguments,
     seed: u64,
+    directory: &'a Path,
     runtime: &'a Runtime,
     cluster: &'a Arc<Cluster>,
 }
@@ -104,6 +106,8 @@ impl Round<'_> {
         eprintln!("seed {}: {name} has {shard_count} shards of {} replicas", self.seed, settings.replicas);
         let recorder = Recorder::new(cluster.clone(), format_collection_path(&name), settings, history_path)?;
         let workload = Workload::new(recorder, self.arguments.resolve_writes);
+        let backup_client = DataClient::new(cluster, data_history, Generator::new(self.seed, 9));
+        let mut backup_client = BackupClient::create(backup_client, self.runtime, self.directory)?;
 
         let has_purges = generator.0.random();
         let mut readers = [None, Some("tenant0".to_owned())].map(|tenant| FeedReader::new(tenant, has_purges));
@@ -122,6 +126,7 @@ impl Round<'_> {
                 )));
             });
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
+            scope.spawn(|| backup_client.create_backups().unwrap_or_else(|error| cluster.report_violation(error)));
             let reindexes = self.arguments.reindex.then(|| {
                 scope.spawn(|| self.runtime.block_on(run_reindexes(&workload.recorder, Generator::new(self.seed, 8))))
             });
@@ -152,6 +157,7 @@ impl Round<'_> {
                 workload.read_back(generator, workload.recorder.get_last_settings().shards, &mut readers).await
             })
         });
+        let result = result.and_then(|()| backup_client.check_restores());
         // A crashed node explains other failures, so it is reported first.
         let exit_result = nemesis.map_or(Ok(()), Nemesis::check_processes);
         [exit_result, result].into_iter().filter_map(Result::err).for_each(|error| cluster.report_violation(error));
