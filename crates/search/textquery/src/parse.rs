@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_analyzer::{Analyzer, STEM_SEPARATOR, Scratch, TokenKind};
+use raftsearch_analyzer::{Analyzer, CharacterClass, STEM_SEPARATOR, Scratch, TokenKind};
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextOptions};
 use raftsearch_runtime::should_stop;
@@ -10,6 +10,9 @@ use raftsearch_runtime::should_stop;
 use crate::syntax::{Item, iterate_items};
 use crate::tokens::{QueryToken, TokenList, iterate_covering, split_connected, split_positions};
 use crate::{Clause, Role, TermPattern, TextQuery};
+
+/// The most words of a `label:value` without spaces whose clauses, which grow quadratically, also match it as text.
+const MAX_LABELLED_WORDS: usize = 16;
 
 impl TextQuery {
     /// Parses `text`. `default_weights` apply unless `options` has weights. It fails only past [`MAX_QUERY_TERMS`].
@@ -114,14 +117,30 @@ impl<'a> Parser<'a> {
             || (self.options.syntax == Syntax::Simple && is_code(source.text))
         {
             let literal = source.text_with_field.and_then(|text| self.add_literal(text, &item));
-            // No term covers a document's `Order:#48213`, so its words in order are the alternative to the field.
+            // No term covers a document's `Order:#48213` or `件名:返金`, so its words in order are the alternative to the field.
             if let Some(text) = source.text_with_field.filter(|_| literal.is_none() && self.analyzer.get_version() > 1)
-                && !source.text.starts_with(char::is_alphanumeric)
-                && let Some(token) = iterate_covering(tokens).find(|token| self.is_searched(token))
             {
-                let in_field = self.add_token(&item, token, true);
+                let is_unspaced =
+                    |text: &str| text.contains(|next| CharacterClass::new(next) == CharacterClass::Unspaced);
+                let lacks_term = is_unspaced(text) || !source.text.starts_with(char::is_alphanumeric);
                 let words = AnalyzedItem { role: item.role, ..self.analyze_item(Item { text, field: None, ..source }) };
-                return self.add_phrase(&words, &words.list.tokens, Some(in_field));
+                if let Some(token) = iterate_covering(tokens).find(|token| lacks_term && self.is_searched(token)) {
+                    let in_field = self.add_token(&item, token, true);
+                    return self.add_phrase(&words, &words.list.tokens, Some(in_field));
+                } else if lacks_term && item.role == Role::Excluded {
+                    self.add_phrase(&words, &words.list.tokens, None)?;
+                } else if is_unspaced(text)
+                    && !text.starts_with(|first: char| first.is_ascii_lowercase())
+                    && split_positions(&words.list.tokens).count() <= MAX_LABELLED_WORDS
+                {
+                    // A clause has only one phrase. So the value must occur anywhere, and each of its terms in the field.
+                    for token in tokens.iter().filter(|token| token.is_word()) {
+                        let in_field = self.add_token(&item, token, false);
+                        self.add_phrase(&words, &words.list.tokens, Some(in_field))?;
+                    }
+                    let value = AnalyzedItem { role: item.role, ..self.analyze_item(Item { field: None, ..source }) };
+                    return self.add_phrase(&value, &value.list.tokens, None);
+                }
             }
             return self.add_phrase(&item, tokens, literal);
         }

@@ -110,7 +110,7 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
                 Analyzer::new("english", 1).unwrap(),
                 TextOptions { syntax, operator: Operator::And, ..TextOptions::default() },
             );
-            let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), false).unwrap();
+            let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), &[], false).unwrap();
             assert_eq!(
                 verifier.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() }),
                 expected,
@@ -158,7 +158,7 @@ fn a_whole_selection_needs_identifiers_as_written() {
             let options = TextOptions { syntax, operator: Operator::And, ..TextOptions::default() };
             for &(query, text, expected) in cases {
                 let analyzer = Analyzer::new(name, version).unwrap();
-                let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), false).unwrap();
+                let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), &[], false).unwrap();
                 let is_match =
                     verifier.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() });
                 assert_eq!(is_match, expected, "{query} in {text}: {analyzer:?}, {syntax:?}");
@@ -179,7 +179,7 @@ proptest! {
     ) {
         let (analyzer, text) = (Analyzer::new(name, version).unwrap(), format!("{before}{query}{after}"));
         let options = TextOptions { operator: Operator::And, ..TextOptions::default() };
-        let selection = TextSelection::new(analyzer, &query, &options, &FieldWeights::new(), false).unwrap();
+        let selection = TextSelection::new(analyzer, &query, &options, &FieldWeights::new(), &[], false).unwrap();
         if selection.matches(&Content { text: Some(Text::Plain(text.clone())), ..Content::default() }) {
             let (candidates, mut terms) = (selection.candidate_query.unwrap_or_default(), Vec::new());
             analyzer.analyze(&text, &mut Scratch::default(), |term, _, _| terms.push(term.to_owned()));

@@ -78,10 +78,9 @@ impl<'a> Selection<'a> {
         let (analyzer, default_weights) = (self.routes.analyzer, self.routes.settings.field_weights.clone());
         let parse = move |(): &mut (), request: &SearchRequest| {
             let Some(text) = &request.text else { return Ok(None) };
-            let mut options = request.text_options.clone();
-            let mut weights = options.field_weights.take().unwrap_or_else(|| default_weights.clone());
-            weights.extend(request.hidden_fields.iterate_text_fields().map(|name| (name.into(), 0.0)));
-            TextSelection::new(analyzer, text, &options, &weights, request.filter.is_some()).map(Some)
+            let hidden_fields = Vec::from_iter(request.hidden_fields.iterate_text_fields());
+            let (options, has_filter) = (&request.text_options, request.filter.is_some());
+            TextSelection::new(analyzer, text, options, &default_weights, &hidden_fields, has_filter).map(Some)
         };
         self.create_resources().run_step(&mut (), parse).await
     }

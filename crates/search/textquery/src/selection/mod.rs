@@ -43,6 +43,8 @@ impl Condition {
 pub struct TextSelection {
     analyzer: Analyzer,
     words: TextQuery,
+    /// A field of weight 0 selects no document, but an exclusion applies there unless `words` hides the field.
+    weights: FieldWeights,
     conditions: BTreeSet<Condition>,
     /// The parts of the text that the analyzer omits as HTML, in lowercase. A document must have each.
     markup: BTreeSet<String>,
@@ -58,16 +60,20 @@ impl TextSelection {
         text: &str,
         options: &TextOptions,
         default_weights: &FieldWeights,
+        hidden_fields: &[&str],
         has_filter: bool,
     ) -> Result<Self> {
         let refuse = |reason| Err(Error::invalid_request(format!("`text` is \"{text:.64}\", which {reason}")));
         let analyzer = index_analyzer.to_current_version();
         let operator = if options.operator == Operator::Or { Operator::Or } else { Operator::Whole };
-        let options = &TextOptions { operator, ..options.clone() };
+        let hidden_weights = FieldWeights::from_iter(hidden_fields.iter().map(|&name| (name.into(), 0.0)));
+        let mut weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
+        weights.extend(hidden_weights.clone());
+        let options = &TextOptions { operator, field_weights: None, ..options.clone() };
         let parse = |analyzer, items: &[Item<'_>]| {
-            TextQuery::from_items(analyzer, items.iter().copied(), options, default_weights, true)
+            TextQuery::from_items(analyzer, items.iter().copied(), options, &weights, true)
         };
-        let query = TextQuery::parse(analyzer, text, options, default_weights)?;
+        let query = TextQuery::parse(analyzer, text, options, &weights)?;
         if query.clauses.is_empty() {
             return refuse("has no searchable word");
         } else if !has_filter && query.clauses.iter().all(|clause| clause.role == Role::Excluded) {
@@ -120,7 +126,8 @@ impl TextSelection {
         // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
         let candidate_query =
             (index_analyzer.get_version() > 1 && !candidates.clauses.is_empty()).then_some(candidates);
-        Ok(Self { analyzer, words: parse(analyzer, &word_items)?, conditions, markup, candidate_query })
+        let words = TextQuery { field_weights: hidden_weights, ..parse(analyzer, &word_items)? };
+        Ok(Self { analyzer, words, weights, conditions, markup, candidate_query })
     }
 
     /// Returns whether the document with `content` is selected. It reads the text and the language.
@@ -145,7 +152,8 @@ impl TextSelection {
                     return false;
                 }
             }
-            if !missing_clauses.is_empty() {
+            let is_searched = self.weights.get(name) != Some(&0.0);
+            if is_searched && !missing_clauses.is_empty() {
                 let matches = matcher.match_whole_words(name, text);
                 missing_clauses.retain(|clause| matches.find_ranges(clause).next().is_none());
             }
@@ -154,9 +162,9 @@ impl TextSelection {
                 if excluded_literals.iter().any(|condition| condition.occurs_in(name, &text)) {
                     return false;
                 }
-                missing_literals.retain(|condition| !condition.occurs_in(name, &text));
+                missing_literals.retain(|condition| !(is_searched && condition.occurs_in(name, &text)));
             }
-            if !missing_markup.is_empty() {
+            if is_searched && !missing_markup.is_empty() {
                 for text in [text.to_lowercase(), Spelling::new(text).text] {
                     missing_markup.retain(|markup| should_stop(text.len()) || !text.contains(*markup));
                 }

@@ -255,3 +255,25 @@ fn an_identifier_is_whole_in_a_list_and_after_a_postcode() {
     ];
     check_cases(&["standard"], &json!({}), cases);
 }
+
+#[test]
+fn a_label_in_a_script_without_spaces_matches_as_text() {
+    let cases: &[Case] = &[
+        ("件名:返金", &["件名:返金"], &["返金"]),
+        ("Re:返金処理", &["Re:返金処理"], &["返金処理"]),
+        ("注文番号:48213", &["注文番号:48213"], &["48213"]),
+        ("spam -状態:保留 -状態:確認中", &["spam"], &["spam 状態:保留", "spam 状態:確認中"]),
+    ];
+    check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
+}
+
+#[test]
+fn an_exclusion_applies_in_a_field_of_weight_0() {
+    let cluster = TestCluster::start_with(1, |_| {});
+    let collection = cluster.create_collection(json!({"dimensions": 1, "field_weights": {"note": 0}})).remove(0);
+    collection.load(["keep", "A-1", "other"].map(|note| json!({"id": note, "text": {"body": "spam", "note": note}})));
+    for (text, expected) in [("spam -note:keep -A-1", json!(["other"])), ("other", json!([]))] {
+        let body = json!({"text": text, "syntax": "simple", "dry_run": true});
+        assert_eq!(collection.post("/delete_by_query", body).expect_success()["sample_ids"], expected);
+    }
+}
