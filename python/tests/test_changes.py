@@ -10,7 +10,15 @@ from unittest import mock
 import pytest
 from conftest import REPOSITORY, LocalCluster
 
-from raftsearch import AsyncClient, Client, CursorExpiredError, Document, VersionConflictError, reembed_documents
+from raftsearch import (
+    ApiError,
+    AsyncClient,
+    Client,
+    CursorExpiredError,
+    Document,
+    VersionConflictError,
+    reembed_documents,
+)
 
 
 def test_feed_returns_writes_and_deletions(cluster: LocalCluster, client: Client, name: str) -> None:
@@ -198,3 +206,15 @@ def test_copy_without_a_cursor_refuses_a_target_with_deleted_documents(client: C
     source.delete(7)
     with pytest.raises(VersionConflictError, match="id '7'"):
         reembed_documents(source, target, lambda documents: [None] * len(documents))
+
+
+def test_copy_refuses_the_cursor_of_a_dropped_target(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    client.create_collection(f"{name}-new", 1, shards=1)
+    source, target = client.open_collection(name), client.open_collection(f"{name}-new")
+    source.put(1)
+    cursor = reembed_documents(source, target, lambda documents: [None])
+    client.drop_collection(target.name)
+    client.create_collection(target.name, 1, shards=1)
+    with pytest.raises(ApiError, match="not from collection"):
+        reembed_documents(source, target, lambda documents: [None], cursor=cursor)

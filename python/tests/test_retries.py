@@ -213,3 +213,18 @@ def test_write_is_not_retried_after_its_key_may_have_expired(monkeypatch: pytest
     monkeypatch.setattr(time, "time", lambda: 1e9 + 900 * len(requests))
     with pytest.raises(OutcomeUnknownError):
         collection.delete("1")
+
+
+def test_retry_is_not_sent_if_its_key_expires_in_the_queue(monkeypatch: pytest.MonkeyPatch) -> None:
+    collection, requests = open_collection([httpx.ReadTimeout("scripted"), COMMITTED], 0)
+    send_attempt, later_time = Pool.send_attempt, time.time() + 601
+
+    def delay_retry(pool: Pool, attempt: Any) -> Any:
+        if requests:
+            monkeypatch.setattr(time, "time", lambda: later_time)
+        return send_attempt(pool, attempt)
+
+    monkeypatch.setattr(Pool, "send_attempt", delay_retry)
+    with pytest.raises(OutcomeUnknownError):
+        collection.delete("1")
+    assert len(requests) == 1

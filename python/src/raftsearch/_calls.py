@@ -407,6 +407,9 @@ class CollectionCalls:
         )
         return result
 
+    def _send_token_resolution(self, tokens: list[str]) -> Call[Json]:
+        return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens}))
+
     def _send_version_export(self, cursor: str | None, tenant: Identifier | None) -> Call[Json]:
         body = encode_json({"cursor": cursor, "tenant": _format_tenant(tenant)})
         return self._send("POST", "export_deleted_versions", _DELETION_TIMEOUT_MS, body)
@@ -452,9 +455,7 @@ class CollectionCalls:
             if not (self._session and tokens and (error.code == "invalid_token" or len(tokens) > _MAX_TOKENS)):
                 raise
             try:
-                resolved = yield from self._send(
-                    "POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens})
-                )
+                resolved = yield from self._send_token_resolution(tokens)
             except ApiError:
                 raise error from None
             self._session.replace_tokens(tokens, resolved["tokens"])

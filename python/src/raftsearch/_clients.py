@@ -122,6 +122,7 @@ class Collection(CollectionCalls):
     set_synonyms = _make_blocking(CollectionCalls._set_synonyms)
     purge = _make_blocking(CollectionCalls._purge)
     _write_copies = _make_blocking(CollectionCalls._send_copies)
+    _resolve_tokens = _make_blocking(CollectionCalls._send_token_resolution)
     _export_deleted_versions = _make_blocking(CollectionCalls._send_version_export)
     _import_deleted_versions = _make_blocking(CollectionCalls._send_version_import)
 

@@ -6,8 +6,8 @@ from dataclasses import astuple, dataclass
 from functools import partial
 
 from ._clients import Collection
-from ._errors import ApiError, VersionConflictError
-from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
+from ._errors import ApiError, CursorExpiredError, VersionConflictError
+from ._types import BulkLine, ChangesPage, Document, Identifier, Vector, WriteResult
 
 _CHECK_PAGE_SIZE = 256
 
@@ -20,6 +20,7 @@ class _Cursor:
     start: str = ""
     deleted_versions: str = ""
     target_empty_at: str = ""
+    target_token: str = ""
 
     def __str__(self) -> str:
         return ":".join(astuple(self))
@@ -55,18 +56,23 @@ def reembed_documents(
         The `cursor` of the next call. `target` has every write that was acknowledged before this call.
 
     Raises:
-        CursorExpiredError: If deletions were missed. Start again with an empty `target`.
+        CursorExpiredError: If deletions were missed, or `target` lost writes. Start again with an empty `target`.
         VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
             `source` lacks.
-        ApiError: If `target` refused a document.
+        ApiError: If `target` refused a document, or is not the collection of `cursor`.
     """
-    state = _Cursor(*cursor.split(":", 3)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
+    state = _Cursor(*cursor.split(":", 4)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
+    if state.target_token and not target._resolve_tokens([state.target_token])["tokens"]:
+        raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
 
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
         """Return the version conflicts by line index, and raise any other error."""
         conflicts: dict[int, ApiError] = {}
-        for index, error in target._write_copies(lines, state.target_empty_at or None).errors.items():
+        result = target._write_copies(lines, state.target_empty_at or None)
+        tokens = (item.token for item in result.items if isinstance(item, WriteResult))
+        state.target_token = next(tokens, state.target_token)
+        for index, error in result.errors.items():
             if not isinstance(error, VersionConflictError):
                 raise error
             conflicts[index] = error

@@ -7,6 +7,7 @@ perform these steps, so they share all other logic.
 import contextlib
 import email.utils
 import itertools
+import math
 import random
 import secrets
 import ssl
@@ -60,10 +61,11 @@ class Request:
 
 @dataclass
 class Attempt:
-    """A request for one node, which is selected only once a connection is free."""
+    """A request for one node, which is selected only once a connection is free. It is not sent after `expiry_time`."""
 
     request: Request
     select_url: Callable[[], str]
+    expiry_time: float = math.inf
     _url: str = ""
 
     def get_url(self) -> str:
@@ -73,6 +75,8 @@ class Attempt:
 
     def build_request(self, http: httpx.Client | httpx.AsyncClient) -> httpx.Request:
         """Return the HTTP request."""
+        if time.time() >= self.expiry_time:
+            raise httpx.PoolTimeout("the idempotency key expired while the retry waited for a connection")
         request = self.request
         headers = {"Idempotency-Key": request.idempotency_key, "Raftsearch-Resource": request.resource}
         return http.build_request(
@@ -171,7 +175,7 @@ class Cluster:
         key_expiry = float("inf")
         # Unlike the monotonic clock, the wall clock advances while the machine is suspended.
         while (start := time.time()) < key_expiry:
-            reply, _ = yield from self._send_once(request, backoff)
+            reply, _ = yield from self._send_once(request, backoff, key_expiry)
             attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
             # A refusal speaks of its own attempt alone, so it never hides an earlier result.
             known = [max(new, old, key=_rank_outcome) for new, old in zip(attempt, known, strict=True)]
@@ -188,9 +192,11 @@ class Cluster:
         start, now = next(self._counter) % len(self._urls), time.monotonic()
         return min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
 
-    def _send_once(self, request: Request, backoff: _Backoff) -> Call[tuple[Json | RaftsearchError, bool]]:
+    def _send_once(
+        self, request: Request, backoff: _Backoff, expiry_time: float = math.inf
+    ) -> Call[tuple[Json | RaftsearchError, bool]]:
         """Return the reply, and whether the cluster has recorded it as the result of every attempt."""
-        attempt = Attempt(request, self._select_url)
+        attempt = Attempt(request, self._select_url, expiry_time)
         response = yield attempt
         url = attempt.get_url()
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)

@@ -1,0 +1,13 @@
+# `reembed_documents` accepted a cursor after its target was created again
+
+**Found by** a model that tested the clients and searches, and wrote none of the code.
+
+**Symptom.** It returned normally with 1 of 1,000 documents.
+
+**Cause.** Nothing compared the cursor with the target.
+
+**Fix.** The cursor has the token of a write, which a resumed call resolves.
+
+**Test.** `test_copy_refuses_the_cursor_of_a_dropped_target` in `python/tests/test_changes.py`.
+
+**Cost.** One request for each resumed call.
